@@ -52,18 +52,20 @@ func (i cpuInterval) waitRatio() float64 {
 	return float64(waited) / float64(max(ran, i.used/maxUnseenRatio, 1))
 }
 
-// stall is how much sooner the work would have been done, had no neighbour wanted a CPU.
-func (i cpuInterval) stall() time.Duration {
+// stall is how much sooner the work would have been done, had no neighbour wanted a CPU. rest is the part of the interval in which
+// the sandbox is not known to have wanted one.
+func (i cpuInterval) stall() (stall, rest time.Duration) {
 	var ran, waited, longest float64
-	demand := map[unix.CPUSet]int{}
+	demand, wantedOf := map[unix.CPUSet]int{}, map[unix.CPUSet]float64{}
 	for _, t := range i.threads {
 		ran, waited, longest = ran+float64(t.ran), waited+float64(t.wait()), max(longest, float64(t.ran+t.wait()))
 		demand[t.cpus]++
+		wantedOf[t.cpus] += float64(t.ran + t.wait())
 	}
 	used := float64(i.used)
 	waited += max(used-ran, 0) * max(i.waitRatio(), i.earlierWait)
 	if waited == 0 {
-		return 0
+		return 0, i.length
 	}
 	wanted := used + waited
 	cpus := float64(usableCPUs(demand))
@@ -77,13 +79,39 @@ func (i cpuInterval) stall() time.Duration {
 	}
 	busy = min(busy, float64(i.length))
 	if busy == 0 {
-		return 0
+		return 0, i.length
 	}
-	stall := time.Duration(busy - used/min(wanted/busy, i.limitCores, cpus))
+	atOnce := wanted / busy
+	for set, theirs := range wantedOf { // threads that crowd their own CPUs gain nothing by another thread's
+		atOnce -= max(theirs/busy-float64(set.Count()), 0)
+	}
+	stall = time.Duration(busy - used/min(atOnce, i.limitCores, cpus))
 	if i.throttled {
 		stall -= cpuPeriod // it may be waiting for the next, having had all of this one's quota
 	}
-	return max(stall, 0)
+	return max(stall, 0), i.length - time.Duration(busy)
+}
+
+// A waitCheck tests a sandbox's stalls against what it is doing at each look. Threads that wake together wait for each other,
+// and those waits add up as if they had taken turns behind a neighbour. But a sandbox that is stalled for most of its time
+// has a runnable thread at most looks.
+type waitCheck struct {
+	doubt float64 // how many more looks should have found one than did
+}
+
+// believes takes the fraction of the last interval that seems to have been a stall. Once it doubts a sandbox, it believes only
+// the looks that find it runnable. That is noisy, but on average still covers a real stall.
+func (c *waitCheck) believes(rate float64, isRunnable func() bool) bool {
+	const slack, tooMuchDoubt = 0.1, 3 // so it takes four looks, since a program may just have gone to sleep
+	if rate < slack {
+		return true
+	}
+	if isRunnable() {
+		c.doubt = max(c.doubt+rate-slack-1, 0)
+		return true
+	}
+	c.doubt = min(c.doubt+rate-slack, tooMuchDoubt+1)
+	return c.doubt < tooMuchDoubt
 }
 
 // usableCPUs is how many CPUs some threads could use at once, given how many of them have each affinity.

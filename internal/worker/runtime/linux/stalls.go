@@ -52,6 +52,7 @@ type stallMeter struct {
 	waitRatio             float64       // the highest of late
 	uncounted             time.Duration // of the last interval, which may have ended in a wait that the next will count
 	threads               map[int]threadTimes
+	check                 waitCheck
 }
 
 // A timeout is the worker's copy of one that a helper keeps. Its meter guards it.
@@ -237,14 +238,17 @@ func (m *stallMeter) measure(now time.Time) {
 	interval := cpuInterval{length: length + m.uncounted, used: used - m.used, limitCores: m.limitCores, throttled: throttled, earlierWait: m.waitRatio}
 	m.threads, interval.threads = m.cgroups.threadsSince(m.threads)
 	idle := interval.length - time.Duration(float64(interval.used)/m.limitCores) // a program that computes meanwhile loses nothing to its disk
-	stall := interval.stall()
+	stall, rest := interval.stall()
+	if !m.check.believes(float64(stall)/float64(length), m.cgroups.hasRunnableThread) {
+		stall = 0
+	}
 	stall = max(stall, min(stall+diskStall, idle, length))
 	m.stalled, m.rate = m.stalled+stall, min(float64(stall)/float64(length), 1)
 	m.waitRatio, m.uncounted = max(interval.waitRatio(), m.waitRatio*waitRatioDecay), 0
 	if throttled { // which is no neighbour's doing
 		m.waitRatio = 0
 	} else if stall > 0 {
-		m.uncounted = min(max(idle-stall, 0), lateLook)
+		m.uncounted = min(max(idle-stall, 0), rest, lateLook)
 	}
 	m.lookedAt, m.used = now, used
 }

@@ -31,7 +31,8 @@ func TestOnlyNeighboursMakeAStall(t *testing.T) {
 		"a sleep":                         {cpuInterval{used: 10 * ms, limitCores: 1, threads: threads(1, 8, 10*ms, 0)}, 0},
 	} {
 		test.length = time.Second
-		require.InDelta(t, test.stall, test.cpuInterval.stall(), float64(ms), name)
+		stall, _ := test.cpuInterval.stall()
+		require.InDelta(t, test.stall, stall, float64(ms), name)
 	}
 }
 
@@ -60,4 +61,30 @@ func TestOnlyANeighboursRequestsStallADisk(t *testing.T) {
 	require.Zero(t, new(diskWait).advance(queueTimes{s, 8 * s}, queueTimes{s, 8 * s}), "it is alone")
 	require.Zero(t, new(diskWait).advance(queueTimes{}, queueTimes{s, 8 * s}), "it does not use the disk")
 	require.Equal(t, s*3/8, new(diskWait).advance(queueTimes{s / 2, s}, queueTimes{s, 8 * s}))
+}
+
+func TestThreadsThatCrowdOneCPUAreNotStalledBecauseOthersCouldRunElsewhere(t *testing.T) {
+	const ms = time.Millisecond
+	spinners := slices.Repeat([]busyThread{{threadTimes{ran: 250 * ms, waited: 750 * ms}, unix.CPUSet{1}}}, 4)
+	sleepers := slices.Repeat([]busyThread{{threadTimes{ran: ms / 10}, unix.CPUSet{0xff}}}, 4)
+	interval := cpuInterval{length: time.Second, used: time.Second, limitCores: 4, threads: slices.Concat(spinners, sleepers)}
+	stall, rest := interval.stall()
+	require.InDelta(t, 0, stall, float64(ms))
+	require.Zero(t, rest, "or the next interval would count it as a stall")
+}
+
+func TestASandboxThatIsAsleepAtEachLookIsNotBelievedToBeStalled(t *testing.T) {
+	asleep, runnable := func() bool { return false }, func() bool { return true }
+	var check waitCheck
+	for range 3 {
+		require.True(t, check.believes(1, asleep))
+	}
+	require.False(t, check.believes(1, asleep))
+	require.True(t, check.believes(1, runnable))
+
+	check = waitCheck{}
+	for range 100 {
+		require.True(t, check.believes(0.5, asleep), "it sleeps for the other half")
+		require.True(t, check.believes(0.5, runnable))
+	}
 }
