@@ -42,6 +42,8 @@ The last row shows the price: when contention ends suddenly, a program can get s
 Helpers keep the deadlines, so that they pass while the worker is paused. Having a helper ask the worker at its deadline would undo that. So the worker extends ahead of need, at the last rate, and takes back what was not needed.
 If it was too late, or the stall passed its bound, the sandbox is `lost`. A sandbox that ends within half a second is never looked at, and one that sleeps for an hour is looked at about 70 times, with one read each.
 
+Later [checks](attack-5-verdicts.md) found waits that were counted wrongly, in both directions.
+
 ## Disks
 
 Limiting each scratch disk's traffic would slow a lone sandbox, and needs a figure for the disk's speed. Instead, while a scratch disk has requests in flight, the others' share of the host disk's queue counts as a stall.

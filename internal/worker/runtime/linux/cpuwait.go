@@ -52,8 +52,8 @@ func (i cpuInterval) waitRatio() float64 {
 	return float64(waited) / float64(max(ran, i.used/maxUnseenRatio, 1))
 }
 
-// stall is how much sooner the work would have been done, had no neighbour wanted a CPU. rest is the part of the interval in which
-// the sandbox is not known to have wanted one.
+// stall is how much sooner the work would have been done, had no neighbour wanted a CPU. It is negative for a sandbox that is ahead
+// of its quota. rest is the part of the interval in which the sandbox is not known to have wanted one.
 func (i cpuInterval) stall() (stall, rest time.Duration) {
 	var ran, waited, longest float64
 	demand, wantedOf := map[unix.CPUSet]int{}, map[unix.CPUSet]float64{}
@@ -65,7 +65,7 @@ func (i cpuInterval) stall() (stall, rest time.Duration) {
 	used := float64(i.used)
 	waited += max(used-ran, 0) * max(i.waitRatio(), i.earlierWait)
 	if waited == 0 {
-		return 0, i.length
+		return 0, max(i.length-i.used, 0)
 	}
 	wanted := used + waited
 	cpus := float64(usableCPUs(demand))
@@ -85,11 +85,17 @@ func (i cpuInterval) stall() (stall, rest time.Duration) {
 	for set, theirs := range wantedOf { // threads that crowd their own CPUs gain nothing by another thread's
 		atOnce -= max(theirs/busy-float64(set.Count()), 0)
 	}
-	stall = time.Duration(busy - used/min(atOnce, i.limitCores, cpus))
-	if i.throttled {
-		stall -= cpuPeriod // it may be waiting for the next, having had all of this one's quota
-	}
-	return max(stall, 0), i.length - time.Duration(busy)
+	return time.Duration(busy - used/min(atOnce, i.limitCores, cpus)), i.length - time.Duration(busy)
+}
+
+// A quotaBalance evens out the stalls of a sandbox that is throttled. At any look it may be up to a period ahead of its quota
+// or behind it, so a period is held back, but only once.
+type quotaBalance time.Duration
+
+func (b *quotaBalance) settle(stall time.Duration) time.Duration {
+	sum := max(time.Duration(*b)+stall, -cpuPeriod)
+	*b = quotaBalance(min(sum, cpuPeriod))
+	return max(sum-cpuPeriod, 0)
 }
 
 // A waitCheck tests a sandbox's stalls against what it is doing at each look. Threads that wake together wait for each other,

@@ -25,8 +25,8 @@ const (
 	lookGapPerThread = 100 * time.Microsecond
 	// lateLook is how late a worker on a busy host is expected to be.
 	lateLook = 250 * time.Millisecond
-	// waitRatioDecay is how much of a sandbox's waitRatio is left at the next look.
-	waitRatioDecay = 0.8
+	// recentDecay is how much of a sandbox's waitRatio and recentRate is left at the next look.
+	recentDecay = 0.8
 	// A timeout stands if stalls have taken no more of it than this, or than a tenth.
 	negligibleStall = 100 * time.Millisecond
 )
@@ -45,6 +45,8 @@ type stallMeter struct {
 
 	stalled time.Duration // until lookedAt
 	rate    float64       // the fraction of the last interval that was a stall
+	// recentRate is the highest rate of late. One interval can miss a stall, and a late look must not then lose the sandbox.
+	recentRate float64
 
 	lookedAt, throttledAt time.Time
 	used                  time.Duration
@@ -53,6 +55,7 @@ type stallMeter struct {
 	uncounted             time.Duration // of the last interval, which may have ended in a wait that the next will count
 	threads               map[int]threadTimes
 	check                 waitCheck
+	quota                 quotaBalance
 }
 
 // A timeout is the worker's copy of one that a helper keeps. Its meter guards it.
@@ -189,6 +192,7 @@ func (m *stallMeter) look() {
 	if m.cgroups != nil {
 		now := time.Now()
 		m.measure(now)
+		m.recentRate = max(m.rate, m.recentRate*recentDecay)
 		gap := m.nextGap(now)
 		for _, t := range m.timeouts {
 			if by := m.extension(t, now, gap) - t.extended; by.Abs() >= time.Millisecond {
@@ -208,9 +212,9 @@ func (m *stallMeter) look() {
 
 // extension is what a timeout should have been extended by in all, if the next look is to come after gap.
 func (m *stallMeter) extension(t *timeout, now time.Time, gap time.Duration) time.Duration {
-	stalled := m.during(t, now)
+	stalled := m.during(t, now) + m.uncounted
 	if now.Sub(t.began)-stalled < t.length {
-		stalled += time.Duration(m.rate * float64(gap+lateLook))
+		stalled += time.Duration(m.recentRate * float64(gap+lateLook))
 	}
 	return min(stalled, max(maxStallRatio*t.length, minStallAllowed))
 }
@@ -222,7 +226,7 @@ func (m *stallMeter) measure(now time.Time) {
 		return
 	}
 	diskStall := m.disk.stall()
-	if used == m.used && diskStall == 0 && m.rate == 0 && m.nextGap(now) >= usualLookGap {
+	if used == m.used && diskStall == 0 && m.rate == 0 && m.uncounted == 0 && m.nextGap(now) >= usualLookGap {
 		m.lookedAt = now
 		return
 	}
@@ -230,8 +234,11 @@ func (m *stallMeter) measure(now time.Time) {
 		m.throttles, m.throttledAt = times, now
 	}
 	throttled := now.Sub(m.throttledAt) < 3*cpuPeriod // the kernel counts a period when it ends
-	if used == m.used && diskStall == 0 && !throttled && m.cgroups.hasRunnableThread() {
-		m.rate = 1 // it has had no CPU at all, and the interval goes on until it does
+	isRunnable := sync.OnceValue(m.cgroups.hasRunnableThread)
+	if used == m.used && diskStall == 0 && isRunnable() { // it has had no CPU at all, and the interval goes on until it does
+		if !throttled {
+			m.rate = 1
+		}
 		return
 	}
 	length := now.Sub(m.lookedAt)
@@ -239,16 +246,20 @@ func (m *stallMeter) measure(now time.Time) {
 	m.threads, interval.threads = m.cgroups.threadsSince(m.threads)
 	idle := interval.length - time.Duration(float64(interval.used)/m.limitCores) // a program that computes meanwhile loses nothing to its disk
 	stall, rest := interval.stall()
-	if !m.check.believes(float64(stall)/float64(length), m.cgroups.hasRunnableThread) {
+	if throttled {
+		stall = m.quota.settle(stall)
+	}
+	if stall < 0 || !m.check.believes(float64(stall)/float64(length), isRunnable) {
 		stall = 0
 	}
 	stall = max(stall, min(stall+diskStall, idle, length))
 	m.stalled, m.rate = m.stalled+stall, min(float64(stall)/float64(length), 1)
-	m.waitRatio, m.uncounted = max(interval.waitRatio(), m.waitRatio*waitRatioDecay), 0
+	m.waitRatio, m.uncounted = max(interval.waitRatio(), m.waitRatio*recentDecay), 0
 	if throttled { // which is no neighbour's doing
 		m.waitRatio = 0
-	} else if stall > 0 {
-		m.uncounted = min(max(idle-stall, 0), rest, lateLook)
+	}
+	if rest = min(rest, idle-stall); rest > 0 && isRunnable() {
+		m.uncounted = min(rest, length)
 	}
 	m.lookedAt, m.used = now, used
 }

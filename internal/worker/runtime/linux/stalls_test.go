@@ -38,7 +38,7 @@ func TestOnlyNeighboursMakeAStall(t *testing.T) {
 
 func TestAnExtensionIsBoundedAndATimeoutBeyondItIsNotThePrograms(t *testing.T) {
 	began := time.Now()
-	m, limit := &stallMeter{lookedAt: began, rate: 0.999}, &timeout{length: time.Second, began: began}
+	m, limit := &stallMeter{lookedAt: began, rate: 0.999, recentRate: 0.999}, &timeout{length: time.Second, began: began}
 	at := began.Add(limit.length + minStallAllowed)
 	limit.extended = m.extension(limit, at, usualLookGap)
 	require.Equal(t, minStallAllowed, limit.extended)
@@ -87,4 +87,21 @@ func TestASandboxThatIsAsleepAtEachLookIsNotBelievedToBeStalled(t *testing.T) {
 		require.True(t, check.believes(0.5, asleep), "it sleeps for the other half")
 		require.True(t, check.believes(0.5, runnable))
 	}
+}
+
+func TestAThrottledSandboxLosesOnePeriodOfItsStallsAndNotOneAtEachLook(t *testing.T) {
+	var own, shared quotaBalance
+	var stalled time.Duration
+	for range 10 {
+		require.Zero(t, own.settle(cpuPeriod*9/10)+own.settle(-cpuPeriod*9/10))
+		stalled += shared.settle(cpuPeriod / 2)
+	}
+	require.Equal(t, 4*cpuPeriod, stalled)
+}
+
+func TestATimeoutIsExtendedByAWaitThatIsNotOverAndAheadOfARecentStall(t *testing.T) {
+	began := time.Now()
+	limit, now := &timeout{length: time.Second, began: began}, began.Add(time.Second)
+	m := &stallMeter{lookedAt: now, uncounted: 400 * time.Millisecond, recentRate: 1}
+	require.Equal(t, m.uncounted+minLookGap+lateLook, m.extension(limit, now, minLookGap))
 }
