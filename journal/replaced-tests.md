@@ -577,6 +577,8 @@ No seed, deadline, load or rule has changed. [test-time.md](test-time.md) has th
 - `TestASandboxWhoseForkTheHostRefusesIsLost` sets its limit on the cgroup above all of the worker's sandboxes. They no longer stay in the cgroup to which the test moves the helpers.
 - Rigs that need more sandboxes than cores pass `--cpu-millis`, with at least the value that was the default. The rule of capacity in both judges counts `cpu_request_millis` where a create has one.
 
+A non-author's verdict on the first two: as strict. The bomb has the same limit and assertions, and the refusal still comes from above the sandbox's own limit.
+
 ## Private roots and checked reads
 
 | test | change | a non-author's verdict |
@@ -586,14 +588,16 @@ No seed, deadline, load or rule has changed. [test-time.md](test-time.md) has th
 | `TestAChmodOfACachedImageLosesNothingAndHidesNothing` | It wanted `lost` after damage to a file that the sandbox had already read. It now wants the right bytes, which the kernel still has. `TestSilentDamageLosesItsReaderAndIsFetchedAgain` wants `lost` for the same damage to a file not yet read. | As strict. It still allows no wrong byte. |
 | `worker/images/mounted_test.go` | Deleted with the scrub and the rule on times that it tested. `TestNoDamagedByteIsPassedOn` and `test/images/damage_test.go` take its place. | As strict. Its three cases were ways to miss damage between two looks, and every read is now checked. |
 | `TestAnyRefusalOfAPasswordWithdrawsItsImage` | Its realm is on the registry's own host, since another is now refused. | As strict. No assertion has changed. |
+| `leaveDescriptors`, in the runtime's tests | It takes the lowest of three counts, 20 ms apart. The worker now holds a few descriptors for a moment, five times a second, and one count could leave more free than a test asked for. | As strict. It can only leave fewer. |
+| `leaveDescriptors`, in the runtime's tests | It takes the lowest of three counts, 20 ms apart. The worker now holds a few descriptors for a moment, five times a second, and one count could leave more free than a test asked for. | As strict: the lowest count can only leave fewer free. |
 ## Signals from the host, and pauses of the worker
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `TestAnExitBeforeTheFenceKeepsItsResult`, `TestACommandsLastOutputIsNotDroppedByASlowHost` | They ended a `sleep` with SIGUSR1 from the host, which now loses the sandbox. They send it as the sandbox's own user. No assertion has changed. | |
-| `TestAFailureWhileTheWorkerHeldUpTheNetworkIsNotThePrograms` | Now `TestAnOutcomeWhileTheWorkerHeldUpTheNetworkCannotBeScored`. It wants `frozen_s` of the whole pause where it wanted `lost`, and also of the program that exits with 0, which used to be scored. | |
-| `TestAKillByTheHostIsSeenOnAKernelThatDoesNotDescribeItsTypes` | Removed with the programs that it tested. A worker refuses such a kernel. | |
-| The checker's `effects` | A new fault, `starve`, which excuses nothing. The scenario *worker-starved* is new. | |
+| `TestAnExitBeforeTheFenceKeepsItsResult`, `TestACommandsLastOutputIsNotDroppedByASlowHost` | They ended a `sleep` with SIGUSR1 from the host, which now loses the sandbox. They send it as the sandbox's own user. No assertion has changed. | As strict: only the sender changed, and the host's SIGUSR1 has its own case, which wants `lost`. |
+| `TestAFailureWhileTheWorkerHeldUpTheNetworkIsNotThePrograms` | Now `TestAnOutcomeWhileTheWorkerHeldUpTheNetworkCannotBeScored`. It wants `frozen_s` of the whole pause where it wanted `lost`, and also of the program that exits with 0, which used to be scored. | As strict in what may be scored, and stricter for exit code 0. The promise itself changed, so a caller must now read `frozen_s`. |
+| `TestAKillByTheHostIsSeenOnAKernelThatDoesNotDescribeItsTypes` | Removed with the programs that it tested. A worker refuses such a kernel. | As strict: no worker runs there now without `--allow-untraced`, which gives up that promise. |
+| The checker's `effects` | A new fault, `starve`, which excuses nothing. The scenario *worker-starved* is new. | As strict: its effect is 0, and no other entry changed. |
 
 ## A ledger that restarts without its workers
 
@@ -618,7 +622,7 @@ The independent check and the rig of the known issues run `swarmbox init` when t
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `TestAVerdictDoesNotWaitForASlowDeath` | It froze a killed process and wanted a result, which came after 26 s. That is a death which only the host delays, and its result must now wait. So a process spins on the sandbox's CPU account meanwhile, which makes the death costly. No assertion has changed. `TestAVerdictOutwaitsAnyHost` is new. | |
+| `TestAVerdictDoesNotWaitForASlowDeath` | It froze a killed process and wanted a result, which came after 26 s. That is a death which only the host delays, and its result must now wait. So a process spins on the sandbox's CPU account meanwhile, which makes the death costly. No assertion has changed. `TestAVerdictOutwaitsAnyHost` is new. | As strict. The old case now has the opposite, stricter demand in the new test, and a really costly death keeps its own. |
 - Five tests of `claim` and `claim/witness` expected two unproved disks to be enough after 5 s. Three now require the wait for the third, and two are given an empty third disk.
 
 ## The independent check's S3 server can copy
@@ -657,7 +661,7 @@ The check's runner, who wrote none of the system, made these changes. The 29 old
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `TestAWorkerThatCannotStartIsLeftAloneUntilItCan` | It waited for one create to be accepted by the stalled worker, which was the known issue, and wanted none after that. Now none may be accepted there at all. | |
+| `TestAWorkerThatCannotStartIsLeftAloneUntilItCan` | It waited for one create to be accepted by the stalled worker, which was the known issue, and wanted none after that. Now none may be accepted there at all. | Stricter: none of 30 creates may land there, and the worker must still come back. |
 
 ## A connection without descriptors
 
