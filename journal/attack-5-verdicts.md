@@ -16,6 +16,9 @@ The first rule doubted only after four misses in a row, and did little: on a bus
 The third row had two causes. A throttled sandbox lost a period of its stall at each look, and mending only that gave 0.12 to 0.19 s. The larger cause was that at most 0.25 s of a wait that spanned a look was carried over.
 
 One run of the package's tests lost a busy loop whose worker had extended its timeout too late. Timeouts are now extended ahead at the highest recent rate. That loss did not recur, with or without the change.
+Another, at a load average of 270, gave a sound program `timeout` after about a minute of stall, probably at the bound. A timeout whose extension has reached its bound is now always `lost`.
+
+The independent check found two more. A stop of the whole host for under 0.8 s made a true timeout `lost`. And a small sandbox's peak of memory could read 0, if its cgroup's leftovers were freed meanwhile.
 
 ## Open
 

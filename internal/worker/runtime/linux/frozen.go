@@ -19,6 +19,7 @@ func (p *process) noteFreezesLocked(result *apiv1.Result, before delays) (stopsC
 	}
 	faults, hostFroze := p.standing.traces.account.HostFaults(), !sandbox.Scorable(result.Usage)
 	stopped := faults.AllStops - before.stopped
+	stoppedAlone := stopped - sandbox.Seconds(result.Usage.FrozenS)
 	longest := min(faults.LongestStop, stopped)
 	if p.hasNetwork || p.wasDialled.Load() {
 		longest = max(longest, p.enclosure.awake.longestPauseAfter(before.pauses))
@@ -27,7 +28,7 @@ func (p *process) noteFreezesLocked(result *apiv1.Result, before delays) (stopsC
 		longest = max(longest, hold.length)
 	}
 	result.Usage.FrozenS = max(result.Usage.FrozenS, longest.Round(time.Millisecond).Seconds())
-	return stopped > awakeTick && !hostFroze
+	return stoppedAlone > awakeTick && !hostFroze
 }
 
 // A hold is a long wait of one of a sandbox's connections for something that the host is short of.

@@ -124,3 +124,19 @@ func signalFromInside(t *testing.T, pid int, signal syscall.Signal) {
 	require.NoError(t, err)
 	require.True(t, state.Success())
 }
+
+func TestABriefStopOfTheWholeHostDoesNotExcuseATimeout(t *testing.T) {
+	needTracing(t)
+	t.Parallel()
+	h, mark := enclose(t, linux.Config{}), marker()
+	s := h.Begin(runtimetest.Command("sleep", mark))
+	program := awaitSleepers(t, mark, 1)
+	holder := []int{holderOf(t, mark)}
+	signalAll(holder, syscall.SIGSTOP)
+	signalAll(program, syscall.SIGSTOP)
+	time.Sleep(freeze / 3)
+	signalAll(program, syscall.SIGCONT)
+	signalAll(holder, syscall.SIGCONT)
+	require.NoError(t, s.SetTimeout(freeze))
+	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_timeout, runtime.KilledExitCode)
+}

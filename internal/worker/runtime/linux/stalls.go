@@ -67,6 +67,8 @@ type timeout struct {
 	extended      time.Duration
 }
 
+func (t *timeout) stallAllowed() time.Duration { return max(maxStallRatio*t.length, minStallAllowed) }
+
 // begin is called before the sandbox has a process.
 func (m *stallMeter) begin(b *berth, cpuMillis uint32, used time.Duration, disk *diskWait) {
 	b.mu.Lock()
@@ -162,7 +164,7 @@ func (m *stallMeter) cutShort(t *timeout, at time.Time) bool {
 		return false
 	}
 	had := at.Sub(t.began) - m.during(t, at)
-	return m.during(t, at) > t.extended && had < t.length-max(negligibleStall, t.length/10)
+	return t.extended >= t.stallAllowed() || m.during(t, at) > t.extended && had < t.length-max(negligibleStall, t.length/10)
 }
 
 func (m *stallMeter) nextGap(now time.Time) time.Duration {
@@ -216,7 +218,7 @@ func (m *stallMeter) extension(t *timeout, now time.Time, gap time.Duration) tim
 	if now.Sub(t.began)-stalled < t.length {
 		stalled += time.Duration(m.recentRate * float64(gap+lateLook))
 	}
-	return min(stalled, max(maxStallRatio*t.length, minStallAllowed))
+	return min(stalled, t.stallAllowed())
 }
 
 // measure costs a sandbox that is asleep one read, and two more if it has a scratch disk.

@@ -67,7 +67,7 @@ func (p *process) completeUsage(usage *apiv1.Usage) {
 		usage.CpuS = (used - before.cpu).Seconds()
 	}
 	if peak, err := p.berth.peakBytes(); err == nil && peak > before.peakBytes {
-		usage.PeakMemoryMib = mib(max(peak-before.leftoverBytes, 0))
+		usage.PeakMemoryMib = max(usage.PeakMemoryMib, mib(peak-before.leftoverBytes)) // the leftovers may have been freed since
 	}
 }
 
