@@ -15,9 +15,13 @@ import (
 // Its cluster stays up until the wave's last load is over, so that its teardown disturbs none.
 const lingering = true
 
-// runWave starts the longest scenarios first, so that none is left to run alone at the end.
+// runWave starts the longest scenarios first, so that none is left to run alone at the end. If they run singly it starts the
+// busiest last, since an idle cluster's thousands of cgroups would slow the next.
 func runWave(t *testing.T, name string, wave []scenario, sideBySide int, linger bool) {
 	slices.SortStableFunc(wave, func(a, b scenario) int { return cmp.Compare(b.Length(), a.Length()) })
+	if sideBySide == 1 {
+		slices.SortStableFunc(wave, func(a, b scenario) int { return cmp.Compare(a.peakCreatesPerS(), b.peakCreatesPerS()) })
+	}
 	t.Run(name, func(t *testing.T) {
 		var running, loaded sync.WaitGroup
 		turns, over := make(chan struct{}, sideBySide), make(chan struct{})
@@ -34,6 +38,11 @@ func runWave(t *testing.T, name string, wave []scenario, sideBySide int, linger 
 		close(over)
 		running.Wait()
 	})
+}
+
+func (s scenario) peakCreatesPerS() float64 {
+	peak, _ := s.PeakPhase()
+	return peak.CreatesPerS
 }
 
 // A turn is one scenario's right to load the machine.
