@@ -605,6 +605,9 @@ The simulation's rule that a sound ledger answers every read assumed that the st
 With seed 211, a cell's only worker stopped while its whole ledger was down, and stayed away for 36 s. The rule now excuses a read that was sent when every replica had restarted since the last join or publish
 was committed, and the log had a live incarnation. It takes those times from the simulation's own record, and not from a replica.
 
+**A non-author's verdict.** The excuse is needed, since to answer would be a guess. It was too wide: it counted retired incarnations, for which a ledger does not wait. It now counts only the others.
+It excuses only a refusal, and ends with the first join or publish. A ledger that wrongly kept its own workers out would be excused for as long as that lasted, so other rules must catch that.
+
 The simulation's collector now also lists the store's marks, and cell 0's runs `init`. The *impersonate* fault starts all the cells of its other cluster and founds it, and fails if that cluster was not founded.
 The independent check and the rig of the known issues run `swarmbox init` when they make a cluster. No limit, timing, workload or seed changed.
 ## Reserved disks
@@ -618,12 +621,18 @@ The independent check and the rig of the known issues run `swarmbox init` when t
 | `TestMemoryThatNoCgroupCountsIsLimitedToo`, `TestALeanSandboxIsNotBlamedForItsNeighboursSockets` | Spliced pages are now charged to the sandbox's 32 MiB beside Python itself, where they had 32 MiB apart. So 12 MiB must pass where 24 did, and 32 must fail where 40 did. Unaccepted connections are added. | Stricter about too much, and **looser** about what must fit. That follows the design, and Docker's: the pages now share the limit with the program. `TestOneFileInManySocketsCountsOnce` guards against counting them twice. |
 | `TestPagesThatANeighbourPinsAreNotTheProgramsFault` | Now `TestANeighbourCannotPinTheCachedPagesOfAProgram`: the victim and its command must complete, where they had to be `lost`. The cases in which a program tried to get itself `lost` went with that verdict. | Stricter: a right result in place of `lost`, and the neighbour also strands its copies. No verdict of `lost` is left for the dropped cases to abuse. |
 | `TestCannotGainPrivileges`, `TestCannotReachOtherProcesses`, `root.py` | `ptrace`, `process_vm_readv`, `name_to_handle_at` and raw ICMP are allowed, as under Docker. The tests now require that tracing a helper, `open_by_handle_at` and other raw sockets are refused. | As strict for what is still promised. Attaching to the init and reading its memory are now tried with real arguments, and `tracing.py` tries every new helper. |
+- **A non-author's verdict** on these six: as strict. The second pair is stricter by the clocks' 0.3 s, and `timing_test.go` holds the step from the count to the verdict.
+| `TestMemoryThatNoCgroupCountsIsLimitedToo`, `TestALeanSandboxIsNotBlamedForItsNeighboursSockets` | Spliced pages are now charged to the sandbox's 32 MiB beside Python itself, where they had 32 MiB apart. So 12 MiB must pass where 24 did, and 32 must fail where 40 did. Unaccepted connections are added. | |
+| `TestPagesThatANeighbourPinsAreNotTheProgramsFault` | Now `TestANeighbourCannotPinTheCachedPagesOfAProgram`: the victim and its command must complete, where they had to be `lost`. The cases in which a program tried to get itself `lost` went with that verdict. | |
+| `TestCannotGainPrivileges`, `TestCannotReachOtherProcesses`, `root.py` | `ptrace`, `process_vm_readv`, `name_to_handle_at` and raw ICMP are allowed, as under Docker. The tests now require that tracing a helper, `open_by_handle_at` and other raw sockets are refused. | |
 ## Slow deaths
 
 | test | change | a non-author's verdict |
 |---|---|---|
 | `TestAVerdictDoesNotWaitForASlowDeath` | It froze a killed process and wanted a result, which came after 26 s. That is a death which only the host delays, and its result must now wait. So a process spins on the sandbox's CPU account meanwhile, which makes the death costly. No assertion has changed. `TestAVerdictOutwaitsAnyHost` is new. | As strict. The old case now has the opposite, stricter demand in the new test, and a really costly death keeps its own. |
 - Five tests of `claim` and `claim/witness` expected two unproved disks to be enough after 5 s. Three now require the wait for the third, and two are given an empty third disk.
+| `TestAVerdictDoesNotWaitForASlowDeath` | It froze a killed process and wanted a result, which came after 26 s. That is a death which only the host delays, and its result must now wait. So a process spins on the sandbox's CPU account meanwhile, which makes the death costly. No assertion has changed. `TestAVerdictOutwaitsAnyHost` is new. | |
+- Five tests of `claim` and `claim/witness` expected two unproved disks to be enough after 5 s. Three now require the wait for the third, and two are given an empty third disk. **A non-author's verdict:** stricter, and no other assertion changed.
 
 ## The independent check's S3 server can copy
 
@@ -634,6 +643,7 @@ Collectors now [ask for a copy](marks.md), for which it used to write an empty o
 
 It [now gets 503](losses-that-were-not-noted.md#the-other-way-round) where it read `lost`. The independent judge allows that 503 if the worker's disk was lost during the repair and no result of the sandbox was stored.
 In return it no longer allows a sandbox that read `exited` to read `lost` after a repair.
+**A non-author's verdict:** stricter about answers, since a wrong one is no longer allowed. The new 503 needs both faults, and no stored result.
 
 *Non-author:* **stricter on wrong answers, and wider than it needed to be on 503.** It had never run: the self-test failed, since its clean record still had `exited` and then `lost`.
 It also excused a sandbox whose loss had been noted long before, and one created after its worker's disk was replaced. Both are now breaks. What remains gives up "lost within 15 s" for such sandboxes, which is W27.

@@ -90,10 +90,10 @@ func (c *cell) config() state.Config {
 // disturbed reports whether a fault can still explain a read that fails.
 func (c *cell) disturbed() bool { return c.now < max(c.disturbedUntil, c.network.noisyUntil)+calmAfter }
 
-// lacksItsWorkers reports whether every replica has restarted since the cell last heard a worker, though it has live ones.
+// lacksItsWorkers reports whether every replica has restarted since the cell last heard a worker, though some have not retired.
 // Only they can show that it has not been rolled back, so it must answer no read.
 func (c *cell) lacksItsWorkers() bool {
-	return c.latest.Workers() > 0 && c.heardWorkerAt < slices.Min(c.startedAt[:])
+	return c.heardWorkerAt < slices.Min(c.startedAt[:]) && len(c.latest.Digest().Joined) > 0
 }
 
 func (c *cell) commit(entry []byte) {
