@@ -98,6 +98,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [attack-5-walls.md](attack-5-walls.md) | Breaking what a program sees: a killed init that looked like a clean end, and where the broker differed from the kernel |
 | [attack-5-data.md](attack-5-data.md) | Breaking images, private roots and stored results: four mends, and what held |
 | [attack-5-ledger.md](attack-5-ledger.md) | Breaking lease extensions, restarts, repairs, `init` and dated creates: two mends, and which known issues have none |
+| [attack-5-ledger.md](attack-5-ledger.md) | Breaking lease extensions, restarts, repairs, `init` and dated creates: three mends, and which known issues have none |
 | [attack-5-clients.md](attack-5-clients.md) | Breaking the proxy, the address of `up` and the adapters: what was mended, and three wrong answers that remain |
 | [attack-5-verdicts.md](attack-5-verdicts.md) | Breaking timeouts, freezes and disk requests: stalls were miscounted both ways, and five wrong verdicts remain |
 | [independent-check-5.md](independent-check-5.md) | The check that is kept in `test/independent`, before and after the mends of 0.4.0 |

@@ -6,7 +6,7 @@ Disks were hung by freezing the ledgers' filesystem.
 | tried | what happened |
 |---|---|
 | Disks hung for 35 s, with one worker; for 20 s, with a follower stopped too | `stale` by 4 s, 503 from 14 s, and nothing lost. |
-| Disks hung for 82 s | Fenced at 63 s. `lost` came only 10 s after the disks were back: the first mend below. |
+| Disks hung for 82 s | Fenced at 63 s. `lost` came only 10 s after the disks were back: a mend below. |
 | Disks hung, and the leader stopped | All fenced by 9.5 s, and `lost` from their workers at 15 s. For 10 s after the ledger was back they got 503 again. |
 | A worker cut off, and the leader restarted 51 times in 20 s | `lost` at 10.9 s. |
 | A worker killed, and all replicas restarted in turn, each every 3 to 6 s | `lost` at 10.4 to 12.1 s, as in 0.4.0. |
@@ -22,6 +22,8 @@ No sandbox read `lost` while it ran. These held too, with simulated sandboxes:
 
 ## Mended
 
+- **A leader with a sound disk gave way 3 s after a stall that it had shared.** Its lag was counted without a bound, and forgotten only as fast as it grew. In seed 9 of `TestNoWorkerIsFencedWhenLedgersDisksStall`
+  the disks stalled again just then, so the new leader could not commit, extended nothing, and a worker was fenced. The count now stops at a second. A leader that is really lost as the disks hang still costs the leases.
 - **A fenced sandbox got 503 for as long as its ledger's disks hung**, though its worker knew. Such a ledger answers, with an error for each ID, and workers were asked only when the whole call failed. They are now asked about every retryable error.
   That comes after the wait for a verdict, so that a dead worker delays none: such a read takes 8 s. A 503 can take a second longer.
 - **Errors over HTTP lacked `scheduler_time_us`**, by which their message says to date the retry, and also `object_failing` and `cursor`.

@@ -29,6 +29,9 @@ const (
 	lonelyLimit = 2 * outOfTouchAfter
 	// slowDiskLimit is how long a leader's disk may lag behind those of a majority.
 	slowDiskLimit = 500 * time.Millisecond
+	// slowDiskMemory bounds the lag that counts against a leader, so that it outlives no stall that the others shared. A leader
+	// that gave way for that would leave the lead to one that can extend no lease until it has committed.
+	slowDiskMemory = 2 * slowDiskLimit
 	// quickFor is how long the others' disks must have been quick before a leader gives way to them.
 	// Disks that are all slow take turns to look quick, and each election costs the requests that are under way.
 	quickFor = 3 * time.Second
@@ -243,7 +246,7 @@ func (r *Replica) reasonToGiveWay() string {
 	}
 
 	if ownDurable < l.commit || r.busy() && r.majority(ready) {
-		l.slowDisk += tick
+		l.slowDisk = min(l.slowDisk+tick, slowDiskMemory)
 	} else {
 		l.slowDisk = max(0, l.slowDisk-tick)
 	}
