@@ -3,6 +3,7 @@ package linux
 import (
 	"os"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,6 +30,7 @@ type viewKey struct {
 type keptView struct {
 	namespace *os.File // nil for none
 	madeNs    int64
+	usedAt    time.Time // zero for one that was made ahead, until it is used
 }
 
 func (k *keptViews) begin(slots int, spare spareFiles) {
@@ -43,11 +45,13 @@ func (k *keptViews) find(key viewKey) keptView {
 	if !ok {
 		return keptView{}
 	}
+	view.usedAt = time.Now()
+	k.views[key] = view
 	fd, err := unix.FcntlInt(view.namespace.Fd(), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return keptView{}
 	}
-	return keptView{os.NewFile(uintptr(fd), "view"), view.madeNs}
+	return keptView{namespace: os.NewFile(uintptr(fd), "view"), madeNs: view.madeNs}
 }
 
 func (k *keptViews) keep(key viewKey, view keptView) {
@@ -57,15 +61,23 @@ func (k *keptViews) keep(key viewKey, view keptView) {
 	k.mu.Lock()
 	replaced, ok := k.views[key]
 	if !ok && len(k.views) >= k.limit {
-		for other := range k.views { // any one
-			replaced = k.views[other]
-			delete(k.views, other)
-			break
-		}
+		idlest := k.leastRecentlyUsed()
+		replaced = k.views[idlest]
+		delete(k.views, idlest)
 	}
 	k.views[key] = view
 	k.mu.Unlock()
 	replaced.namespace.Close()
+}
+
+// leastRecentlyUsed is called with mu held.
+func (k *keptViews) leastRecentlyUsed() (found viewKey) {
+	for key, view := range k.views {
+		if found.root == nil || view.usedAt.Before(k.views[found].usedAt) {
+			found = key
+		}
+	}
+	return found
 }
 
 // close is called once no sandbox is left.

@@ -258,7 +258,7 @@ func (p *process) awaitStart(q *request, socketCount int) (started frame, socket
 	for ; err == nil && f.kind != frameOK; f, err = p.init.receive() {
 		switch {
 		case f.kind == frameView:
-			p.enclosure.views.keep(p.viewKey(), keptView{f.file, f.value})
+			p.enclosure.views.keep(p.viewKey(), keptView{f.file, f.value, time.Now()})
 		case f.kind == frameWatchedMounts:
 			p.root.takeMounts(f.body)
 		case f.file == nil:

@@ -158,7 +158,7 @@ func (e *enclosure) makeViews() {
 			if answer.file == nil {
 				return
 			}
-			e.views.keep(key, keptView{answer.file, answer.value})
+			e.views.keep(key, keptView{namespace: answer.file, madeNs: answer.value})
 		}
 	}
 }

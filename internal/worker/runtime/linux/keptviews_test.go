@@ -1,0 +1,33 @@
+package linux
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTheViewsOfARootThatNobodyUsesMakeWayFirst(t *testing.T) {
+	const berths = 20
+	kept, busy, unused := keptViews{limit: 2 * berths, views: map[viewKey]keptView{}}, &root{}, &root{}
+	defer kept.close()
+	keep := func(r *root, berth int, usedAt time.Time) {
+		file, err := os.Open(os.DevNull)
+		require.NoError(t, err)
+		kept.keep(viewKey{r, fmt.Sprint(berth)}, keptView{namespace: file, usedAt: usedAt})
+	}
+	for berth := range berths {
+		keep(busy, berth, time.Time{})
+		keep(unused, berth, time.Time{})
+		require.NoError(t, kept.find(viewKey{busy, fmt.Sprint(berth)}).namespace.Close())
+	}
+	for berth := range berths {
+		keep(busy, berths+berth, time.Now())
+	}
+	require.Len(t, kept.views, kept.limit)
+	for key := range kept.views {
+		require.Same(t, busy, key.root)
+	}
+}
