@@ -28,7 +28,7 @@ The first version made the overlays for every start. On 32 quiet cores the highe
 - Each overlay, bind and cgroup mount takes the host's mount lock. So a view, with its berth's cgroups, is now kept as a mount namespace for that berth's next sandbox, which only copies it.
   An overlay caches names, even missing ones, so a kept view would show an old root. A remount empties that cache. What a mount itself pins is checked by its time, and the view is made anew if that has changed.
 
-A berth's first sandbox still pays for the mounts, and for one more copy of the namespace.
+A berth's first sandbox still pays for the mounts, and for one more copy of the namespace, unless its view was [made ahead](cost-of-right-answers.md).
 
 ## Changes
 

@@ -1,0 +1,53 @@
+# What right answers cost a start
+
+**The problem.** On a quiet machine of 32 cores, 0.4.0 takes 3,000 single creates a second with no image, at 4.7 ms of CPU each. With private roots, `/sys`, usage, stalls and
+brokers it started 2,034 to 2,474, at 6.6 to 7.6 ms, and refused the rest. The load is 32 workers of 250 slots, lives of 0.1 to 0.9 s and a named root, for 10 s.
+
+## The cause
+
+Starts queued for the host's mount lock. On a busy machine, at 1,500 a second, each slept about 140 ms there, and under 4 ms for anything else, apart from the making and removal of cgroups.
+A start in a kept view takes that lock about as often as 0.4.0 did. But a berth's first start builds its view, which takes it about twenty times more.
+The pool went round its berths in turn, so the first 8,000 starts were all first starts, though only 1,500 sandboxes were live.
+
+## What each change gains
+
+Three runs of each, at 3,000 a second. The rows of one comparison were run in turns.
+
+| comparison | | started a second | ms of CPU | kept every rule |
+|---|---|---|---|---|
+| 1, on a machine whose hypervisor often kept its CPUs waiting | neither | 1,483, 1,035, 1,212 | 9.8, 11.6, 10.1 | 0 |
+| | only keeping to used berths | 2,490, 1,664, 1,762 | 7.1, 8.4, 8.2 | 0 |
+| 2 | only making views ahead, and dropping the idlest | 2,474, 2,546, 2,608 | 7.7, 7.3, 7.2 | 0 |
+| | all three | 2,959, 2,882, 2,961 | 6.5, 6.7, 6.4 | **2** |
+| 3 | 0.4.0 | 2,963, 2,964, 2,964 | 4.6, 4.7, 4.7 | 3 |
+| | used berths, and views made ahead | 2,959, 2,954, 2,962 | 6.1, 6.2, 6.2 | **3** |
+
+- **The pool keeps to berths that have been used**, once they have rested for 250 ms. A load then builds about as many views as it has sandboxes. Alone that is not enough, since a launch still builds one in each start.
+- **Views are made ahead**, one for each spare berth, shared equally among the roots. Alone that is not enough either, since the pool soon passes them. Those 32 workers take a few seconds longer to join.
+  Their overlays also replace half of the placeholder superblocks. A view of every root for every spare was not built: it multiplies the host's superblocks, which cost every memory cgroup.
+- **The view that has been idle longest is dropped**, where any one was. In a profile, views of the unused default root pushed out those in use. Its own gain was not measured.
+
+**One run in six still failed**, so 3,000 is near this machine's ceiling, where 0.4.0's was 4,300. The likely cause is that a short delay raises the live sandboxes past the 140 views that each worker has of the root. That was not shown.
+
+## Where the other 1.5 ms goes
+
+From one profile of each version, at about 700 a second on a busy machine, so these are rough. None was changed.
+
+| | µs more for each start |
+|---|---|
+| 16 mounts to copy and free, where there were 4 | 160 |
+| the remount, the checks of a kept view, and paths through overlays | 190 |
+| reading usage, and opening two more cgroups | 140 |
+| a look for stalls, in each sandbox that lives for half a second | 100 |
+| compiling a larger seal, and its listener | 130 |
+| reading the root's events | 70 |
+| the BPF program at each system call's return | about 10 |
+
+No one of them is worth a risk. Unmounting what a view covers, or opening cgroups from a worker's own directory, would each save about 60 µs by that profile.
+The large saving is an init that stays, with its mount namespace.
+
+## Wrong guesses
+
+- That the BPF program or the two more cgroups were the cause. They are small.
+- That admission refused while there was room. The host was really behind, and admission was left as it is. Whether it makes a short delay worse was not tested.
+- That per-process `perf` would show it. It stops at a process's exit, where mounts are freed, and shows no sleep on a lock.
