@@ -53,6 +53,9 @@ type turn struct {
 	output   bytes.Buffer
 }
 
+// stopping has clusters stop one at a time. Together their workers would be killed before they had removed their cgroups.
+var stopping sync.Mutex
+
 // runBench returns all that the command printed.
 func (u *turn) runBench(command []string) ([]byte, error) {
 	cmd := exec.Command(command[0], command[1:]...)
@@ -64,9 +67,14 @@ func (u *turn) runBench(command []string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	exited := make(chan struct{})
+	defer close(exited)
 	go func() {
 		<-u.waveOver
+		stopping.Lock()
+		defer stopping.Unlock()
 		_ = stdin.Close()
+		<-exited
 	}()
 	err = cmd.Run()
 	return u.output.Bytes(), err
