@@ -301,7 +301,7 @@ func TestTheWorkersOfAClusterKnowThatTheyShareADisk(t *testing.T) {
 
 func TestANewWorkerHasViewsOfEachRootBeforeItsFirstStart(t *testing.T) {
 	t.Parallel()
-	opened, err := Open(Config{Dir: t.TempDir(), Slots: 4, Roots: map[string]string{"empty": t.TempDir()}, AllowNoLimits: true, AllowUntraced: true})
+	opened, err := Open(Config{Dir: t.TempDir(), Slots: 4, Spares: 4, Roots: map[string]string{"empty": t.TempDir()}, AllowNoLimits: true, AllowUntraced: true})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, opened.Close()) }()
 	r := opened.(*linuxRuntime)

@@ -11,14 +11,21 @@ import (
 // Kept views may take this fraction of the descriptors that the slots leave.
 const keptViewsFraction = 16
 
+// A view has several superblocks, and the kernel walks all of the host's for each memory cgroup that is removed, under
+// a lock that every start needs. So a view is dropped once it has been unused for this long.
+const viewIdleFor = 5 * time.Second
+
 // keptViews are views that outlive their sandboxes. Mounting one takes a lock of the whole host many times, so the next
 // sandbox in that berth and root gets a copy of the same one. It holds nothing of the last: locks end with their processes, and its init
 // empties its caches. See take_view in helper/src/private.c.
 type keptViews struct {
 	limit int
+	// ahead is how many the operator has asked to have ready. So many are kept however idle they are.
+	ahead int
 
-	mu    sync.Mutex
-	views map[viewKey]keptView
+	mu       sync.Mutex
+	views    map[viewKey]keptView
+	sweeping bool // a call of dropIdle is due
 }
 
 // A view has its berth's cgroups under /sys.
@@ -33,8 +40,9 @@ type keptView struct {
 	usedAt    time.Time // zero for one that was made ahead, until it is used
 }
 
-func (k *keptViews) begin(slots int, spare spareFiles) {
+func (k *keptViews) begin(slots, ahead int, spare spareFiles) {
 	k.limit, k.views = min(berthsFor(slots), int(spare)/keptViewsFraction), map[viewKey]keptView{}
+	k.ahead = min(ahead, k.limit)
 }
 
 // find returns a view whose namespace the caller must close. It is only a saving, so it returns none if it cannot.
@@ -66,8 +74,34 @@ func (k *keptViews) keep(key viewKey, view keptView) {
 		delete(k.views, idlest)
 	}
 	k.views[key] = view
+	k.sweepLater()
 	k.mu.Unlock()
 	replaced.namespace.Close()
+}
+
+// sweepLater is called with mu held.
+func (k *keptViews) sweepLater() {
+	if !k.sweeping && len(k.views) > k.ahead {
+		k.sweeping = true
+		time.AfterFunc(viewIdleFor, func() { k.dropIdle(time.Now()) })
+	}
+}
+
+func (k *keptViews) dropIdle(now time.Time) {
+	var idle []*os.File
+	k.mu.Lock()
+	for key, view := range k.views {
+		if len(k.views) > k.ahead && now.Sub(view.usedAt) >= viewIdleFor {
+			idle = append(idle, view.namespace)
+			delete(k.views, key)
+		}
+	}
+	k.sweeping = false
+	k.sweepLater()
+	k.mu.Unlock()
+	for _, namespace := range idle {
+		namespace.Close()
+	}
 }
 
 // leastRecentlyUsed is called with mu held.

@@ -1,33 +1,27 @@
 package linux
 
 import (
-	"fmt"
 	"os"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestTheViewsOfARootThatNobodyUsesMakeWayFirst(t *testing.T) {
-	const berths = 20
-	kept, busy, unused := keptViews{limit: 2 * berths, views: map[viewKey]keptView{}}, &root{}, &root{}
-	defer kept.close()
-	keep := func(r *root, berth int, usedAt time.Time) {
+func TestIdleViewsAreDroppedButForThoseAskedFor(t *testing.T) {
+	var k keptViews
+	k.begin(10, 1, 1000)
+	defer k.close()
+	now := time.Now()
+	for berth, idleFor := range []time.Duration{0, 0, viewIdleFor, time.Hour} {
 		file, err := os.Open(os.DevNull)
 		require.NoError(t, err)
-		kept.keep(viewKey{r, fmt.Sprint(berth)}, keptView{namespace: file, usedAt: usedAt})
+		k.keep(viewKey{berth: strconv.Itoa(berth)}, keptView{namespace: file, usedAt: now.Add(-idleFor)})
 	}
-	for berth := range berths {
-		keep(busy, berth, time.Time{})
-		keep(unused, berth, time.Time{})
-		require.NoError(t, kept.find(viewKey{busy, fmt.Sprint(berth)}).namespace.Close())
-	}
-	for berth := range berths {
-		keep(busy, berths+berth, time.Now())
-	}
-	require.Len(t, kept.views, kept.limit)
-	for key := range kept.views {
-		require.Same(t, busy, key.root)
-	}
+	k.dropIdle(now)
+	require.Len(t, k.views, 2)
+	require.Contains(t, k.views, viewKey{berth: "0"})
+	k.dropIdle(now.Add(time.Hour))
+	require.Len(t, k.views, 1)
 }

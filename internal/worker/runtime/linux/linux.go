@@ -162,7 +162,7 @@ func (r *linuxRuntime) open(config Config) (err error) {
 		return err
 	}
 	r.berths, r.networks = newBerthPool(config.Slots, cgroups, r.dock), make(chan *os.File, config.Slots)
-	r.views.begin(config.Slots, r.spareFiles)
+	r.views.begin(config.Slots, config.Spares, r.spareFiles)
 	r.undo = append(r.undo, r.berths.close, r.closeNetworks, r.views.close)
 	if cgroups != nil {
 		r.berths.alarm, err = newMemoryAlarm(cgroups)

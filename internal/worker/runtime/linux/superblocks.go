@@ -10,7 +10,7 @@ import "golang.org/x/sys/unix"
 // so that the tables grow now. They are held until the first start, so that a host's workers add up
 // whenever each began. It is only a saving, so it stops at the first failure.
 func (r *linuxRuntime) holdSuperblocks() (release func()) {
-	perSandbox := 3 // its scratch space, its /proc and the message queues of its ipc namespace; makeViews makes its overlays
+	perSandbox := 3 // its scratch space, its /proc and the message queues of its ipc namespace
 	if r.lean {
 		perSandbox = 1
 	}
