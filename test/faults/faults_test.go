@@ -104,9 +104,9 @@ func TestScenarios(t *testing.T) {
 		}
 	}
 	// make test runs the simulation beside the first of these.
-	runWave(t, "outage", waves["outage"], min(*atOnce, outagesAtOnce), lingering)
-	runWave(t, "steady", waves["steady"], *atOnce, !lingering)
-	runWave(t, "heavy", waves["heavy"], 1, lingering)
+	runWave(t, "outage", waves["outage"], min(*atOnce, outagesAtOnce))
+	runWave(t, "steady", waves["steady"], *atOnce)
+	runWave(t, "heavy", waves["heavy"], 1)
 }
 
 // waveOf says which scenarios may share the machine. Clusters on one kernel hold up each other's
@@ -129,6 +129,8 @@ func waveOf(w *workload.Workload) string {
 func run(t *testing.T, path string, w *workload.Workload, turn *turn) {
 	if strings.HasPrefix(w.Name, "trainers-") {
 		runTrainers(t, w)
+		turn.end()
+		<-turn.roundOver
 		return
 	}
 	dir, out := clustertest.Dir(t), t.TempDir()

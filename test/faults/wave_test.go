@@ -11,33 +11,41 @@ import (
 	"github.com/swarmbox/swarmbox/internal/lab/bench"
 )
 
-// In a lingering wave a scenario gives up its turn when its cluster falls idle, about 15 s before its checks end.
-// Its cluster stays up until the wave's last load is over, so that its teardown disturbs none.
-const lingering = true
+// A scenario gives up its turn when its cluster falls idle, about 15 s before its checks end. Its cluster stays up until the
+// last load of its round is over, since a cluster that stops holds up every start on the machine.
+
+// scenariosInARound bounds the clusters that are up at once. Their cgroups slow the making and removal of all others.
+const scenariosInARound = 16
 
 // runWave starts the longest scenarios first, so that none is left to run alone at the end. If they run singly it starts the
 // busiest last, since an idle cluster's thousands of cgroups would slow the next.
-func runWave(t *testing.T, name string, wave []scenario, sideBySide int, linger bool) {
+func runWave(t *testing.T, name string, wave []scenario, sideBySide int) {
 	slices.SortStableFunc(wave, func(a, b scenario) int { return cmp.Compare(b.Length(), a.Length()) })
 	if sideBySide == 1 {
 		slices.SortStableFunc(wave, func(a, b scenario) int { return cmp.Compare(a.peakCreatesPerS(), b.peakCreatesPerS()) })
 	}
 	t.Run(name, func(t *testing.T) {
-		var running, loaded sync.WaitGroup
-		turns, over := make(chan struct{}, sideBySide), make(chan struct{})
-		for _, s := range wave {
-			turns <- struct{}{}
-			loaded.Add(1)
-			turn := &turn{linger: linger, waveOver: over, end: sync.OnceFunc(func() { <-turns; loaded.Done() })}
-			running.Go(func() {
-				defer turn.end()
-				t.Run(s.Name, func(t *testing.T) { run(t, s.path, s.Workload, turn) })
-			})
+		for round := range slices.Chunk(wave, max(scenariosInARound, sideBySide)) {
+			runRound(t, round, sideBySide)
 		}
-		loaded.Wait()
-		close(over)
-		running.Wait()
 	})
+}
+
+func runRound(t *testing.T, round []scenario, sideBySide int) {
+	var running, loaded sync.WaitGroup
+	turns, over := make(chan struct{}, sideBySide), make(chan struct{})
+	for _, s := range round {
+		turns <- struct{}{}
+		loaded.Add(1)
+		turn := &turn{roundOver: over, end: sync.OnceFunc(func() { <-turns; loaded.Done() })}
+		running.Go(func() {
+			defer turn.end()
+			t.Run(s.Name, func(t *testing.T) { run(t, s.path, s.Workload, turn) })
+		})
+	}
+	loaded.Wait()
+	close(over)
+	running.Wait()
 }
 
 func (s scenario) peakCreatesPerS() float64 {
@@ -47,21 +55,17 @@ func (s scenario) peakCreatesPerS() float64 {
 
 // A turn is one scenario's right to load the machine.
 type turn struct {
-	linger   bool
-	end      func()
-	waveOver <-chan struct{}
-	output   bytes.Buffer
+	end       func()
+	roundOver <-chan struct{}
+	output    bytes.Buffer
 }
 
-// stopping has clusters stop one at a time. Together their workers would be killed before they had removed their cgroups.
-var stopping sync.Mutex
+// stopping has a few clusters stop at a time. All together, their workers would be killed before they had removed their cgroups.
+var stopping = make(chan struct{}, 4)
 
 // runBench returns all that the command printed.
 func (u *turn) runBench(command []string) ([]byte, error) {
 	cmd := exec.Command(command[0], command[1:]...)
-	if !u.linger {
-		return cmd.CombinedOutput()
-	}
 	cmd.Args, cmd.Stdout, cmd.Stderr = append(cmd.Args, "--linger"), u, u
 	stdin, err := cmd.StdinPipe()
 	if err != nil {
@@ -70,9 +74,9 @@ func (u *turn) runBench(command []string) ([]byte, error) {
 	exited := make(chan struct{})
 	defer close(exited)
 	go func() {
-		<-u.waveOver
-		stopping.Lock()
-		defer stopping.Unlock()
+		<-u.roundOver
+		stopping <- struct{}{}
+		defer func() { <-stopping }()
 		_ = stdin.Close()
 		<-exited
 	}()
