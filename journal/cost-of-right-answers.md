@@ -51,3 +51,24 @@ The large saving is an init that stays, with its mount namespace.
 - That the BPF program or the two more cgroups were the cause. They are small.
 - That admission refused while there was room. The host was really behind, and admission was left as it is. Whether it makes a short delay worse was not tested.
 - That per-process `perf` would show it. It stops at a process's exit, where mounts are freed, and shows no sleep on a lock.
+
+## What the fault suite then showed
+
+Both were found on a quiet machine, after all the above had landed.
+
+**Views made ahead held up neighbours.** 9 of 43 steady scenarios refused creates while other clusters stopped. Removing a memory cgroup walks every superblock of the host under the cgroup lock
+(`memcg_reparent_list_lrus`), and each idle view has three. With views made ahead only under `--spare-slots`, and dropped after 5 idle seconds, 1 of 43 failed.
+A stopping worker also has four hierarchies to clear where it had two, so more of them were killed before they had finished.
+
+***slow-not-busy* could not start its 1,700 a second** with 5,000 live. Each row is one run, and has the changes above it.
+
+| | refused, of about 57,000 |
+|---|---|
+| 0.4.0 | 0 |
+| the mends | 3,563 and 2,711 |
+| views ahead only for named roots, and a burst that is being worked off does not make a host slow | 2,581, and about 7,500 with debugging output |
+| a view's three staging mounts are detached, and a named root with no `sys` gets none | 0 |
+
+The host started only 1,400 to 1,700 a second, and its helpers queued in `put_mnt_ns` and `do_lock_mount`. That cost goes by the number of mounts, which the last row cuts from 21 to 10 for the bench's root.
+**The bench's root has no `sys`, so its figures do not show what the default root costs**, which keeps those eight mounts. An init that keeps its mount namespace would remove the copy for all roots.
+I first guessed at admission, and then at views being built during the load. Neither was the cause.

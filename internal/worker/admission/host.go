@@ -110,7 +110,8 @@ func (h Host) isSlow(now time.Time, c census) bool {
 		h.Starts.slowAt.Store(h.tickAt(now))
 		return true
 	}
-	return wasSlow || c.justDone > 0 && many(c.lagging, c.done)
+	// A sound host that is working off a burst has finished more lately than it has left.
+	return wasSlow || c.justDone > 0 && many(c.lagging, c.done) && c.lagging > c.done
 }
 
 // Idle reports whether no start is waiting, and none has ended for idleAfter.

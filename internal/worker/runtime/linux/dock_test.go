@@ -299,9 +299,9 @@ func TestTheWorkersOfAClusterKnowThatTheyShareADisk(t *testing.T) {
 	require.NotEqual(t, one.host.Row, other.host.Row)
 }
 
-func TestANewWorkerHasViewsOfEachRootBeforeItsFirstStart(t *testing.T) {
+func TestANewWorkerHasViewsOfEachNamedRootBeforeItsFirstStart(t *testing.T) {
 	t.Parallel()
-	opened, err := Open(Config{Dir: t.TempDir(), Slots: 4, Spares: 4, Roots: map[string]string{"empty": t.TempDir()}, AllowNoLimits: true, AllowUntraced: true})
+	opened, err := Open(Config{Dir: t.TempDir(), Slots: 4, Spares: 4, Roots: map[string]string{"a": t.TempDir(), "b": t.TempDir()}, AllowNoLimits: true, AllowUntraced: true})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, opened.Close()) }()
 	r := opened.(*linuxRuntime)
@@ -312,7 +312,7 @@ func TestANewWorkerHasViewsOfEachRootBeforeItsFirstStart(t *testing.T) {
 	first := r.berths.choose(defaultLimits.quotaMillis)
 	defer r.berths.give(first)
 	require.Len(t, r.views.views, 4)
-	for _, root := range r.roots {
-		require.Contains(t, r.views.views, viewKey{root, first.cgroups.berthName()})
+	for _, name := range []string{"a", "b"} {
+		require.Contains(t, r.views.views, viewKey{r.roots[name], first.cgroups.berthName()})
 	}
 }

@@ -178,6 +178,7 @@ func (q *request) views(roots []*root, owner int64) {
 	q.number(owner)
 	q.text(viewOptions())
 	for _, r := range roots {
+		q.flag(!r.lacksSys)
 		q.number(int64(len(r.view)))
 		for _, s := range r.view {
 			q.flag(s.isOverlay)

@@ -19,6 +19,8 @@ const stageName = "stage"
 // A root has a recipe for its read-only template, which the spawner builds once, and one that an
 // init follows for a writable copy.
 type root struct {
+	// lacksSys says that a named root has no such directory. Its view then has an empty one, and a third as many mounts.
+	lacksSys           bool
 	number             int // among the spawner's templates
 	template, writable recipe
 	sweep              sweep
@@ -131,7 +133,7 @@ func namedRoot(stage, dir string) (*root, error) {
 	writable.addOwnDirectories()
 	writable.add(stepTmpfs, "/dev", "mode=755,size=4k,nr_inodes=64")
 	writable.addDevices()
-	return &root{template: template, writable: writable}, nil
+	return &root{template: template, writable: writable, lacksSys: !isDirectory(dir + "/sys")}, nil
 }
 
 func (r *recipe) add(kind stepKind, at, argument string) {

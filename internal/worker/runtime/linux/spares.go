@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"sync"
 	"time"
@@ -142,15 +143,19 @@ func (e *enclosure) makeNetwork() *os.File {
 	return e.askInit(q).file
 }
 
-// makeViews makes a view for each of --spare-slots. The roots share them equally, each in the berths that are taken first.
+// makeViews makes a view for each of --spare-slots. The named roots, if any, share them equally, each in the berths that are taken first.
 // It lets one host launch 3,000 a second and not 2,000. It is off by default, since thousands of idle views make any worker that
 // stops hold up its neighbours' starts. Set that flag on a host that launches thousands at once. See journal/cost-of-right-answers.md.
 func (e *enclosure) makeViews() {
 	if e.roots[""].view == nil {
 		return
 	}
-	for number := range min(e.views.ahead/len(e.roots), e.berths.freeCount()) {
-		for _, root := range e.roots {
+	roots := maps.Clone(e.roots)
+	if len(roots) > 1 { // an operator who names roots means to use them
+		delete(roots, "")
+	}
+	for number := range min(e.views.ahead/len(roots), e.berths.freeCount()) {
+		for _, root := range roots {
 			key, q := viewKey{root, e.berths.cgroups.child(number).berthName()}, newRequest()
 			q.number(forView)
 			q.number(int64(root.number))

@@ -39,6 +39,7 @@ enum { LEASE_FD = 3, SPAWN_FD, FIRST_LOCK_FD, LAST_LOCK_FD, EXECUTABLE_FD };
 // The socket of this process: each of the spawner, an init and a visitor has its own.
 extern int channel;
 
+enum { UMOUNT_DETACH = 2 };
 enum { MAX_PASSED_FDS = 12 };
 
 // A request is a sequence of numbers and strings, and the descriptors that came with it.

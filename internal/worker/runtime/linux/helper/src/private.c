@@ -11,6 +11,7 @@ struct view_step {
 };
 
 static struct view {
+    bool has_sys;
     int step_count;
     struct view_step *steps;
 } *views; // for each root
@@ -64,6 +65,7 @@ int prepare_views(struct request *setup) {
     int host = must(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC), "open the mount namespace");
     for (int root = 0; root < count; root++) {
         struct view *view = &views[root];
+        view->has_sys = take_number(setup);
         view->step_count = take_number(setup);
         view->steps = grow(NULL, view->step_count * sizeof *view->steps);
         // Each is tried now, so that a root which no overlay can show stops the worker and not its sandboxes.
@@ -133,7 +135,7 @@ static bool is_current(const struct view *view, int64_t made_ns) {
         bool is_inside = strncmp(step->target, root, strlen(root)) == 0;
         if (is_inside && !is_current_at(path_of(view, step), step->is_watched, made_ns)) return false;
     }
-    return sys_has_its_cgroups();
+    return !view->has_sys || sys_has_its_cgroups();
 }
 
 void take_view(int root, const char *berth, struct request *request) {
@@ -145,7 +147,7 @@ void take_view(int root, const char *berth, struct request *request) {
     if (kept < 0 || !is_current(view, made_ns)) {
         if (kept >= 0) close(kept);
         made_ns = now_us(CLOCK_REALTIME) * 1000;
-        clone_sys(berth, false);
+        if (view->has_sys) clone_sys(berth, false);
         enter_template(root);
         must(unshare(CLONE_NEWNS), "make a mount namespace");
         kept = must(openat(proc, "self/ns/mnt", O_RDONLY | O_CLOEXEC), "open the mount namespace");
@@ -153,8 +155,14 @@ void take_view(int root, const char *berth, struct request *request) {
         bool is_whole = true; // or else it is not kept, since what has left the host may come back
         for (int i = 0; i < view->step_count; i++) is_whole &= follow(&view->steps[i]);
         must(chdir(view->steps[0].target), "enter the root");
-        must(mount_on("sys", "/sys", NULL, MS_MOVE, NULL), "move /sys");
+        must(view->has_sys ? mount_on("sys", "/sys", NULL, MS_MOVE, NULL) : syscall(SYS_umount2, "/sys", UMOUNT_DETACH), "move /sys");
+        // Each start copies every mount that is left here, under a lock of the whole host.
+        int staging = must(open("..", O_PATH | O_CLOEXEC), "open the view's parts");
         cover_root(".");
+        must(fchdir(staging), "find the view's parts");
+        must(syscall(SYS_umount2, ".", UMOUNT_DETACH), "detach the view's parts");
+        close(staging);
+        must(chdir("/"), "enter the root");
         if (is_whole) send_parts(FRAME_VIEW, made_ns, NULL, 0, kept);
     }
     close(kept);

@@ -4,7 +4,7 @@
 #include <sys/sendfile.h>
 
 enum step { END, DIRECTORY, SYMLINK, TEXT, BIND, DEVICE, TMPFS, OVERLAY, COPY };
-enum { UMOUNT_DETACH = 2, BYTES_PER_INODE = 4096 };
+enum { BYTES_PER_INODE = 4096 };
 
 int mount_on(const char *target, const char *source, const char *type, long flags,
              const char *data) {
