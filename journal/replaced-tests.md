@@ -607,6 +607,7 @@ was committed, and the log had a live incarnation. It takes those times from the
 
 **A non-author's verdict.** The excuse is needed, since to answer would be a guess. It was too wide: it counted retired incarnations, for which a ledger does not wait. It now counts only the others.
 It excuses only a refusal, and ends with the first join or publish. A ledger that wrongly kept its own workers out would be excused for as long as that lasted, so other rules must catch that.
+*A second non-author, on that narrowing:* stricter, by reading. The condition on times is the same, and the incarnations that serve are some of those that are live, so it excuses nothing new.
 
 The simulation's collector now also lists the store's marks, and cell 0's runs `init`. The *impersonate* fault starts all the cells of its other cluster and founds it, and fails if that cluster was not founded.
 The independent check and the rig of the known issues run `swarmbox init` when they make a cluster. No limit, timing, workload or seed changed.
@@ -622,16 +623,11 @@ The independent check and the rig of the known issues run `swarmbox init` when t
 | `TestPagesThatANeighbourPinsAreNotTheProgramsFault` | Now `TestANeighbourCannotPinTheCachedPagesOfAProgram`: the victim and its command must complete, where they had to be `lost`. The cases in which a program tried to get itself `lost` went with that verdict. | Stricter: a right result in place of `lost`, and the neighbour also strands its copies. No verdict of `lost` is left for the dropped cases to abuse. |
 | `TestCannotGainPrivileges`, `TestCannotReachOtherProcesses`, `root.py` | `ptrace`, `process_vm_readv`, `name_to_handle_at` and raw ICMP are allowed, as under Docker. The tests now require that tracing a helper, `open_by_handle_at` and other raw sockets are refused. | As strict for what is still promised. Attaching to the init and reading its memory are now tried with real arguments, and `tracing.py` tries every new helper. |
 - **A non-author's verdict** on these six: as strict. The second pair is stricter by the clocks' 0.3 s, and `timing_test.go` holds the step from the count to the verdict.
-| `TestMemoryThatNoCgroupCountsIsLimitedToo`, `TestALeanSandboxIsNotBlamedForItsNeighboursSockets` | Spliced pages are now charged to the sandbox's 32 MiB beside Python itself, where they had 32 MiB apart. So 12 MiB must pass where 24 did, and 32 must fail where 40 did. Unaccepted connections are added. | |
-| `TestPagesThatANeighbourPinsAreNotTheProgramsFault` | Now `TestANeighbourCannotPinTheCachedPagesOfAProgram`: the victim and its command must complete, where they had to be `lost`. The cases in which a program tried to get itself `lost` went with that verdict. | |
-| `TestCannotGainPrivileges`, `TestCannotReachOtherProcesses`, `root.py` | `ptrace`, `process_vm_readv`, `name_to_handle_at` and raw ICMP are allowed, as under Docker. The tests now require that tracing a helper, `open_by_handle_at` and other raw sockets are refused. | |
 ## Slow deaths
 
 | test | change | a non-author's verdict |
 |---|---|---|
 | `TestAVerdictDoesNotWaitForASlowDeath` | It froze a killed process and wanted a result, which came after 26 s. That is a death which only the host delays, and its result must now wait. So a process spins on the sandbox's CPU account meanwhile, which makes the death costly. No assertion has changed. `TestAVerdictOutwaitsAnyHost` is new. | As strict. The old case now has the opposite, stricter demand in the new test, and a really costly death keeps its own. |
-- Five tests of `claim` and `claim/witness` expected two unproved disks to be enough after 5 s. Three now require the wait for the third, and two are given an empty third disk.
-| `TestAVerdictDoesNotWaitForASlowDeath` | It froze a killed process and wanted a result, which came after 26 s. That is a death which only the host delays, and its result must now wait. So a process spins on the sandbox's CPU account meanwhile, which makes the death costly. No assertion has changed. `TestAVerdictOutwaitsAnyHost` is new. | |
 - Five tests of `claim` and `claim/witness` expected two unproved disks to be enough after 5 s. Three now require the wait for the third, and two are given an empty third disk. **A non-author's verdict:** stricter, and no other assertion changed.
 
 ## The independent check's S3 server can copy
@@ -677,7 +673,7 @@ The check's runner, who wrote none of the system, made these changes. The 29 old
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `TestAConnectionWaitsForTheWorkersDescriptors` | It counted the open descriptors to leave one free. On a busy host the worker closed another afterwards, so there was no shortage: 5 runs of 64, on one core. Now only descriptor 0 is below the limit. The wait and the assertions are the same, and it passed 48 runs of 48 there. `TestAConnectionWaitsToBeAccepted` is new. | |
+| `TestAConnectionWaitsForTheWorkersDescriptors` | It counted the open descriptors to leave one free. On a busy host the worker closed another afterwards, so there was no shortage: 5 runs of 64, on one core. Now only descriptor 0 is below the limit. The wait and the assertions are the same, and it passed 48 runs of 48 there. `TestAConnectionWaitsToBeAccepted` is new. | As strict, by reading. One descriptor is free to accept and none to dial, for the same 2 s. The reply must still arrive, and the outcome must not be scorable. |
 
 ## A sandbox's own `/sys`
 
@@ -685,3 +681,11 @@ The check's runner, who wrote none of the system, made these changes. The 29 old
 |---|---|---|
 | `files.py` | `/sys/firmware` must be absent, where `/sys/fs` had to be. The environment has three more variables. | As strict for what is still promised: the host has that path too, and the list of variables is still exact. By hand, no other sandbox's cgroup could be found, and nothing there could be written. |
 | `TestNamedRoot` | The listing of `/` has `/sys`. | As strict: it is still exact, and the directory must still be unchanged. |
+
+## The fault suite's rounds
+
+| test | change | a non-author's verdict, by reading |
+|---|---|---|
+| `test/faults/wave_test.go` | Scenarios run in rounds of 16, and no cluster stops until its round's last load is over. Then four stop at a time. The busiest heavy scenario runs last. This was done after 9, and then 1, of the 43 steady scenarios failed while their neighbours stopped. | Each scenario's seed, load, limits and rules are the same, and none is left out. **But its surroundings are easier than in 0.4.0**, where steady scenarios ran beside clusters that were stopping. No scenario asks for that, so none has lost its own purpose. Still, the failures showed something real: workers that stop make their host's other workers refuse creates. No test now shows that between clusters, and no known issue names it. It needs one or the other. |
+| `TestTheViewsOfARootThatNobodyUsesMakeWayFirst` | It was replaced by `TestIdleViewsAreDroppedButForThoseAskedFor`. | **Not as strict.** The new test never reaches the limit, so nothing tests `leastRecentlyUsed`, which is still there. |
+| `TestANewWorkerHasViewsOfEachNamedRootBeforeItsFirstStart` | It asks for spares, and has two named roots, where it had one and the default. | As strict for what is still done: the count is exact. The default root alone is not tested. |
