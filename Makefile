@@ -187,7 +187,7 @@ fuzz:
 SEEDS ?= 300
 simulate:
 	GOGC=400 go test -count=1 -timeout 0 ./internal/lab/simulation -seeds $(SEEDS)
-	go test -count=1 ./internal/lab/simulation/traffic
+	go test -count=1 ./internal/lab/simulation/traffic ./internal/claim
 
 MODEL_SIZES ?= models/small.txt
 models:

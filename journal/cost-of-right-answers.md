@@ -67,8 +67,8 @@ A stopping worker also has four hierarchies to clear where it had two, so more o
 | 0.4.0 | 0 |
 | the mends | 3,563 and 2,711 |
 | views ahead only for named roots, and a burst that is being worked off does not make a host slow | 2,581, and about 7,500 with debugging output |
-| a view's three staging mounts are detached, and a named root with no `sys` gets none | 0 |
+| a view's three staging mounts are detached, and a named root of only static programs gets no `/sys` | 0 |
 
 The host started only 1,400 to 1,700 a second, and its helpers queued in `put_mnt_ns` and `do_lock_mount`. That cost goes by the number of mounts, which the last row cuts from 21 to 10 for the bench's root.
-**The bench's root has no `sys`, so its figures do not show what the default root costs**, which keeps those eight mounts. An init that keeps its mount namespace would remove the copy for all roots.
+**The bench's root is such a one, so its figures do not show what the default root costs**, which keeps those eight mounts. An init that keeps its mount namespace would remove the copy for all roots.
 I first guessed at admission, and then at views being built during the load. Neither was the cause.

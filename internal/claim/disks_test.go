@@ -1,3 +1,6 @@
+// Under the race detector, timers that fire together in a bubble crash a third of runs: see golang/go#78156. make simulate runs this.
+//go:build !race
+
 package claim
 
 import (

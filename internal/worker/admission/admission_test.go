@@ -68,6 +68,16 @@ func TestALateHostIsALastResortAndAStuckWorkerNotEvenThat(t *testing.T) {
 	require.NotEmpty(t, other.take(stuckAfter+tick, 1, false), "the stall is forgotten at once")
 }
 
+func TestABurstMakesAHostSlowOnlyIfMostOfItLags(t *testing.T) {
+	for started, isSlow := range map[int]bool{8: true, 24: false} {
+		w := newWorker(new(Starts))
+		for _, ticket := range w.take(0, startsPerCore, false)[:started] {
+			w.Started(boot.Add(2*tick), ticket)
+		}
+		require.Equal(t, isSlow, len(w.take(2*tick, 500, false)) == 0, started)
+	}
+}
+
 // Each of its hundreds of workers has too few starts to notice by itself.
 func TestASlowHostTakesNoBurstEvenAsALastResort(t *testing.T) {
 	starts := new(Starts)

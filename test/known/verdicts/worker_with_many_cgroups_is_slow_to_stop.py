@@ -1,5 +1,6 @@
 # Known issue (Stalls): A host's workers are slow to join and to stop when they have thousands of slots between them. At full size, fresh ones
 # once took 50 to 58 s to join, and one on a crowded host takes 9 to 25 s to stop while the others are starting sandboxes.
+# Workers that stop hold up those starts too, so their neighbours can refuse creates for a second or two.
 
 # Runs only by name, because it slows the whole host.
 """An idle worker has the cgroups of 1,500 sandboxes, as a crowded host has between its workers. It

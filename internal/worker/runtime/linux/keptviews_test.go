@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"fmt"
 	"os"
 	"strconv"
 	"testing"
@@ -24,4 +25,27 @@ func TestIdleViewsAreDroppedButForThoseAskedFor(t *testing.T) {
 	require.Contains(t, k.views, viewKey{berth: "0"})
 	k.dropIdle(now.Add(time.Hour))
 	require.Len(t, k.views, 1)
+}
+
+func TestTheViewsOfARootThatNobodyUsesMakeWayFirst(t *testing.T) {
+	const berths = 20
+	kept, busy, unused := keptViews{limit: 2 * berths, views: map[viewKey]keptView{}}, &root{}, &root{}
+	defer kept.close()
+	keep := func(r *root, berth int, usedAt time.Time) {
+		file, err := os.Open(os.DevNull)
+		require.NoError(t, err)
+		kept.keep(viewKey{r, fmt.Sprint(berth)}, keptView{namespace: file, usedAt: usedAt})
+	}
+	for berth := range berths {
+		keep(busy, berth, time.Time{})
+		keep(unused, berth, time.Time{})
+		require.NoError(t, kept.find(viewKey{busy, fmt.Sprint(berth)}).namespace.Close())
+	}
+	for berth := range berths {
+		keep(busy, berths+berth, time.Now())
+	}
+	require.Len(t, kept.views, kept.limit)
+	for key := range kept.views {
+		require.Same(t, busy, key.root)
+	}
 }

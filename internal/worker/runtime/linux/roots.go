@@ -19,7 +19,7 @@ const stageName = "stage"
 // A root has a recipe for its read-only template, which the spawner builds once, and one that an
 // init follows for a writable copy.
 type root struct {
-	// lacksSys says that a named root has no such directory. Its view then has an empty one, and a third as many mounts.
+	// lacksSys says that its view has an empty /sys, and so a third as many mounts.
 	lacksSys           bool
 	number             int // among the spawner's templates
 	template, writable recipe
@@ -133,7 +133,12 @@ func namedRoot(stage, dir string) (*root, error) {
 	writable.addOwnDirectories()
 	writable.add(stepTmpfs, "/dev", "mode=755,size=4k,nr_inodes=64")
 	writable.addDevices()
-	return &root{template: template, writable: writable, lacksSys: !isDirectory(dir + "/sys")}, nil
+	return &root{template: template, writable: writable, lacksSys: !needsSys(dir)}, nil
+}
+
+// needsSys is false of a root that has only static programs, and no place for /sys. Java and Python read their limits there.
+func needsSys(dir string) bool {
+	return slices.ContainsFunc([]string{"/sys", "/usr", "/lib", "/lib64"}, func(name string) bool { return isDirectory(dir + name) })
 }
 
 func (r *recipe) add(kind stepKind, at, argument string) {

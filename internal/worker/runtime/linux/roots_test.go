@@ -59,6 +59,16 @@ func TestNamedRoot(t *testing.T) {
 	require.ErrorContains(t, err, "root gone")
 }
 
+func TestANamedRootHasSysUnlessItsProgramsAreAllStatic(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	static, dynamic := tinyRoot(t), tinyRoot(t)
+	require.NoError(t, os.Mkdir(dynamic+"/lib", 0o755))
+	h := enclose(t, linux.Config{Slots: 2, Roots: map[string]string{"static": static, "dynamic": dynamic}})
+	require.Equal(t, "/sys/*\n", h.Output(inRoot("static", false, "echo /sys/*")))
+	require.Contains(t, h.Output(inRoot("dynamic", false, "echo /sys/fs/cgroup/* /sys/fs/cgroup/*/*")), "cgroup.procs")
+}
+
 func TestWritableRoot(t *testing.T) {
 	t.Parallel()
 	dir := tinyRoot(t)
