@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/store"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -157,7 +158,18 @@ func (s *Server) prepare(ctx context.Context) error {
 func (s *Server) PID() int { return s.process.Pid }
 
 // Pause hangs the server, with its connections open.
-func (s *Server) Pause() error { return s.process.Signal(syscall.SIGSTOP) }
+// It returns once every thread has stopped: the others serve on while the one that has the signal waits for its disk.
+func (s *Server) Pause() error {
+	if err := s.process.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	var info unix.Siginfo
+	for {
+		if err := unix.Waitid(unix.P_PID, s.process.Pid, &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil); err != unix.EINTR {
+			return err
+		}
+	}
+}
 
 // Resume undoes Pause.
 func (s *Server) Resume() error { return s.process.Signal(syscall.SIGCONT) }
