@@ -686,13 +686,13 @@ The check's runner, who wrote none of the system, made these changes. The 29 old
 
 | test | change | a non-author's verdict, by reading |
 |---|---|---|
-| `test/faults/wave_test.go` | Scenarios run in rounds of 16, and no cluster stops until its round's last load is over. Then four stop at a time. The busiest heavy scenario runs last. This was done after 9, and then 1, of the 43 steady scenarios failed while their neighbours stopped. | Each scenario's seed, load, limits and rules are the same, and none is left out. **But its surroundings are easier than in 0.4.0**, where steady scenarios ran beside clusters that were stopping. No scenario asks for that, so none has lost its own purpose. Still, the failures showed something real: workers that stop make their host's other workers refuse creates. No test now shows that between clusters, and no known issue names it. It needs one or the other. |
-| `TestTheViewsOfARootThatNobodyUsesMakeWayFirst` | It was replaced by `TestIdleViewsAreDroppedButForThoseAskedFor`. | **Not as strict.** The new test never reaches the limit, so nothing tests `leastRecentlyUsed`, which is still there. |
+| `test/faults/wave_test.go` | Scenarios run in rounds of 16, and no cluster stops until its round's last load is over. Then four stop at a time. The busiest heavy scenario runs last. This was done after 9, and then 1, of the 43 steady scenarios failed while their neighbours stopped. | Each scenario's seed, load, limits and rules are the same, and none is left out. **But its surroundings are easier than in 0.4.0**, where steady scenarios ran beside clusters that were stopping. No scenario asks for that, so none has lost its own purpose. Still, the failures showed something real: workers that stop make their host's other workers refuse creates. No test now shows that between clusters, and no known issue names it. It needs one or the other. *Since then* `worker_with_many_cgroups_is_slow_to_stop` names it, but its test shows only the slow stop. |
+| `TestTheViewsOfARootThatNobodyUsesMakeWayFirst` | It was replaced by `TestIdleViewsAreDroppedButForThoseAskedFor`. | **Not as strict.** The new test never reaches the limit, so nothing tests `leastRecentlyUsed`, which is still there. *Since then* the old test is back. |
 | `TestANewWorkerHasViewsOfEachNamedRootBeforeItsFirstStart` | It asks for spares, and has two named roots, where it had one and the default. | As strict for what is still done: the count is exact. The default root alone is not tested. |
 
 ## Two tests that failed by themselves
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `TestResultsInS3OutliveTheStoreHangingAndEveryCollectorDying` | Once, the first result after the store's pause was stored. SIGSTOP stops a process only when one of its threads takes the signal, which may be in an fsync. That is the likely cause, and was not shown. `Pause` now waits for the stop. | |
-| `TestTwoDisksWaitForTheThirdHoweverLongItIsAway` | It runs without the race detector, which itself crashed in 17 runs of 54. | |
+| `TestResultsInS3OutliveTheStoreHangingAndEveryCollectorDying` | Once, the first result after the store's pause was stored. SIGSTOP stops a process only when one of its threads takes the signal, which may be in an fsync. That is the likely cause, and was not shown. `Pause` now waits for the stop. | As strict, by reading. No assertion changed, and the store is now hung when the test says that it is. |
+| `TestTwoDisksWaitForTheThirdHoweverLongItIsAway` | It runs without the race detector, which itself crashed in 17 runs of 54. | Its assertions are the same, and `make simulate` runs it. **Looser** in that no race is looked for on this path. |
