@@ -87,6 +87,8 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [fault-suite.md](fault-suite.md) | The fault scenarios, and every run of them |
 | [simulation.md](simulation.md) | The seeded simulation, the model of the key protocol, and the fuzzers |
 | [bugs-found.md](bugs-found.md) | Every bug that those found, and the limits that they showed |
+| [test-time.md](test-time.md) | Where `make test` spends its time, and why scenarios run in rounds |
+| [adapters.md](adapters.md) | What Harbor's adapter gives a task that names no limit, and how an entrypoint is started |
 | [replaced-tests.md](replaced-tests.md) | Each test that was replaced, and whether its replacement is as strict |
 | [tests-that-usually-pass.md](tests-that-usually-pass.md) | One green run proves little, so every test was run many times |
 | [final-check.md](final-check.md) | The promises, checked under faults by someone who wrote none of the system |

@@ -72,3 +72,10 @@ A stopping worker also has four hierarchies to clear where it had two, so more o
 The host started only 1,400 to 1,700 a second, and its helpers queued in `put_mnt_ns` and `do_lock_mount`. That cost goes by the number of mounts, which the last row cuts from 21 to 10 for the bench's root.
 **The bench's root is such a one, so its figures do not show what the default root costs**, which keeps those eight mounts. An init that keeps its mount namespace would remove the copy for all roots.
 I first guessed at admission, and then at views being built during the load. Neither was the cause.
+
+That last row passed twice with the machine to itself, and failed once beside five idle clusters, with 14% refused. The cause was not traced, so its margin is thin.
+
+## Starts in images
+
+With the 63 empty layers gone, 1,000 offered a second gave 1,004, 644 and 1,004 at `aaecd63f` (11 to 25 ms of CPU), against 282 to 390 for 0.4.0. At `0f29e5b` it gave 485, 568 and 462 (26 to 31 ms), against 199 to 378.
+The second machine's hypervisor kept its CPUs waiting for longer, but a mend between the two may also have cost that. It has not been bisected.

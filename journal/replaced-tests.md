@@ -567,7 +567,7 @@ No seed, deadline, load or rule has changed. [test-time.md](test-time.md) has th
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| The heavy and outage scenarios | One begins when the last one's cluster has fallen idle, and not when it has stopped. Idle clusters stop together after the wave. | As strict. Each runs the same checks to their end, and more load beside it excuses nothing. |
+| The heavy and outage scenarios | An outage scenario begins when the last one's cluster has fallen idle, and not when it has stopped. Heavy ones did too, until *slow-not-busy* failed that way, and are again alone as in 0.4.0. | As strict. Each runs the same checks to their end, and more load beside it excuses nothing. |
 | All scenarios | The waves' order is outage, steady, heavy. The simulation, the models and lint run beside them, on half of the cores at idle priority. | Every step of the old `make test` still runs. **Not as strict** in one way: the script passed unless it had written `FAILED`, so a killed step or a full disk passed. It now needs each step's `passed`. |
 | The known issues | They run by `make known`. `make test` still compiles them and checks their list, which is all that could fail it. | As strict: only their list could fail it, and `make lint` checks that. |
 

@@ -73,3 +73,14 @@ for 100 to 200 ms, and sandboxes weighed twice as much: 23 did. The load average
 A result waited at most 26 s for its killed processes, and 6.4 s if the sandbox had had 300, since the init measured a death's cost by each process's clock, and one that has gone takes its clock along.
 Now the worker reads the sandbox's cgroup, which misses nothing, and tells the init to stop waiting only once the deaths have used 0.2 s. A death that costs less is waited for without a limit.
 Always waiting would be simpler, but a program can make its death take minutes, and would so escape its verdict by a caller's timeout.
+
+## On a quiet machine
+
+One worker machine's share of `kestrel-singles.json`, with 70% of its CPU taken for 40 s. The commits took turns.
+
+| | lost | started late | refused | p99 to running, s |
+|---|---|---|---|---|
+| 0.4.0 | 38, 23, 3 | 1,335, 1,042, 927 | 10,660, 6,191, 5,375 | 7.4, 5.6, 4.5 |
+| `9086c10` | 0, 0, 0 | 0, 0, **1** | 9,654, 9,979, 13,697 | 0.7, 0.7, 0.9 |
+
+In the run with a late start, the hypervisor took CPU away too. Admission was loosened afterwards, so that a burst which is being worked off is not slowness, and this has not been run since.

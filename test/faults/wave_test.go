@@ -17,15 +17,17 @@ import (
 // scenariosInARound bounds the clusters that are up at once. Their cgroups slow the making and removal of all others.
 const scenariosInARound = 16
 
-// runWave starts the longest scenarios first, so that none is left to run alone at the end. If they run singly it starts the
-// busiest last, since an idle cluster's thousands of cgroups would slow the next.
+// runWave starts the longest scenarios first, so that none is left to run alone at the end. If they run singly each has
+// a round of its own, and the busiest comes last, since it leaves thousands of cgroups to remove.
 func runWave(t *testing.T, name string, wave []scenario, sideBySide int) {
 	slices.SortStableFunc(wave, func(a, b scenario) int { return cmp.Compare(b.Length(), a.Length()) })
+	inARound := max(scenariosInARound, sideBySide)
 	if sideBySide == 1 {
+		inARound = 1
 		slices.SortStableFunc(wave, func(a, b scenario) int { return cmp.Compare(a.peakCreatesPerS(), b.peakCreatesPerS()) })
 	}
 	t.Run(name, func(t *testing.T) {
-		for round := range slices.Chunk(wave, max(scenariosInARound, sideBySide)) {
+		for round := range slices.Chunk(wave, inARound) {
 			runRound(t, round, sideBySide)
 		}
 	})
