@@ -79,3 +79,8 @@ That last row passed twice with the machine to itself, and failed once beside fi
 
 With the 63 empty layers gone, 1,000 offered a second gave 1,004, 644 and 1,004 at `aaecd63f` (11 to 25 ms of CPU), against 282 to 390 for 0.4.0. At `0f29e5b` it gave 485, 568 and 462 (26 to 31 ms), against 199 to 378.
 The second machine's hypervisor kept its CPUs waiting for longer, but a mend between the two may also have cost that. It has not been bisected.
+
+## A burst is not slowness
+
+Alone in the suite, *slow-not-busy* then failed again, with 63 refused in the burst that follows its last fault. 0.4.0 had no rule for slow hosts, and the new one took that burst's late starts for slowness.
+So a host that finishes 16 starts for each core in 300 ms is never slow. The starved host of [starved-host.md](starved-host.md) finished about 13, by arithmetic.

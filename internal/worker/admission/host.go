@@ -101,6 +101,10 @@ func (h Host) count(now time.Time) (c census) {
 // isSlow is true of a host that finishes starts, but falls behind with them. One that only stalls finishes nothing for a while,
 // and then all at once. But one that has been slow for long stays so until it has caught up, whatever it finishes.
 func (h Host) isSlow(now time.Time, c census) bool {
+	// One that finishes half of a burst in lateAfter can take the next in time, however late the last one made it.
+	if max(c.done, c.allDone*int64(lateAfter/tick+1)/ticks) >= int64(startsPerCore*h.Cores)/2 {
+		return false
+	}
 	// A few late starts may have causes of their own.
 	many := func(late, done int64) bool {
 		return late > int64(startsPerSlowCore*h.Cores) && late*slowFraction > done
