@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -15,9 +16,14 @@ import (
 )
 
 func TestEveryCallHasARule(t *testing.T) {
-	services := nodev1.File_node_v1_node_proto.Services()
-	for i := range services.Len() {
-		service := services.Get(i)
+	var services []protoreflect.ServiceDescriptor
+	for _, file := range nodeFiles() {
+		for i := range file.Services().Len() {
+			services = append(services, file.Services().Get(i))
+		}
+	}
+	require.NotEmpty(t, services)
+	for _, service := range services {
 		require.Contains(t, servers, string(service.FullName()))
 		for j := range service.Methods().Len() {
 			require.Contains(t, callers, "/"+string(service.FullName())+"/"+string(service.Methods().Get(j).Name()))

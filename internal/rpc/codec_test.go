@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,9 +17,15 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
+func nodeFiles() []protoreflect.FileDescriptor {
+	return slices.Collect(func(yield func(protoreflect.FileDescriptor) bool) {
+		protoregistry.GlobalFiles.RangeFilesByPackage(nodev1.File_node_v1_common_proto.Package(), yield)
+	})
+}
+
 // everyType lists the messages of both protocols.
 func everyType(f *testing.F) (types []protoreflect.MessageType) {
-	for _, file := range []protoreflect.FileDescriptor{apiv1.File_api_v1_api_proto, nodev1.File_node_v1_node_proto} {
+	for _, file := range append(nodeFiles(), apiv1.File_api_v1_api_proto) {
 		for i := range file.Messages().Len() {
 			found, err := protoregistry.GlobalTypes.FindMessageByName(file.Messages().Get(i).FullName())
 			require.NoError(f, err)

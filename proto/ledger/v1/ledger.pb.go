@@ -2714,7 +2714,7 @@ var File_ledger_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16ledger/v1/ledger.proto\x12\x12swarmbox.ledger.v1\x1a\x10api/v1/api.proto\x1a\x11node/v1/map.proto\x1a\x12node/v1/node.proto\"\x97\x01\n" +
+	"\x16ledger/v1/ledger.proto\x12\x12swarmbox.ledger.v1\x1a\x10api/v1/api.proto\x1a\x17node/v1/collector.proto\x1a\x14node/v1/ledger.proto\x1a\x11node/v1/map.proto\x1a\x15node/v1/witness.proto\"\x97\x01\n" +
 	"\x05Batch\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +

@@ -1,4 +1,4 @@
-// Package nodev1 is the wire between nodes, generated from node.proto.
+// Package nodev1 is the wire between nodes. Roles know each other only through it.
 package nodev1
 
 // MaxBindings is the most keys that one call of a worker may have. A call to a relay may have half, and the relay
