@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swarmbox/swarmbox/internal/collector"
-	"github.com/swarmbox/swarmbox/internal/collector/images"
+	"github.com/swarmbox/swarmbox/internal/images/library"
 	"github.com/swarmbox/swarmbox/internal/lab/simulated"
 	"github.com/swarmbox/swarmbox/internal/ledger"
 	"github.com/swarmbox/swarmbox/internal/process/goruntime"
@@ -274,7 +274,7 @@ func collectorCommand() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&cfg.Store, "store", "", "a directory, or s3://BUCKET/PREFIX?endpoint=URL; a cell's collectors must share it")
 	cmd.Flags().StringVar(&cfg.Advertise, "advertise", "", advertiseHelp)
-	cmd.Flags().Uint32Var(&maxImageMiB, "max-image-mib", images.DefaultMaxBytes>>20, "the largest image, unpacked; it is converted in $TMPDIR")
+	cmd.Flags().Uint32Var(&maxImageMiB, "max-image-mib", library.DefaultMaxBytes>>20, "the largest image, unpacked; it is converted in $TMPDIR")
 	cmd.Flags().StringSliceVar(&cfg.Images.InsecureRegistries, "insecure-registry", nil, "HOST:PORT of a registry that may be plain HTTP or on loopback; without credentials, any on loopback may")
 	cmd.Flags().StringSliceVar(&cfg.Images.Realms, "registry-realm", nil, "REGISTRY=HOST lets a registry have its tokens on another host, as Docker Hub and GitLab may already")
 	_ = cmd.MarkFlagRequired("store")

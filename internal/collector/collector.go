@@ -17,7 +17,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/async/progress"
-	"github.com/swarmbox/swarmbox/internal/collector/images"
+	"github.com/swarmbox/swarmbox/internal/images/library"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/process/metrics"
 	"github.com/swarmbox/swarmbox/internal/rpc"
@@ -49,7 +49,7 @@ type Config struct {
 	Ledgers   topology.Ledgers
 	// Store is a directory or a URL; see store.Open.
 	Store   string
-	Images  images.Config
+	Images  library.Config
 	Network rpc.Network
 	Logger  *slog.Logger
 }
@@ -62,7 +62,7 @@ type collector struct {
 	ledger  *ledgerclient.Cell
 	server  *wire.Server
 	store   *guardedStore
-	library *images.Library
+	library *library.Library
 	cache   cache
 	turns   *turns
 	reads   *reads

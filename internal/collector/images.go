@@ -5,18 +5,18 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/swarmbox/swarmbox/internal/collector/images"
+	"github.com/swarmbox/swarmbox/internal/images/library"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-func (c *collector) newLibrary() *images.Library {
+func (c *collector) newLibrary() *library.Library {
 	folder := func() (string, error) {
 		_, _, err := c.folderAndClock()
 		return c.folder(), err
 	}
 	config := c.Images
 	config.CloseLoopback = c.Network.Node != nil // without credentials, the network is trusted
-	return images.New(c.ctx, config, c.store, folder, c.Logger)
+	return library.New(c.ctx, config, c.store, folder, c.Logger)
 }
 
 func (c *collector) PrepareImage(_ context.Context, req *nodev1.PrepareImageRequest) (*nodev1.PrepareImageResponse, error) {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/images/names"
 	"github.com/swarmbox/swarmbox/internal/rpc/rpctest"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/dispatch"
-	"github.com/swarmbox/swarmbox/internal/scheduler/images"
 	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -28,7 +28,7 @@ func TestTheWaitForAnImageCountsTowardsACreatesDeadline(t *testing.T) {
 		defer cancel()
 		s := New(Config{Ledgers: topology.Ledgers{{rpctest.Dead}}})
 		s.placer.core = dispatch.New(silentWitnesses{s.placer}, s.view, 1)
-		s.images = images.New(images.Fleet{Cells: 1, Collectors: func(uint32) []string { <-ctx.Done(); return nil }})
+		s.images = names.New(names.Fleet{Cells: 1, Collectors: func(uint32) []string { <-ctx.Done(); return nil }})
 
 		began := time.Now()
 		_, err := s.Create(ctx, &apiv1.CreateRequest{Key: "k", Image: "debian", Command: []string{"true"}})

@@ -3,19 +3,19 @@ package scheduler
 import (
 	"context"
 
+	"github.com/swarmbox/swarmbox/internal/images/names"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/dispatch"
-	"github.com/swarmbox/swarmbox/internal/scheduler/images"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-func (s *Scheduler) newImageCache() *images.Cache {
+func (s *Scheduler) newImageCache() *names.Cache {
 	dial := func(cell uint32, address string) nodev1.CollectorClient {
 		return nodev1.NewCollectorClient(s.peers.Conn(rpc.Target{Address: address, Cell: cell}))
 	}
-	return images.New(images.Fleet{Cells: len(s.ledgers), Collectors: s.view.Collectors, Dial: dial})
+	return names.New(names.Fleet{Cells: len(s.ledgers), Collectors: s.view.Collectors, Dial: dial})
 }
 
 func (s *Scheduler) PrepareImage(ctx context.Context, req *apiv1.PrepareImageRequest) (*apiv1.Image, error) {

@@ -18,13 +18,13 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/claim"
+	"github.com/swarmbox/swarmbox/internal/images/names"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/process/pauses"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/dispatch"
 	"github.com/swarmbox/swarmbox/internal/scheduler/feed"
-	"github.com/swarmbox/swarmbox/internal/scheduler/images"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
 	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/topology"
@@ -62,7 +62,7 @@ type Scheduler struct {
 	view      *placement.View
 	claimant  *claim.Claimant
 	feed      *feed.Reader
-	images    *images.Cache
+	images    *names.Cache
 	execPeers *rpc.Peers
 	placer    *placer
 	// watchErrors has, by cell, why its digests last stopped.

@@ -7,20 +7,20 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/images/cache"
 	"github.com/swarmbox/swarmbox/internal/rpc"
-	"github.com/swarmbox/swarmbox/internal/worker/images"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-func (w *worker) openImages(peers *rpc.Peers) (*images.Cache, error) {
+func (w *worker) openImages(peers *rpc.Peers) (*cache.Cache, error) {
 	if err := w.runtime.CheckImages(); err != nil {
 		w.cfg.Logger.Info("this worker cannot run images", "because", err)
 	}
 	dial := func(p *nodev1.Peer) grpc.ClientConnInterface {
 		return peers.Conn(rpc.Target{Address: p.Address, Cell: p.Cell})
 	}
-	return images.Open(images.Config{
-		Dir: filepath.Join(w.cfg.Dir, "images"), MaxBytes: cmp.Or(w.cfg.ImageCacheBytes, images.DefaultMaxBytes),
+	return cache.Open(cache.Config{
+		Dir: filepath.Join(w.cfg.Dir, "images"), MaxBytes: cmp.Or(w.cfg.ImageCacheBytes, cache.DefaultMaxBytes),
 		Mount: w.runtime.MountImage, Logger: w.cfg.Logger,
 		Self:      &nodev1.Peer{Cell: uint32(w.cfg.Cell), Address: w.info.Address},
 		Collector: func(p *nodev1.Peer) nodev1.CollectorClient { return nodev1.NewCollectorClient(dial(p)) },

@@ -24,6 +24,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/claim"
 	"github.com/swarmbox/swarmbox/internal/claim/witness"
+	"github.com/swarmbox/swarmbox/internal/images/cache"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/process/metrics"
 	"github.com/swarmbox/swarmbox/internal/process/pauses"
@@ -35,7 +36,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/wal"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/execs"
-	"github.com/swarmbox/swarmbox/internal/worker/images"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/spool"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -81,7 +81,7 @@ type worker struct {
 	server     *wire.Server
 	disk       *disk
 	runtime    runtime.Runtime
-	images     *images.Cache
+	images     *cache.Cache
 	spool      *spool.Spool
 	ledger     *ledgerclient.Cell
 	bulkLedger *ledgerclient.Cell // the same, through other connections

@@ -5,7 +5,7 @@ import (
 	"context"
 	"os"
 
-	"github.com/swarmbox/swarmbox/internal/collector/images/convert"
+	"github.com/swarmbox/swarmbox/internal/images/convert"
 	"github.com/swarmbox/swarmbox/internal/lab/imagetest"
 	"github.com/swarmbox/swarmbox/internal/lab/payload"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"

@@ -1,10 +1,10 @@
-// Package images is a collector's library of images. Schedulers send all requests for one name to one
+// Package library is a collector's library of images. Schedulers send all requests for one name to one
 // collector, which alone reads the registry: it converts the image once, and keeps it in the cell's store.
 // The first few workers read it from there, and the rest from each other.
 //
 // library.go answers schedulers, check.go follows what each name stands for, pull.go converts, shelf.go is the store, and
 // spread.go serves workers.
-package images
+package library
 
 import (
 	"cmp"
@@ -18,8 +18,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/collector/images/registry"
-	"github.com/swarmbox/swarmbox/internal/imagesend"
+	"github.com/swarmbox/swarmbox/internal/images/imagesend"
+	"github.com/swarmbox/swarmbox/internal/images/registry"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/store"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"

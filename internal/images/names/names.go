@@ -1,6 +1,6 @@
-// Package images is a scheduler's memory of what the names of images stand for. It asks one collector about
+// Package names is a scheduler's memory of what the names of images stand for. It asks one collector about
 // each name, every few seconds while the name is in use, so a create with a known image waits for nobody.
-package images
+package names
 
 import (
 	"cmp"

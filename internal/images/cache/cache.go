@@ -1,7 +1,7 @@
-// Package images is a worker's cache of images: a bounded set of packs, each mounted once. An image that
+// Package cache is a worker's cache of images: a bounded set of packs, each mounted once. An image that
 // is asked for and missing is fetched in the background, from another worker or from a collector (fetch.go).
 // One of which a read has failed is fetched again.
-package images
+package cache
 
 import (
 	"container/list"
@@ -18,7 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/imagesend"
+	"github.com/swarmbox/swarmbox/internal/images/imagesend"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/wal"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"

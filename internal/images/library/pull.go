@@ -1,4 +1,4 @@
-package images
+package library
 
 import (
 	"context"
@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/collector/images/convert"
-	"github.com/swarmbox/swarmbox/internal/collector/images/registry"
+	"github.com/swarmbox/swarmbox/internal/images/convert"
+	"github.com/swarmbox/swarmbox/internal/images/registry"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/wal"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
