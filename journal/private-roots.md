@@ -19,6 +19,10 @@ Such an overlay needs two layers, and if they are on two filesystems its inode n
 An overlay cuts FIFOs and sockets off from the host, so those of a named root are bound on top. The bench's observer had relied on the bug: it watched payloads' locks on a file of their root. That file is now a FIFO.
 
 Lean sandboxes still share their root. Every superblock costs every memory cgroup of the host, which is what `--lean` is there to save. Without root, an overlay can show no device.
+There, `flock` goes to the broker, which refuses an exclusive lock on a read-only mount. Granting it without taking it would silently fail to exclude the sandbox's own processes, and losing the sandbox at a conflict would let a program escape its verdict.
+An `fcntl` write lock needs a descriptor that can write, so only a device or a FIFO can still have one.
+
+A lean sandbox has its own copies of the template's mounts, and marks belong to mounts. So its root is watched for changes as below, with no superblock.
 
 ## What a start pays
 
@@ -52,8 +56,9 @@ So after an overflow the worker sweeps the root's directories, which it remember
 
 In a writable root, a file that the sandbox has copied up looks the same as one that the host has replaced. So there the time is read from the host's file of that name.
 
-## Still open: the inode numbers of a writable root
+## The inode numbers of a writable root
 
+They are [mended on ext4](bugs/inode-numbers-are-too-large.md), and still open elsewhere.
 An image's mend needs inodes that are 2,048 apart, and a host's are not. These were worked out by reading overlayfs, and none was built.
 
 | | why not yet |

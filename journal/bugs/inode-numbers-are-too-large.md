@@ -1,4 +1,4 @@
-# Inode numbers were too large for JavaScript, and in a writable root still are
+# Inode numbers were too large for JavaScript
 
 **How it showed.** Two files of an image had inode numbers just above 2^63, which are one number in a double. So a Node.js program that compared `ino` without `bigint` took two files for one.
 [The mend of `tar`](tar-fails-in-an-overlay.md) brought this.
@@ -61,10 +61,15 @@ Also tried with the mend:
 - An image that was converted before the mend runs, and its numbers still collide. No release can have one, since 0.4.0 reads no store of 0.3.0.
 - On Linux 6.1 with cgroup v2, 100 sandboxes started in an image, and the runtime's tests that were chosen for their images and roots pass. Linux 5.19, the oldest for images, was not at hand.
 
-## Still open: a writable root
+## A writable root
 
 Its numbers are the host's, so nothing can move them apart: the 1,144 inodes of `/usr/bin` are 2 doubles there (`inode_numbers_collide_in_javascript`).
 It takes over 1,000 layers to bring the layer's number under 2^53, and the kernel allows 500, which would leave eight numbers to a double.
 The number that leaves the top bits clear is kept for the upper layer's filesystem. Metadata there, with the root as a data-only layer, would give small numbers, but each start would have to make every file of the root.
 
 In that root, Node.js 20's own `realpath` was right for all 1,150 paths, and `cp` and `copyFile` worked. A program is wrong only if it compares `ino` without `bigint`.
+
+**Mend, for a root on ext4.** The guess that the layer's bit is always at the top was wrong. If every layer's file handles have 32-bit inode numbers, overlayfs uses bit 33. The upper tmpfs was what prevented that.
+So the upper layer is now a scratch disk of the same size, and the 1,098 inodes of `/usr/bin` are 1,098 doubles. The test is `TestAWritableRootsInodeNumbersFitADouble`.
+
+**Still open: XFS, Btrfs and tmpfs,** whose handles have 64 bits, and workers with no loop devices. The only mend known there is to copy the root into an image.

@@ -25,10 +25,11 @@ var containerEnv = map[string]string{"PATH": defaultEnv["PATH"], "HOSTNAME": "sa
 
 // containers is what a worker's containers share.
 type containers struct {
-	unable  error    // why it cannot have any
-	images  sync.Map // of *mountedImage, by SHA-256
-	scratch scratchPool
-	server  server.Server
+	unable     error    // why it cannot have any
+	lacksDisks error    // why it cannot have scratch disks
+	images     sync.Map // of *mountedImage, by SHA-256
+	scratch    scratchPool
+	server     server.Server
 }
 
 func (c *containers) close() error {
@@ -40,24 +41,35 @@ func (r *linuxRuntime) openContainers(config Config) {
 	c := &r.containers
 	c.scratch.dir, c.scratch.slots = config.Dir, config.Slots
 	c.scratch.maxFree, c.scratch.inUse = min(config.Slots+spareDisks, int(r.spareFiles.unusedDisks())), map[*container]uint32{}
-	c.unable = r.checkForContainers()
+	c.lacksDisks = r.checkForDisks()
+	c.unable = cmp.Or(c.lacksDisks, r.checkForImages())
 	r.undo = append(r.undo, c.close)
 }
 
-func (r *linuxRuntime) checkForContainers() error {
+func (r *linuxRuntime) checkForDisks() error {
 	switch {
 	case r.rootless:
 		return errors.New("it is not root")
-	case r.lean:
-		return errors.New("its sandboxes are lean")
 	case unix.Access(loopControl, unix.W_OK) != nil:
 		return errors.New("it has no " + loopControl)
-	case unix.Access(server.Device, unix.W_OK) != nil:
-		return errors.New("it has no " + server.Device)
 	case unix.Access(mkfsPath(), unix.X_OK) != nil:
 		return errors.New("it has no mkfs.ext4, which is in e2fsprogs")
 	}
-	for _, kind := range []string{"erofs", "ext4", "fuse", "overlay"} {
+	return checkForFilesystems("ext4", "overlay")
+}
+
+func (r *linuxRuntime) checkForImages() error {
+	switch {
+	case r.lean:
+		return errors.New("its sandboxes are lean")
+	case unix.Access(server.Device, unix.W_OK) != nil:
+		return errors.New("it has no " + server.Device)
+	}
+	return checkForFilesystems("erofs", "fuse")
+}
+
+func checkForFilesystems(kinds ...string) error {
+	for _, kind := range kinds {
 		fd, err := unix.Fsopen(kind, unix.FSOPEN_CLOEXEC)
 		if err != nil {
 			return fmt.Errorf("its kernel has no %s: %w", kind, err)
@@ -103,7 +115,7 @@ func (r *linuxRuntime) MountImage(image *nodev1.ImageFile, pack *os.File) (unmou
 
 type container struct {
 	pool       *scratchPool
-	image      *mountedImage
+	image      *mountedImage // nil for a writable root's: see upper.go
 	disk       *scratchDisk
 	user       string
 	workingDir string
@@ -125,9 +137,22 @@ func (c *containers) newContainer(spec *sandbox.Spec) (*container, error) {
 		return nil, err
 	}
 	made := &container{pool: &c.scratch, image: mounted.(*mountedImage), disk: disk, user: spec.User, workingDir: image.Config.GetWorkingDir()}
-	c.scratch.noteUse(made, sandbox.DiskRequestMiB(spec))
+	c.scratch.beginUse(made, sandbox.DiskRequestMiB(spec))
 	return made, nil
 }
+
+func (c *container) volumes() []*volume {
+	switch {
+	case c == nil:
+		return nil
+	case c.image == nil:
+		return []*volume{c.disk.volume}
+	}
+	return []*volume{c.disk.volume, c.image.volume}
+}
+
+// storage has a sandbox's disks, or is nil if it has none.
+func (p *process) storage() *container { return cmp.Or(p.container, p.upper) }
 
 // errDiskRefused is for a container whose root could not be made. The kernel mounts no overlay on a scratch
 // disk to which a write has failed.
@@ -138,6 +163,9 @@ var errDiskRefused = errors.New("make the sandbox's root")
 func (c *container) checkDisk() error {
 	if c == nil {
 		return nil
+	}
+	if c.image == nil {
+		return c.disk.checkMetadata()
 	}
 	if err := c.image.disk.Failure(); err != nil {
 		return fmt.Errorf("a read of its image has failed: %w", err)
@@ -162,7 +190,7 @@ func (c *container) releaseOverlay() {
 func (c *container) close(sound bool) {
 	if c != nil {
 		c.releaseOverlay()
-		c.pool.noteUse(c, 0)
+		c.pool.endUse(c)
 		c.pool.give(c.disk, sound)
 	}
 }

@@ -126,6 +126,21 @@ func (r *root) makeNamedPrivate(workerDir, dir string) error {
 	return nil
 }
 
+// watchTemplate makes a lean sandbox's view, which mounts nothing. It only has the sandbox's copies of the template's mounts watched.
+func (r *root) watchTemplate() error {
+	r.view = view{{target: viewRoot}}
+	for _, s := range r.template.steps {
+		if s.kind != stepBind {
+			continue
+		}
+		r.view = append(r.view, viewStep{isWatched: isDirectory(s.argument) || isRegular(s.argument), target: viewRoot + s.at()})
+		if err := r.view.addMountsUnder(s.argument, s.at(), s.at()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (v *view) overlay(source, at string) {
 	*v = append(*v, viewStep{isOverlay: true, isWatched: true, source: source, target: viewRoot + at})
 }
@@ -166,6 +181,11 @@ func channelsIn(dir, at string) (found []string) {
 func isDirectory(name string) bool {
 	info, err := os.Stat(name)
 	return err == nil && info.IsDir()
+}
+
+func isRegular(name string) bool {
+	info, err := os.Stat(name)
+	return err == nil && info.Mode().IsRegular()
 }
 
 // views writes what prepare_views reads.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ func TestALockOnTheRootHoldsOnlyInItsOwnSandbox(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	dir := tinyRoot(t)
-	flock, err := exec.Command("ldd", "/usr/bin/flock").Output()
+	flock, err := exec.Command("env", "LD_TRACE_LOADED_OBJECTS=1", "/usr/bin/flock").Output()
 	require.NoError(t, err)
 	install := `echo "$2" | grep -o '/[^ ]*' | xargs cp --parents -t "$1" /usr/bin/flock`
 	require.NoError(t, exec.Command("sh", "-c", install, "sh", dir, string(flock)).Run())
@@ -36,6 +37,37 @@ func TestALockOnTheRootHoldsOnlyInItsOwnSandbox(t *testing.T) {
 			holder.Output("! flock -n " + path + " sh -c :")
 			h.Output(inRoot(root, false, "flock -n "+path+" sh -c :"))
 		}
+	}
+}
+
+func TestASharedRootHasNoExclusiveLocks(t *testing.T) {
+	t.Parallel()
+	h := enclose(t, linux.Config{Lean: os.Geteuid() == 0})
+	require.Contains(t, h.Output(runtimetest.Shell("! flock /usr/bin/env true 2>&1")), "No locks available")
+	h.Output(runtimetest.Shell("flock -s /usr/bin/env true && flock own sh -c '! flock -n own true'"))
+}
+
+func TestAWritableRootsInodeNumbersFitADouble(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	disk, dir := t.TempDir()+"/disk", readableDir(t)
+	output, err := exec.Command("sh", "-c", `PATH=$PATH:/sbin; mkfs.ext4 -q -d "$1" "$2" 16M && mount -o loop "$2" "$3"`, "sh", tinyRoot(t), disk, dir).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	defer unix.Unmount(dir, unix.MNT_DETACH)
+	h := enclose(t, linux.Config{Slots: 1, Roots: map[string]string{"tiny": dir}})
+	for number := range strings.FieldsSeq(h.Output(inRoot("tiny", true, "touch /new /top; stat -c %i / /new /top /etc /etc/deep/file"))) {
+		require.Less(t, len(number), len("9007199254740992"), "inode %s", number)
+	}
+}
+
+func TestTheDefaultRootHasTheSettingsThatItsProgramsNeed(t *testing.T) {
+	t.Parallel()
+	const script = "cat /usr/lib/jvm/*/conf/security/java.security /usr/lib/jvm/*/lib/jvm.cfg /usr/lib/ssl/openssl.cnf 2> /dev/null | wc -c"
+	onHost, err := exec.Command("sh", "-c", script).Output()
+	require.NoError(t, err)
+	h := enclose(t, linux.Config{Slots: 1})
+	for _, writable := range []bool{false, true} {
+		require.Equal(t, string(onHost), h.Output(inRoot("", writable, script+"; ! [ -e /etc/ssl/private ] && ! [ -e /etc/maven/settings.xml ]")))
 	}
 }
 
@@ -178,11 +210,14 @@ func TestOnlyAChangeThatASandboxMeetsLosesIt(t *testing.T) {
 		"written while it is open":   {"exec 9< /etc/deep/file", "cat <&9", overwrite},
 		"its directory is listed":    {":", "ls /etc/deep", os.Remove},
 	} {
-		for _, writable := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", writable: ", writable), func(t *testing.T) {
+		for _, kind := range []string{"read-only", "writable", "lean"} {
+			if kind == "lean" && name == "removed" { // with no overlay to remember the name, the second read only looks it up
+				continue
+			}
+			t.Run(name+", "+kind, func(t *testing.T) {
 				t.Parallel()
-				dir := tinyRoot(t)
-				h := enclose(t, linux.Config{Roots: map[string]string{"tiny": dir}})
+				dir, writable := tinyRoot(t), kind == "writable"
+				h := enclose(t, linux.Config{Lean: kind == "lean", Roots: map[string]string{"tiny": dir}})
 				const wait = "; touch ready; until [ -e go ]; do sleep 0.05; done; "
 				reader, bystander := h.Begin(inRoot("tiny", writable, c.before+wait+c.after)), h.Begin(inRoot("tiny", writable, ":"+wait+"cat /top"))
 				awaitFile(t, reader, "ready")

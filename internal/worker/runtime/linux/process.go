@@ -53,6 +53,7 @@ type process struct {
 	earlierBuffers   int64    // bytes that the connections of its berth's earlier sandboxes held at its start
 	berth            *berth
 	container        *container // nil unless it has an image
+	upper            *container // nil unless its writable root has a disk
 	init             channel
 	probe            probe
 	startedUs        int64
@@ -113,7 +114,7 @@ func (e *enclosure) startProcess(ctx context.Context, id sandbox.ID, spec *sandb
 	if err == nil {
 		return p, nil
 	}
-	p.container.close(err == ctx.Err() && p.init.File == nil || errors.Is(err, runtime.ErrProgramsFault))
+	p.storage().close(err == ctx.Err() && p.init.File == nil || errors.Is(err, runtime.ErrProgramsFault))
 	return nil, err
 }
 
@@ -127,6 +128,9 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 		return errLeanHasNoNetwork
 	}
 	p.container, err = e.containers.newContainer(spec)
+	if err == nil {
+		p.upper, err = e.containers.newUpper(spec, e.rootDirs[spec.Root])
+	}
 	if err != nil {
 		return err
 	}
@@ -183,11 +187,11 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	if err != nil {
 		return err
 	}
-	if err := p.standing.traces.begin(e, uid, p.memoryBytes, p.container, spec.Root); err != nil {
+	if err := p.standing.traces.begin(e, uid, p.memoryBytes, p.storage(), spec.Root); err != nil {
 		return err
 	}
 	p.usageBefore = p.berth.beginUsage()
-	p.stalls.begin(p.berth, spec.CpuMillis, p.usageBefore.cpu, p.container.newDiskWait())
+	p.stalls.begin(p.berth, spec.CpuMillis, p.usageBefore.cpu, p.storage().newDiskWait())
 	p.earlierBuffers = p.berth.cgroups.bufferBytes()
 	network, err := egress.NewPlan(spec.AllowNetwork)
 	if err != nil {
@@ -207,6 +211,9 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 		q.number(writableRoot)
 		q.text(p.berth.cgroups.berthName())
 		q.keptView(p, false)
+		if err := q.upper(p.upper); err != nil {
+			return err
+		}
 		q.recipe(root.writable)
 		q.texts(slices.Sorted(maps.Keys(root.writable.overlays())))
 	} else {
@@ -366,7 +373,7 @@ func (p *process) finish(done func(*apiv1.Result)) {
 	if !reported {
 		done(nil)
 	}
-	p.container.close(p.standing.loss() == nil)
+	p.storage().close(p.standing.loss() == nil)
 	p.enclosure.berths.give(p.berth)
 }
 

@@ -3,6 +3,7 @@ package linux
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path"
@@ -24,7 +25,7 @@ type root struct {
 	number             int // among the spawner's templates
 	template, writable recipe
 	sweep              sweep
-	view               view // nil where sandboxes share the template itself
+	view               view // nil without root
 }
 
 // A recipe is a list of steps for build_root in helper/src/rootfs.c.
@@ -56,6 +57,13 @@ const (
 // and libraries.
 var hostPaths = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache"}
 
+// packageSettings are what packages keep in /etc, and their programs in /usr cannot run without. None is a place for secrets.
+// They are copied, since a mount costs every start.
+var packageSettings = []string{
+	"/etc/java*", "/etc/ssl/certs/java", "/etc/crypto-policies/back-ends", "/etc/maven/m2.conf", "/etc/maven/logging", "/etc/ssl/openssl.cnf",
+	"/etc/R/ldpaths", "/etc/R/Renviron", "/etc/R/Makeconf", "/etc/php/*/mods-available", "/etc/php/*/cli/conf.d", "/etc/ocamlfind.conf",
+}
+
 // ownDirectories are made for each sandbox, and hide any that a named root has.
 var ownDirectories = []string{"/dev", "/proc", "/sys", "/tmp", runtime.WorkDir}
 
@@ -86,6 +94,13 @@ func describeRoots(config Config, d *dock) (map[string]*root, error) {
 		}
 		named.number, roots[name] = i+1, named
 	}
+	if config.Lean {
+		for _, r := range roots {
+			if err := r.watchTemplate(); err != nil {
+				return nil, err
+			}
+		}
+	}
 	return roots, nil
 }
 
@@ -105,6 +120,7 @@ func defaultRoot(stage string, berths int, d *dock) *root {
 		for _, path := range hostPaths {
 			r.show(path, path, directories)
 		}
+		r.copySettings()
 		r.addOwnDirectories()
 		r.addDevices()
 		return r
@@ -153,6 +169,38 @@ func (r *recipe) show(source, at string, directories stepKind) {
 		r.add(directories, at, source)
 	} else if err == nil {
 		r.add(stepBind, at, source)
+	}
+}
+
+// copySettings takes only what every user of the host may read.
+func (r *recipe) copySettings() {
+	visit := func(name string, _ fs.DirEntry, _ error) error {
+		const readable, listable = 0o004, 0o005
+		switch info, err := os.Stat(name); {
+		case err != nil:
+		case info.IsDir() && info.Mode()&listable != listable:
+			return fs.SkipDir
+		case info.Mode().IsRegular() && info.Mode()&readable != 0:
+			r.addDirectories(path.Dir(name))
+			r.add(stepCopy, name, name)
+		}
+		return nil
+	}
+	for _, pattern := range packageSettings {
+		names, _ := filepath.Glob(pattern) // the patterns are sound
+		for _, name := range names {
+			_ = filepath.WalkDir(name, visit) // which never fails
+		}
+	}
+}
+
+// addDirectories adds a directory and those above it.
+func (r *recipe) addDirectories(at string) {
+	if at != "/" {
+		r.addDirectories(path.Dir(at))
+	}
+	if !slices.ContainsFunc(r.steps, func(s step) bool { return s.at() == at }) {
+		r.add(stepDirectory, at, "")
 	}
 }
 

@@ -22,7 +22,9 @@ func tinyRoot(t *testing.T) string {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o755))
 		require.NoError(t, os.WriteFile(filepath.Join(dir, name), content, 0o755))
 	}
-	require.NoError(t, os.Symlink("busybox", dir+"/bin/sh"))
+	for _, name := range []string{"sh", "cat", "ls", "sleep", "touch"} { // without /proc, the shell cannot find its own applets
+		require.NoError(t, os.Symlink("busybox", dir+"/bin/"+name))
+	}
 	require.NoError(t, unix.Mkfifo(dir+"/fifo", 0))
 	require.NoError(t, os.Chmod(dir+"/fifo", 0o666))
 	return dir

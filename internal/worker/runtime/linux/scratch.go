@@ -128,15 +128,16 @@ func (p *scratchPool) take(sizeMiB, reservedMiB uint32) (*scratchDisk, error) {
 	return p.make(sizeMiB)
 }
 
-// noteUse takes a request of 0 for a container that has ended.
-func (p *scratchPool) noteUse(c *container, requestMiB uint32) {
+func (p *scratchPool) beginUse(c *container, requestMiB uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if requestMiB > 0 {
-		p.inUse[c] = requestMiB
-	} else {
-		delete(p.inUse, c)
-	}
+	p.inUse[c] = requestMiB
+}
+
+func (p *scratchPool) endUse(c *container) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.inUse, c)
 }
 
 func (p *scratchPool) users() []*container {

@@ -127,14 +127,6 @@ func (v *sysView) addHierarchies(dirs []string) error {
 	return nil
 }
 
-// addDirectories adds a directory and those above it.
-func (v *sysView) addDirectories(dir string) {
-	if dir != "/" {
-		v.addDirectories(path.Dir(dir))
-	}
-	v.add(stepDirectory, dir, "")
-}
-
 // addCopy adds a file of the host, if it exists.
 func (v *sysView) addCopy(source, at string) {
 	if content, err := os.ReadFile(source); err == nil {

@@ -93,7 +93,7 @@ func (p *process) examineLocked() {
 		err = s.traces.check()
 	}
 	if err == nil {
-		err = p.container.checkDisk()
+		err = p.storage().checkDisk()
 	}
 	if err == nil {
 		err = p.berth.checkForks(p.maxProcesses)
@@ -140,9 +140,9 @@ func (p *process) hostFailedStart(failed *failure) bool {
 func (p *process) delays() (d delays) {
 	d.pauses, d.at = p.enclosure.awake.longPauses(), p.enclosure.awake.now()
 	d.exhaustions = p.enclosure.totals.exhaustions.Load()
-	if p.container != nil {
-		d.stalls = p.container.disk.stalls.Load() + p.container.image.stalls.Load()
-		d.overdue = time.Duration(p.container.disk.overdue.Load() + p.container.image.overdue.Load())
+	for _, v := range p.storage().volumes() {
+		d.stalls += v.stalls.Load()
+		d.overdue += time.Duration(v.overdue.Load())
 	}
 	return d
 }

@@ -139,7 +139,9 @@ func (e *enclosure) measureDisk() { e.diskMiB.Store(e.containers.scratch.roomMiB
 func (e *enclosure) measureVolumes() {
 	volumes := map[*volume]bool{}
 	for _, c := range e.containers.scratch.users() {
-		volumes[c.disk.volume], volumes[c.image.volume] = true, true
+		for _, v := range c.volumes() {
+			volumes[v] = true
+		}
 	}
 	for v := range volumes {
 		v.measure()

@@ -75,7 +75,7 @@ type traces struct {
 }
 
 func (t *traces) begin(e *enclosure, uid, memoryBytes int64, c *container, root string) (err error) {
-	if c == nil || root != "" {
+	if c == nil || c.image == nil || root != "" {
 		t.rootDir = e.rootDirs[root]
 		t.anyLoop = c == nil || isOnLoopDevice(t.rootDir)
 	}
@@ -84,7 +84,7 @@ func (t *traces) begin(e *enclosure, uid, memoryBytes int64, c *container, root 
 		return err
 	}
 	t.disk, err = e.tracer.Watch(tracing.Key{Number: unix.Minor(c.disk.number)})
-	if err != nil {
+	if err != nil || c.image == nil {
 		return err
 	}
 	t.image, err = e.tracer.Watch(tracing.Key{Number: unix.Minor(c.image.number)})

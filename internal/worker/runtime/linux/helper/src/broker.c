@@ -46,6 +46,8 @@ static long carry_out(struct call *call) {
         return serve_socket(call);
     case SOCKETCALL:
         return serve_socketcall(call);
+    case FLOCK:
+        return serve_flock(call);
     case TRACE_EXITS:
         return serve_trace_exits(call);
     default:

@@ -43,6 +43,7 @@ bool write_caller(struct call *, uint64_t address, const void *from, size_t size
 extern struct timespec sandbox_began;
 long serve_transfer(struct call *);
 long serve_socket(struct call *);
+long serve_flock(struct call *);
 long serve_socketcall(struct call *);
 void prepare_for_tracers(void); // in an init, before its first broker
 long serve_trace_exits(struct call *);

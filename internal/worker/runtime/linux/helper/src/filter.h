@@ -10,11 +10,12 @@ enum filter { LEAN_FILTER, MAIN_FILTER, SEAL };
 struct filter_options {
     bool in_container;
     bool shares_inodes;  // with other sandboxes, through a root
+    bool shares_locks;   // it has no overlay on that root
     bool may_dump_core;
 };
 
 // The calls that the seal sends to a broker.
-enum brokered { SENDFILE, SENDFILE_32, SPLICE, VMSPLICE, ICMP_SOCKET, SOCKETCALL, TRACE_EXITS };
+enum brokered { SENDFILE, SENDFILE_32, SPLICE, VMSPLICE, ICMP_SOCKET, SOCKETCALL, TRACE_EXITS, FLOCK };
 
 struct abi {
     unsigned architecture, pointer_bytes;

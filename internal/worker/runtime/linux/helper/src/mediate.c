@@ -3,8 +3,10 @@
 #include <linux/net.h>
 #include <netinet/in.h>
 #include <sys/epoll.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/statvfs.h>
 
 enum { MAX_ICMP_SOCKETS = 16, MAX_OPTION_BYTES = 256, MAX_PIDS = 1 << 22 };
 
@@ -98,4 +100,16 @@ long serve_trace_exits(struct call *call) {
     call->goes_to_kernel = is_untraced && call->process != 0 && !may_stop_at_exit[call->process];
     errno = EPERM;
     return call->goes_to_kernel ? 0 : -1;
+}
+
+// A sandbox with no overlay shares its root's inodes, so a lock there would make its result depend on its neighbours.
+// An exclusive one always fails, as on a filesystem that has no locks. A shared one then need not be taken.
+long serve_flock(struct call *call) {
+    struct statvfs mount;
+    int fd = borrow_fd(call, call->args[0]);
+    if (fd < 0) return -1;
+    call->goes_to_kernel = fstatvfs(fd, &mount) < 0 || !(mount.f_flag & ST_RDONLY);
+    close(fd);
+    errno = ENOLCK;
+    return call->goes_to_kernel || !(call->args[1] & LOCK_EX) ? 0 : -1;
 }

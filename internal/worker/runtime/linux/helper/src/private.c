@@ -76,7 +76,7 @@ int prepare_views(struct request *setup) {
             step->is_watched = take_number(setup);
             step->source = strdup(take_string(setup));
             step->target = strdup(take_string(setup));
-            follow(step);
+            if (!lean) follow(step);
         }
     }
     must(setns(host, 0), "return to the host's mounts");
@@ -140,9 +140,10 @@ static bool is_current(const struct view *view, int64_t made_ns) {
 
 void take_view(int root, const char *berth, struct request *request) {
     const struct view *view = &views[root];
-    int proc = must(open("/proc", O_PATH | O_CLOEXEC), "/proc");
     int kept = take_fd(request);
     int64_t made_ns = take_number(request);
+    if (lean) return enter_template(root);
+    int proc = must(open("/proc", O_PATH | O_CLOEXEC), "/proc");
     if (kept >= 0) must(setns(kept, CLONE_NEWNS), "enter the root");
     if (kept < 0 || !is_current(view, made_ns)) {
         if (kept >= 0) close(kept);
@@ -177,7 +178,7 @@ void begin_view(int root) {
     for (const struct view_step *step = view->steps; step < view->steps + view->step_count; step++) {
         if (!step->is_watched) continue;
         const char *path = path_of(view, step);
-        int result = mount_on(path, NULL, NULL, MS_REMOUNT | MS_RDONLY | MS_NOSUID | MS_NODEV, NULL);
+        int result = lean ? access(path, F_OK) : mount_on(path, NULL, NULL, MS_REMOUNT | MS_RDONLY | MS_NOSUID | MS_NODEV, NULL);
         if (result < 0 && (errno == EINVAL || errno == ENOENT)) continue; // it has left the host, and is no mount
         must(result, path);
         watched[count++] = watch(path);

@@ -18,7 +18,9 @@ void write_text(int directory, const char *path, const char *text) {
 }
 
 static void copy_file(const char *source, const char *path) {
-    int from = must(open(source, O_RDONLY | O_CLOEXEC), source);
+    int from = open(source, O_RDONLY | O_CLOEXEC);
+    if (from < 0 && errno == ENOENT) return; // it has left the host since the worker began
+    must(from, source);
     int to = must(open(path, O_WRONLY | O_CREAT | O_CLOEXEC, 0644), path);
     while (must(sendfile(to, from, NULL, PIPE_BYTES), source) > 0) continue;
     close(from);
@@ -95,14 +97,15 @@ static int ownership_map(void) {
     return fd;
 }
 
+static char uppers[32] = "."; // the directory of its upper layers
 static int owners = -1; // made for a root's first overlay, and closed after its last
 
 static void overlay(const char *source, const char *path) {
     static int layers;
-    char lower[16], upper[16], work[16], options[96];
+    char lower[16], upper[64], work[64], options[192];
     snprintf(lower, sizeof lower, "lower%d", layers);
-    snprintf(upper, sizeof upper, "upper%d", layers);
-    snprintf(work, sizeof work, "work%d", layers++);
+    snprintf(upper, sizeof upper, "%s/upper%d", uppers, layers);
+    snprintf(work, sizeof work, "%s/work%d", uppers, layers++);
     const char *directories[] = {lower, upper, work, path};
     for (size_t i = 0; i < COUNT(directories); i++) make_directory(directories[i], 0755);
     give_to_sandbox(upper);
@@ -117,7 +120,7 @@ static void overlay(const char *source, const char *path) {
     must(syscall(SYS_move_mount, tree, "", AT_FDCWD, lower, MOVE_MOUNT_F_EMPTY_PATH), source);
     close(tree);
     snprintf(options, sizeof options, "lowerdir=%s,upperdir=%s,workdir=%s,xino=on%s", lower, upper, work,
-             rootless ? ",userxattr" : "");
+             rootless ? ",userxattr" : ",volatile");
     must(mount_on(path, "overlay", "overlay", MS_NOSUID | MS_NODEV, options), "mount an overlay");
 }
 
@@ -146,6 +149,8 @@ static void follow(enum step step, const char *path, const char *argument) {
 
 // Builds ./root on a new tmpfs, and makes it all that this mount namespace holds.
 void build_root(struct request *recipe, bool writable) {
+    int disk = writable ? take_fd(recipe) : -1; // see ../../upper.go
+    if (disk >= 0) snprintf(uppers, sizeof uppers, "disk/%s", take_string(recipe));
     const char *stage = take_string(recipe);
     must(mount_on("/", NULL, NULL, MS_PRIVATE | MS_REC, NULL), "make mounts private");
     if (writable)
@@ -153,6 +158,10 @@ void build_root(struct request *recipe, bool writable) {
     else
         must(mount_on(stage, "root", "tmpfs", MS_NOSUID, "mode=755"), stage);
     must(chdir(stage), stage);
+    if (disk >= 0) {
+        make_directory("disk", 0700);
+        attach(disk, "disk");
+    }
     for (enum step step; (step = take_number(recipe)) != END;) {
         const char *path = take_string(recipe);
         follow(step, path, take_string(recipe));

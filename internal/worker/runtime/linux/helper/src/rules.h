@@ -186,6 +186,7 @@ static size_t write_seal_rules(struct filter_options options, struct sock_filter
         IF_EQUAL(__NR_seccomp, LOAD(args[1]), IF_ANY(SECCOMP_FILTER_FLAG_NEW_LISTENER, REFUSE(EBUSY)), ALLOW),
         // transfer.c and mediate.c say why each of these needs a broker.
         BROKERED(sendfile), BROKERED(splice), BROKERED(vmsplice),
+        IF_EQUAL(__NR_flock, BPF_STMT(BPF_RET | BPF_K, options.shares_locks ? SECCOMP_RET_USER_NOTIF : SECCOMP_RET_ALLOW)),
         IF_EQUAL(__NR_socket, LOAD(args[0]), IF_NOT(AF_INET, IF_NOT(AF_INET6, ALLOW)),
                  LOAD(args[2]), IF_NOT(IPPROTO_ICMP, IF_NOT(IPPROTO_ICMPV6, ALLOW)), ASK_BROKER),
         IF_EQUAL(__NR_ptrace,
@@ -218,6 +219,8 @@ static enum brokered name_call(int number) {
         return VMSPLICE;
     case __NR_socket:
         return ICMP_SOCKET;
+    case __NR_flock:
+        return FLOCK;
     case __NR_ptrace:
         return TRACE_EXITS;
 #ifdef FOR_I386

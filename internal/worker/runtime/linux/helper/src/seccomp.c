@@ -56,5 +56,6 @@ void install_filter(bool may_dump_core) {
 // Without the second flag, a signal would restart a call that the broker has already carried out.
 int install_seal(void) {
     struct filter_options options = {.in_container = in_container(), .shares_inodes = sandbox.shares_root || sandbox.shows_template};
+    options.shares_locks = sandbox.shares_root && (lean || rootless);
     return install(SEAL, options, SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV);
 }
