@@ -2,6 +2,7 @@ package linux
 
 import (
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -114,6 +115,10 @@ func (b *berth) awaitVacant() {
 		b.unthrottle()
 		_ = retryWhile(unix.EBUSY, func() error { return checkVacant(b.cgroups.memoryDir()) }) // none can run again
 	}
+}
+
+func (b *berth) lacksCgroup() bool {
+	return b.cgroups != nil && slices.ContainsFunc(b.cgroups.dirs, func(dir string) bool { return !exists(dir) })
 }
 
 // spoil has the cgroups made anew before they are used again.

@@ -1,8 +1,10 @@
 package linux
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,7 +14,7 @@ import (
 
 // This is the worker's side of helper/src/listeners.c. See journal/broker.md.
 
-// brokerRetry is the wait of a sandbox that has all the processes that it may.
+// brokerRetry is the wait after a broker could not be born.
 const brokerRetry = 100 * time.Millisecond
 
 // errVisitorVanished is no failure of the host's: a sandbox that ends kills its visitors.
@@ -22,9 +24,11 @@ var errVisitorVanished = errors.New("the visitor has gone")
 // would hang, and be blamed, so the sandbox is lost if the host has none.
 func (p *process) provideBroker(listener int64) {
 	p.wasDialled.Store(true) // it too waits for a worker that is paused
-	err := p.startBroker(listener)
+	var granted int64        // which grows with each try, since a program that is forking can take the room
+	defer func() { p.allowBrokerThreads(-granted) }()
+	err := p.runBroker(listener, &granted)
 	for (errors.Is(err, unix.EAGAIN) || err == errVisitorVanished) && ctxtime.Sleep(p.live, brokerRetry) {
-		err = p.startBroker(listener)
+		err = p.runBroker(listener, &granted)
 	}
 	if err != nil && p.live.Err() == nil && !p.enclosure.fenced() {
 		err = fmt.Errorf("start a broker: %w", err)
@@ -33,8 +37,8 @@ func (p *process) provideBroker(listener int64) {
 	}
 }
 
-// startBroker is outside the bound on visits, since all of those could be waiting for it.
-func (p *process) startBroker(listener int64) error {
+// runBroker returns when the broker has ended. It is outside the bound on visits, since all of those could be waiting for it.
+func (p *process) runBroker(listener int64, granted *int64) error {
 	q := newRequest()
 	defer q.close()
 	q.number(visitBroker)
@@ -42,14 +46,71 @@ func (p *process) startBroker(listener int64) error {
 	if err := q.cgroups(p.berth.cgroups); err != nil {
 		return err
 	}
+	q.number(firstBrokerThreads)
 	visitor, err := p.branch(orderBranch, 0)
 	if err != nil {
 		return err
 	}
 	defer visitor.Close()
-	_, err = visitor.call(q)
-	if _, failed := errors.AsType[*failure](err); err != nil && !failed {
+	defer context.AfterFunc(p.live, visitor.stopListening)()
+	*granted += p.allowBrokerThreads(firstBrokerThreads)
+	started := false
+	f, err := visitor.call(q)
+	for ; err == nil; f, err = visitor.receive() {
+		started = true
+		if f.kind == frameWantsBroker {
+			more := p.allowBrokerThreads(max(f.value, 0))
+			*granted += more
+			_ = visitor.order(orderExtend, more) // if it has gone, the next receive says so
+		}
+	}
+	if started {
+		return nil
+	} else if _, failed := errors.AsType[*failure](err); !failed {
 		return errVisitorVanished
 	}
 	return err
+}
+
+// A broker begins with room for its first thread, one that serves a call, and one that waits for the next.
+const firstBrokerThreads = 3
+
+// brokerThreads are added to a sandbox's pids.max, so that they take nothing from its max_processes.
+type brokerThreads struct {
+	mu      sync.Mutex
+	allowed int64
+	ended   bool // the cgroup may be another sandbox's
+}
+
+// allowBrokerThreads returns by how much the limit has moved. Each of a sandbox's threads can have one call in progress, which bounds it.
+func (p *process) allowBrokerThreads(more int64) int64 {
+	b := &p.brokerThreads
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.ended {
+		return 0
+	}
+	before := b.allowed
+	p.setBrokerThreadsLocked(min(before+more, p.maxProcesses+firstBrokerThreads*maxVisits))
+	return b.allowed - before
+}
+
+func (p *process) endBrokerThreads() {
+	b := &p.brokerThreads
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.ended = true
+	if p.setBrokerThreadsLocked(0); b.allowed != 0 {
+		p.berth.spoil()
+	}
+}
+
+func (p *process) setBrokerThreadsLocked(count int64) {
+	dir := p.berth.cgroups.pidsDir()
+	if dir == "" || count == p.brokerThreads.allowed {
+		return
+	}
+	if retryWhile(unix.EMFILE, func() error { return writeValue(dir+"/pids.max", p.maxProcesses+count) }) == nil {
+		p.brokerThreads.allowed = count
+	}
 }

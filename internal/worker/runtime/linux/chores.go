@@ -61,7 +61,7 @@ func (e *enclosure) tryChores() {
 	}
 	defer turn.Close()
 	e.dock.removeStale()
-	e.restock()
+	e.restock(e.broken)
 	e.returning = false
 	if e.moves != nil {
 		_ = e.lockMoves(unix.LOCK_UN)

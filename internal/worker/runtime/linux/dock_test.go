@@ -316,3 +316,18 @@ func TestANewWorkerHasViewsOfEachNamedRootBeforeItsFirstStart(t *testing.T) {
 		require.Contains(t, r.views.views, viewKey{r.roots[name], first.cgroups.berthName()})
 	}
 }
+
+func TestAWorkerOnASlowHostJoinsFirstAndMakesItsSparesAfterwards(t *testing.T) {
+	defer func(usual time.Duration) { stockUpTime = usual }(stockUpTime)
+	stockUpTime = 0
+	opened, err := Open(Config{Dir: t.TempDir(), Slots: 8, Spares: 8, AllowNoLimits: true, AllowUntraced: true})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, opened.Close()) }()
+	r := opened.(*linuxRuntime)
+	require.Zero(t, r.berths.freeCount())
+	require.True(t, r.Ready())
+	e, err := r.Enclose(time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	defer e.Close()
+	require.Eventually(t, func() bool { return r.berths.freeCount() == 8 }, time.Minute, 10*time.Millisecond)
+}

@@ -4,3 +4,6 @@ import "github.com/swarmbox/swarmbox/internal/worker/runtime"
 
 // CPUCgroupOf returns the cgroup that has all of a runtime's sandboxes.
 func CPUCgroupOf(r runtime.Runtime) string { return r.(*linuxRuntime).berths.cgroups.cpuDir() }
+
+// CgroupsOf returns the same in every hierarchy.
+func CgroupsOf(r runtime.Runtime) []string { return r.(*linuxRuntime).berths.cgroups.dirs }

@@ -101,7 +101,7 @@ type linuxRuntime struct {
 	cluster          string
 	sources          admission.Sources // but for processes
 
-	returning                  bool // it has run before, and has yet to catch up on its chores
+	returning                  bool // it has run before, or its host was slow, and it has yet to catch up on its chores
 	moving                     atomic.Bool
 	moves                      *os.File // nil unless it has moved
 	spareBerths, spareNetworks int

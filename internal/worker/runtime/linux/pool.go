@@ -53,7 +53,12 @@ func (p *berthPool) take(l limits) (*berth, error) {
 		return nil, errors.New("every berth is in use")
 	}
 	b.used = true
-	if err := b.prepare(l); err != nil {
+	err := b.prepare(l)
+	if err != nil && b.lacksCgroup() {
+		b.spoil()
+		err = b.prepare(l)
+	}
+	if err != nil {
 		p.give(b)
 		return nil, err
 	}
@@ -132,6 +137,21 @@ func (p *berthPool) give(b *berth) {
 	b.freedAt = time.Now()
 	p.free[b.limits.quotaMillis] = append(p.free[b.limits.quotaMillis], b)
 	p.idle++
+}
+
+var errCgroupRemoved = errors.New("a program of the host has removed one of its cgroups")
+
+// spoilThoseWithoutCgroups looks at every free berth, since whatever has removed one empty cgroup has probably removed them all.
+func (p *berthPool) spoilThoseWithoutCgroups() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, berths := range p.free {
+		for _, b := range berths {
+			if b.lacksCgroup() {
+				b.spoil()
+			}
+		}
+	}
 }
 
 // forget is called when no berth is in use. Their cgroups may go to another worker next, or be taken over again by this one.

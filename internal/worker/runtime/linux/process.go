@@ -56,6 +56,7 @@ type process struct {
 	upper            *container // nil unless its writable root has a disk
 	init             channel
 	probe            probe
+	brokerThreads    brokerThreads
 	startedUs        int64
 	visits           atomic.Int32
 	dialled          atomic.Int32
@@ -82,6 +83,10 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 	p, err := e.startProcess(ctx, id, spec, watch)
 	if errors.Is(err, errDiskRefused) {
 		e.containers.scratch.discardFree() // what spoiled one has probably spoiled them all
+		p, err = e.startProcess(ctx, id, spec, watch)
+	}
+	if errors.Is(err, errCgroupRemoved) {
+		e.berths.spoilThoseWithoutCgroups()
 		p, err = e.startProcess(ctx, id, spec, watch)
 	}
 	if !watch.stop() {
@@ -151,7 +156,14 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 		return err
 	case p.init.File == nil:
 		p.standing.traces.end()
+		isBroken := p.berth.lacksCgroup()
+		if isBroken {
+			p.berth.spoil()
+		}
 		e.berths.give(p.berth)
+		if isBroken {
+			return fmt.Errorf("%w: %w", errCgroupRemoved, err)
+		}
 	default:
 		p.init.hangUp()
 		_ = p.collect(func(*apiv1.Result) {})         // the error that matters is the first
@@ -380,6 +392,7 @@ func (p *process) finish(done func(*apiv1.Result)) {
 // collect passes on the init's result, or nil if that cannot be believed, and then waits for it to say that every process is gone.
 func (p *process) collect(report func(*apiv1.Result)) error {
 	defer p.init.Close()
+	defer p.endBrokerThreads()
 	// Hearing of a fence's deaths one by one would take half as much CPU again as the killing does.
 	defer context.AfterFunc(p.enclosure.broken, p.init.stopListening)()
 	result, err := p.readResult()

@@ -32,6 +32,9 @@ const defaultSpareBerths, defaultSpareNetworks = 128, 16
 // restockDelay keeps the making of spares out of the burst that has drawn on them.
 const restockDelay = 200 * time.Millisecond
 
+// stockUpTime is the longest that a new worker makes spares before it joins. It is a variable for a test.
+var stockUpTime = 5 * time.Second
+
 // takeNetwork returns nil if the pool is empty, and the init then makes a namespace.
 func (e *enclosure) takeNetwork() *os.File {
 	select {
@@ -77,8 +80,12 @@ func (r *linuxRuntime) stockUp() error {
 	e.isForSpares = true
 	err = e.trySandbox()
 	if err == nil && !r.returning {
-		e.restock()
-		e.makeViews()
+		// The kernel's locks decide how long this takes, so a worker joins with what it has by then, and makes the rest in its turn.
+		ctx, cancel := context.WithTimeout(e.broken, stockUpTime)
+		defer cancel()
+		e.restock(ctx)
+		e.makeViews(ctx)
+		r.returning = ctx.Err() != nil
 	}
 	return errors.Join(err, e.Close())
 }
@@ -104,7 +111,7 @@ func (e *enclosure) trySandbox() error {
 func (e *enclosure) keepSpares() {
 	e.catchUp()
 	for {
-		e.restock()
+		e.restock(e.broken)
 		select {
 		case <-e.drawn:
 			e.releaseSuperblocks()
@@ -117,10 +124,10 @@ func (e *enclosure) keepSpares() {
 	}
 }
 
-func (e *enclosure) restock() {
-	for e.berths.freeCount() < e.spareBerths && !e.fenced() && e.berths.addSpare() {
+func (e *enclosure) restock(ctx context.Context) {
+	for e.berths.freeCount() < e.spareBerths && ctx.Err() == nil && !e.fenced() && e.berths.addSpare() {
 	}
-	for !e.lean && len(e.networks) < min(e.spareNetworks, e.berths.freeCount()) && !e.fenced() {
+	for !e.lean && len(e.networks) < min(e.spareNetworks, e.berths.freeCount()) && ctx.Err() == nil && !e.fenced() {
 		network := e.makeNetwork()
 		if network == nil {
 			return
@@ -146,7 +153,7 @@ func (e *enclosure) makeNetwork() *os.File {
 // makeViews makes a view for each of --spare-slots. The named roots, if any, share them equally, each in the berths that are taken first.
 // It lets one host launch 3,000 a second and not 2,000. It is off by default, since thousands of idle views make any worker that
 // stops hold up its neighbours' starts. Set that flag on a host that launches thousands at once. See journal/cost-of-right-answers.md.
-func (e *enclosure) makeViews() {
+func (e *enclosure) makeViews(ctx context.Context) {
 	if e.roots[""].view == nil {
 		return
 	}
@@ -156,6 +163,9 @@ func (e *enclosure) makeViews() {
 	}
 	for number := range min(e.views.ahead/len(roots), e.berths.freeCount()) {
 		for _, root := range roots {
+			if ctx.Err() != nil {
+				return
+			}
 			key, q := viewKey{root, e.berths.cgroups.child(number).berthName()}, newRequest()
 			q.number(forView)
 			q.number(int64(root.number))

@@ -3,7 +3,7 @@
 #include "broker.h"
 #include <sys/ioctl.h>
 
-enum { LOOK_MS = 10, IDLE_US = 2000 * 1000 };
+enum { LOOK_MS = 10, IDLE_US = 2000 * 1000, MORE_THREADS = 4 };
 // A signal for a whole process may be about to go to another of its threads, but not for this many looks.
 enum { LOOKS_FOR_ANY_THREAD = 10 };
 // The kernel turns this errno into EINTR or a restart, as the signal's handler asks.
@@ -22,7 +22,8 @@ struct server {
 
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER; // for these, and what is in each server
 static struct server *servers;
-static int waiting_servers;
+static int waiting_servers, spare_threads;
+static int worker; // our channel, until it has refused us threads
 static int64_t busy_at_us;
 
 static bool is_idle(void) { return now_us(CLOCK_MONOTONIC) - busy_at_us > IDLE_US; }
@@ -65,10 +66,27 @@ static void answer(struct call *call) {
 
 static void *serve(void *argument);
 
-// This fails in a sandbox that has all the threads that it may. Calls then wait for each other.
+// The worker raises the sandbox's limit on processes for our threads: see ../../broker.go.
+static void ask_for_threads(int count) {
+    channel = worker;
+    send_frame(FRAME_WANTS_BROKER, count, NULL, 0);
+    struct order answer;
+    if (receive_order(&answer) && answer.value > 0)
+        spare_threads += answer.value;
+    else
+        worker = -1;
+    channel = -1;
+}
+
+// If this fails, it is tried again at the next look.
 static void add_server(void) {
+    if (spare_threads <= 0) ask_for_threads(MORE_THREADS);
     struct server *server = calloc(1, sizeof *server);
-    if (!server || !try_thread(&server->thread, serve, server)) return free(server);
+    if (!server || !try_thread(&server->thread, serve, server)) {
+        spare_threads = 0; // the program has taken them
+        return free(server);
+    }
+    spare_threads--;
     pthread_detach(server->thread);
     server->next = servers;
     servers = server;
@@ -96,6 +114,7 @@ static void *serve(void *argument) {
     while (*link != self) link = &(*link)->next;
     *link = self->next;
     waiting_servers--;
+    spare_threads++;
     pthread_mutex_unlock(&lock);
     free(self);
     return NULL;
@@ -130,10 +149,10 @@ static bool look_after_servers(void) {
 
 static void do_nothing(int signal) { (void)signal; }
 
-void run_broker(struct request *unused) {
-    (void)unused;
-    close(channel);
-    channel = -1;
+void run_broker(struct request *request) {
+    spare_threads = take_number(request) - 1;
+    worker = channel;
+    channel = -1; // a failure only brings another broker
     // If the sandbox runs out of memory, the kernel takes every other process first.
     try_setting(PROC_FD, "self/oom_score_adj", "0");
     must(unshare(CLONE_NEWCGROUP), "make a cgroup namespace"); // /proc shows cgroups as its reader sees them

@@ -50,4 +50,4 @@ long serve_trace_exits(struct call *);
 
 // ---- broker.c ----
 
-void run_broker(struct request *unused);
+void run_broker(struct request *);
