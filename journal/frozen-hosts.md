@@ -24,6 +24,18 @@ The longest goes into `frozen_s`. If the spells add up to over 0.25 s, the holde
 
 Each worker had its own program on `signal_generate`, so a host of 400 ran 400 for each signal. Looking at every signal would have made that costly. They now share one.
 
+## Freezers and debuggers
+
+These send the sandbox no signal, so a program that needed 1 s of its 3 and was frozen alone for 4 read `timeout`.
+
+| option | |
+|---|---|
+| Read each thread's state at the stall meter's looks | Every sleeping sandbox would pay, and an hour's looks are minutes apart. |
+| Trace `sched_switch` | It is exact, and slows every switch of the host. |
+| **Trace three rare events** | `cgroup_notify_frozen` times a freeze of cgroup v2 exactly. A move in v1's freezer, and the SIGCHLD that a tracer of the host gets, only show that a hold may have begun. |
+
+The last two count as a stop that never ends, so later outcomes of that sandbox are delivered and not scored. That is too long, and never too short.
+
 ## A root's disk
 
 A program reads its root with no helper in between.

@@ -38,8 +38,7 @@ func countSignals(kernel layout, sandboxes Sandboxes, accounts, stopped int) *pr
 	p.argument(victim)
 	p.readField("task_struct.tgid", 4)
 	p.emit(store|unix.BPF_W, stack, value, process, 0)
-	p.find(accounts, keyNumber)
-	p.emit(move, entry, value, 0, 0)
+	p.findAccount(accounts)
 
 	p.argument(signal)
 	isStop, isContinue := p.jumpIf(unix.BPF_JEQ, uint32(unix.SIGSTOP)), p.jumpIf(unix.BPF_JEQ, uint32(unix.SIGCONT))
@@ -51,25 +50,38 @@ func countSignals(kernel layout, sandboxes Sandboxes, accounts, stopped int) *pr
 	p.emit(set, fourth, 0, 0, unix.BPF_NOEXIST)
 	p.callOnMap(helperUpdate, stopped, process)
 	p.endIf(unix.BPF_JNE, 0)
-	p.addTo(entry, stoppedField, 1)
-	p.emit(load|unix.BPF_DW, value, entry, stoppedSinceField, 0)
-	p.toEnd = append(p.toEnd, p.emit(unix.BPF_JMP|unix.BPF_JNE, value, 0, 0, 0))
-	p.call(helperMonotonicNs)
-	p.emit(store|unix.BPF_DW, entry, value, stoppedSinceField, 0)
+	p.beginStop()
 	p.leave()
 
 	p.land(isContinue)
 	p.callOnMap(helperDelete, stopped, process)
 	p.endIf(unix.BPF_JNE, 0)
-	p.addTo(entry, stoppedField, -1)
-	p.emit(load|unix.BPF_DW, value, entry, stoppedField, 0)
-	p.endIf(unix.BPF_JNE, 0)
 	p.endStop()
 	return p.end()
 }
 
-// endStop adds the spell that has just ended to the account in entry.
+// findAccount makes entry point to the account of the key that has been kept.
+func (p *program) findAccount(accounts int) {
+	p.find(accounts, keyNumber)
+	p.emit(move, entry, value, 0, 0)
+}
+
+// beginStop counts one more stop in the account in entry. The first begins a spell.
+func (p *program) beginStop() {
+	p.addTo(entry, stoppedField, 1)
+	p.emit(load|unix.BPF_DW, value, entry, stoppedSinceField, 0)
+	p.toEnd = append(p.toEnd, p.emit(unix.BPF_JMP|unix.BPF_JNE, value, 0, 0, 0))
+	p.call(helperMonotonicNs)
+	p.emit(store|unix.BPF_DW, entry, value, stoppedSinceField, 0)
+}
+
+// endStop counts one less. The last ends the spell.
 func (p *program) endStop() {
+	p.emit(load|unix.BPF_DW, value, entry, stoppedField, 0)
+	p.endIf(unix.BPF_JEQ, 0) // the stop was of an earlier sandbox
+	p.addTo(entry, stoppedField, -1)
+	p.emit(load|unix.BPF_DW, value, entry, stoppedField, 0)
+	p.endIf(unix.BPF_JNE, 0)
 	p.call(helperMonotonicNs)
 	p.emit(load|unix.BPF_DW, first, entry, stoppedSinceField, 0)
 	p.toEnd = append(p.toEnd, p.emit(unix.BPF_JMP|unix.BPF_JEQ, first, 0, 0, 0)) // another CPU has ended it
@@ -170,8 +182,7 @@ func noteDisksRead(kernel layout, sandboxes Sandboxes, accounts int) *program {
 	p := newProgram(kernel)
 	p.endUnlessBioReads(bio)
 	p.keepKeyOf(sandboxes, func() { p.call(helperCurrentTask) })
-	p.find(accounts, keyNumber)
-	p.emit(move, entry, value, 0, 0)
+	p.findAccount(accounts)
 	p.classOf(func() { p.diskOfBio(bio) })
 	p.emit(set, first, 0, 0, 1)
 	p.emit(unix.BPF_ALU64|unix.BPF_LSH|unix.BPF_X, first, value, 0, 0)
