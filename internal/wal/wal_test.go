@@ -183,7 +183,10 @@ func TestRecordCannotForgeAFrame(t *testing.T) {
 
 func TestSyncedRecordsSurviveAnySequenceOfFaults(t *testing.T) {
 	for seed := range uint64(300) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runFaults(t, seed) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runFaults(t, seed)
+		})
 	}
 }
 

@@ -39,6 +39,7 @@ func leastLease(w *world) time.Duration {
 }
 
 func TestALeaderGivesWayOnlyToQuickerDisks(t *testing.T) {
+	t.Parallel()
 	for _, third := range []string{"slow", "quick", "down"} {
 		t.Run("the third is "+third, func(t *testing.T) {
 			t.Parallel()
@@ -69,6 +70,7 @@ func TestALeaderGivesWayOnlyToQuickerDisks(t *testing.T) {
 }
 
 func TestAFollowerRebootsWhileAnotherDiskHasStopped(t *testing.T) {
+	t.Parallel()
 	for name, stop := range map[string]func(*machine){
 		"full":   func(m *machine) { m.disk.SetFreeBytes(0) },
 		"frozen": func(m *machine) { m.frozenUntil = m.now + time.Hour },
@@ -91,6 +93,7 @@ type refusesNewFiles struct{ wal.FS }
 func (refusesNewFiles) Create(string) (wal.File, error) { return nil, syscall.ENOSPC }
 
 func TestTheRecordOfTheCheckpointIsNeverTrimmed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, 1)
 	m := w.machines[0]
 	w.run(2 * time.Second)

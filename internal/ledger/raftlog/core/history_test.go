@@ -59,6 +59,7 @@ func contents(t *testing.T, disk *waltest.Disk) map[string]string {
 }
 
 func TestADiskOfAnotherFoundingNeitherWinsNorIsChanged(t *testing.T) {
+	t.Parallel()
 	for _, allRestart := range []bool{false, true} {
 		w, leader, a, b := startedGroup(1)
 		founding := leader.process.Founding()
@@ -84,6 +85,7 @@ func TestADiskOfAnotherFoundingNeitherWinsNorIsChanged(t *testing.T) {
 }
 
 func TestAForeignDiskCountsAsEmpty(t *testing.T) {
+	t.Parallel()
 	w, survivor, a, b := startedGroup(1)
 	a.restartOn(a.foreignDisk())
 	b.wipe()
@@ -94,6 +96,7 @@ func TestAForeignDiskCountsAsEmpty(t *testing.T) {
 }
 
 func TestADirectoryOfAnEarlierVersionIsRefusedAndKept(t *testing.T) {
+	t.Parallel()
 	m := newWorld(1, 3).machines[0]
 	cfg := Config{Replicas: 3, Name: "test", FS: m.disk, Dir: "dir", Random: m.random}
 	log, err := wal.Open(m.disk, "dir/log", func([]byte) {})
@@ -131,6 +134,7 @@ func generationsWhileRestarting(t *testing.T, w *world, restarts *machine) (seen
 }
 
 func TestEachFoundingOrLossIsOneGeneration(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w := newWorld(seed, 3)
 		require.Equal(t, []uint64{1}, generationsWhileRestarting(t, w, w.machines[0]))
@@ -151,6 +155,7 @@ func TestEachFoundingOrLossIsOneGeneration(t *testing.T) {
 }
 
 func TestAConsentIsForOneLoss(t *testing.T) {
+	t.Parallel()
 	w, survivor, a, b := startedGroup(1)
 	back := a.disk
 	a.wipe()
@@ -177,6 +182,7 @@ func TestAConsentIsForOneLoss(t *testing.T) {
 }
 
 func TestTheMachineAsksForConsent(t *testing.T) {
+	t.Parallel()
 	w, _, m, _ := startedGroup(1)
 	loss := Loss{Name: "this", Cost: "all is lost"}
 	asks := func(loss Loss) bool {
@@ -199,6 +205,7 @@ func TestTheMachineAsksForConsent(t *testing.T) {
 
 // One peer still reaches the old machine, and a cut then parts those two from the rest.
 func TestAReplacedProcessDoesNotCount(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w, leader, replaced, third := startedGroup(seed)
 		old := replaced.replace()
@@ -217,6 +224,7 @@ func TestAReplacedProcessDoesNotCount(t *testing.T) {
 }
 
 func TestAnOldMachineThatBootsAgainIsIgnored(t *testing.T) {
+	t.Parallel()
 	w, _, replaced, third := startedGroup(1)
 	replaced.cutPower()
 	old := replaced.replace()
@@ -236,6 +244,7 @@ func TestAnOldMachineThatBootsAgainIsIgnored(t *testing.T) {
 }
 
 func TestAReplicaThatIsNotHeardIsNotReady(t *testing.T) {
+	t.Parallel()
 	for _, byAll := range []bool{true, false} {
 		w, _, mute, other := startedGroup(1)
 		require.NoError(t, mute.process.Ready())
@@ -259,6 +268,7 @@ func TestAReplicaThatIsNotHeardIsNotReady(t *testing.T) {
 }
 
 func TestOnlyADiskThatReachesItsWatermarkGoesOnWithOnePeer(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		restart func(m *machine, old *waltest.Disk)
 		goesOn  bool
@@ -279,6 +289,7 @@ func TestOnlyADiskThatReachesItsWatermarkGoesOnWithOnePeer(t *testing.T) {
 }
 
 func TestAnEmptyPeerThatIsHeardFirstVoidsNoWatermark(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, 5)
 	w.run(3 * time.Second)
 	down, empty, sound := w.machines[0], w.machines[1], w.machines[2:]
@@ -292,6 +303,7 @@ func TestAnEmptyPeerThatIsHeardFirstVoidsNoWatermark(t *testing.T) {
 }
 
 func TestAWatermarkIsVoidOnceAnotherMachineHasHadItsPlace(t *testing.T) {
+	t.Parallel()
 	w, leader, m, other := startedGroup(1)
 	disk, memory := m.disk, m.memory
 	m.cutPower()
@@ -308,6 +320,7 @@ func TestAWatermarkIsVoidOnceAnotherMachineHasHadItsPlace(t *testing.T) {
 
 // Another cluster's replicas dial an address that has passed to this one, and get no answer.
 func TestAnotherClusterThatDialsThisOneStopsNoReplica(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		w, _, dialled, _ := startedGroup(1)
 		other := newWorld(2, 3)
@@ -333,6 +346,7 @@ func TestAnotherClusterThatDialsThisOneStopsNoReplica(t *testing.T) {
 
 // A process is left from before a rebuild, and its clock was ahead. It dials a replica that starts on an empty disk.
 func TestAnEmptyReplicaPassesOnNoForeignTenure(t *testing.T) {
+	t.Parallel()
 	for _, hearsIt := range []bool{false, true} {
 		w, leader, empty, third := startedGroup(1)
 		other := newWorld(2, 3)
@@ -374,6 +388,7 @@ func (w *world) resume(snapshot *machine) {
 }
 
 func TestAMachineThatIsResumedFromASnapshotCatchesUpBeforeItVotes(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		w, leader, _, behind := startedGroup(1)
 		_, _, snapshot, _ := startedGroup(1)
@@ -400,6 +415,7 @@ func TestAMachineThatIsResumedFromASnapshotCatchesUpBeforeItVotes(t *testing.T) 
 }
 
 func TestAReplicaThatRestartsCastsNoSecondVoteInATerm(t *testing.T) {
+	t.Parallel()
 	w, leader, a, b := startedGroup(1)
 	a.frozenUntil, b.frozenUntil = w.now+time.Hour, w.now+time.Hour
 	leader.cutPower()
@@ -416,6 +432,7 @@ func TestAReplicaThatRestartsCastsNoSecondVoteInATerm(t *testing.T) {
 
 // A peer that has not heard of a restart could still take the last process's entries, in a term that nobody else remembers.
 func TestAStartWithNoLeaderWaitsUntilEachPeerKnowsTheOthersProcesses(t *testing.T) {
+	t.Parallel()
 	w, leader, a, b := startedGroup(1)
 	for _, m := range []*machine{leader, b} {
 		m.cutPower()
@@ -434,6 +451,7 @@ func TestAStartWithNoLeaderWaitsUntilEachPeerKnowsTheOthersProcesses(t *testing.
 // Only the new leader's disk holds its term when the power fails, and that disk is not mounted at the next start.
 // If the others used the term again, the entries on that disk would pass for theirs once it is back.
 func TestATermIsNotUsedAgainWhenItsVotesAreForgotten(t *testing.T) {
+	t.Parallel()
 	for _, elections := range []int{1, 2, 2 * maxUnsyncedTerms} {
 		w, first, a, b := startedGroup(1)
 		a.frozenUntil, b.frozenUntil = w.now+time.Hour, w.now+time.Hour

@@ -10,6 +10,7 @@ import (
 )
 
 func TestChoose(t *testing.T) {
+	t.Parallel()
 	type pulses = []*ledgerv1.Pulse
 	var (
 		best     = position{7, 10}
@@ -52,6 +53,7 @@ func TestChoose(t *testing.T) {
 }
 
 func TestANewGroupHasOneGenerationWhateverItsClocksSay(t *testing.T) {
+	t.Parallel()
 	for seed := range *seeds {
 		w := newWorld(seed, 3)
 		// The other two can elect a leader before this one has started Raft.

@@ -264,6 +264,7 @@ func simulate(seed uint64) *storm {
 
 // Every answer is right, and a healthy, connected majority always commits again within commitWithin.
 func TestFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -277,6 +278,7 @@ func TestFaults(t *testing.T) {
 }
 
 func TestASeedReplays(t *testing.T) {
+	t.Parallel()
 	require.Equal(t, simulate(3).trace.Sum(nil), simulate(3).trace.Sum(nil))
 }
 
@@ -298,6 +300,7 @@ func gapAfter(t *testing.T, w *world, fault func(leader *machine)) (gap time.Dur
 }
 
 func TestALeaderThatCannotServeIsReplacedInOneElection(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		delay, within time.Duration
 		fault         func(*machine)
@@ -331,6 +334,7 @@ func TestALeaderThatCannotServeIsReplacedInOneElection(t *testing.T) {
 }
 
 func TestTheLeaderStaysWhenAllAreSlowOrPaused(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(*machine){
 		"slow links": func(m *machine) { m.slow(6*time.Second, m.allLinks(), timing.SlowRoundTrip/2) },
 		"pause":      func(m *machine) { faults["pause of all"](&storm{world: m.world}, m, 3*time.Second) },
@@ -350,6 +354,7 @@ func TestTheLeaderStaysWhenAllAreSlowOrPaused(t *testing.T) {
 }
 
 func TestStallsAndSlowDisksAreLogged(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, 3)
 	w.run(3 * time.Second)
 	require.NotContains(t, w.logs.String(), "WARN")
@@ -365,6 +370,7 @@ func TestStallsAndSlowDisksAreLogged(t *testing.T) {
 
 // A leader sends these after acknowledgements that a slow disk has held up.
 func TestAFollowerTakesEntriesThatBeginBeforeItsCommit(t *testing.T) {
+	t.Parallel()
 	w, leader, behind, _ := startedGroup(1)
 	w.cut(time.Hour, behind.inward())
 	w.run(300 * time.Millisecond)
@@ -381,6 +387,7 @@ func TestAFollowerTakesEntriesThatBeginBeforeItsCommit(t *testing.T) {
 }
 
 func TestALeaderThatDiesOnSlowDisksIsReplacedWithinTwoWrites(t *testing.T) {
+	t.Parallel()
 	const fsync = 2 * time.Second
 	for seed := range *seeds / 4 {
 		w, _, _, _ := startedGroup(seed)
@@ -396,6 +403,7 @@ func TestALeaderThatDiesOnSlowDisksIsReplacedWithinTwoWrites(t *testing.T) {
 
 // Of five replicas, one is down. The majority needs a follower that is fetching a checkpoint from the leader's disk, which freezes.
 func TestALeaderThatCannotSendItsCheckpointGivesWay(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, 5)
 	w.run(3 * time.Second)
 	leader := w.leader()
@@ -414,6 +422,7 @@ func TestALeaderThatCannotSendItsCheckpointGivesWay(t *testing.T) {
 }
 
 func TestTwoReplicasThatCannotCommitDoNotPassTheLeadBetweenThem(t *testing.T) {
+	t.Parallel()
 	for seed := range *seeds / 4 {
 		w := newWorld(seed, 5)
 		w.run(3 * time.Second)
@@ -428,6 +437,7 @@ func TestTwoReplicasThatCannotCommitDoNotPassTheLeadBetweenThem(t *testing.T) {
 
 // Power fails on some or all of the machines just as a leader is elected, while disks are slow. One disk may be away for a while.
 func TestPowerCutsDuringElections(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds/8; seed++ {
 		s := &storm{world: newWorld(seed, []int{3, 5}[seed%2])}
 		s.run(3 * time.Second)
