@@ -73,7 +73,7 @@ The host started only 1,400 to 1,700 a second, and its helpers queued in `put_mn
 **The bench's root is such a one, so its figures do not show what the default root costs**, which keeps those eight mounts. An init that keeps its mount namespace would remove the copy for all roots.
 I first guessed at admission, and then at views being built during the load. Neither was the cause.
 
-That last row passed twice with the machine to itself, and failed once beside five idle clusters, with 14% refused. The cause was not traced, so its margin is thin.
+That last row refused nothing in two runs with the machine to itself, which were ended before their checks, and failed once beside five idle clusters, with 14% refused. The cause was not traced, so its margin is thin.
 
 ## Starts in images
 
