@@ -44,6 +44,21 @@ If it was too late, or the stall passed its bound, the sandbox is `lost`. A sand
 
 Later [checks](attack-5-verdicts.md) found waits that were counted wrongly, in both directions.
 
+## A program's own timers
+
+No estimate can mend a test runner's own timeout, which counts stalls. So a failure after much stalling is not scored.
+
+| "much" | |
+|---|---|
+| `stalled_s` over 0.8 s | Every long test on a dense host passes that, and only failures are run again, so flaky programs would gain. |
+| A fraction of the whole life | It misses three starved seconds in an hour. |
+| **A third of any stretch, and 0.5 s more** | Chosen. It takes 0.75 s with no CPU, or 3 s at half speed. It costs two words for each timeout. |
+
+A timer with less slack than that can still fire unflagged, as it can on any shared machine.
+
+Threads that outnumber their CPUs were taken to wait for each other, so Python's got 60 to 80% of their time. Bounding the wait that they could have caused themselves
+covers four threads on two CPUs, and not forty. Their counts are in fact the same as those of threads that crowd and then sleep, so the worker now goes by whether one is runnable at the look.
+
 ## Disks
 
 Limiting each scratch disk's traffic would slow a lone sandbox, and needs a figure for the disk's speed. Instead, while a scratch disk has requests in flight, the others' share of the host disk's queue counts as a stall.

@@ -98,7 +98,7 @@ func follow(ctx context.Context, s session, command *client.Command, stdin, term
 		return err
 	}
 	s.show.Reason(exit.Reason)
-	s.show.Frozen(exit.Usage)
+	s.show.Unscorable(exit)
 	return exitError{code: int(exit.ExitCode)}
 }
 

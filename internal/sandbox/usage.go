@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"fmt"
 	"time"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -9,5 +10,23 @@ import (
 // MaxFrozen is the longest stop of a program that passes for ordinary scheduling. In a longer one, its own timers may fire.
 const MaxFrozen = 800 * time.Millisecond
 
-// Scorable reports whether an outcome with this usage is the program's own doing.
+// Scorable reports whether a success with this usage is the program's own doing. CheckScorable is for any outcome.
 func Scorable(usage *apiv1.Usage) bool { return usage.GetFrozenS() <= MaxFrozen.Seconds() }
+
+// An Outcome is a result, or a command's exit.
+type Outcome interface {
+	GetExitCode() int32
+	GetReason() apiv1.Reason
+	GetUsage() *apiv1.Usage
+}
+
+// CheckScorable fails if the platform has delayed a program so much that its outcome says nothing about it.
+func CheckScorable(o Outcome) error {
+	switch usage := o.GetUsage(); {
+	case !Scorable(usage):
+		return fmt.Errorf("the platform froze it for %.1f s", usage.FrozenS)
+	case usage.GetStarved() && o.GetReason() == apiv1.Reason_completed && o.GetExitCode() != 0:
+		return fmt.Errorf("it failed after waiting %.1f s for a CPU or a disk that others had", usage.StalledS)
+	}
+	return nil
+}

@@ -235,3 +235,4 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [working-dir-in-dev](working-dir-in-dev.md) | A working directory in `/dev`, or a user with a high number, read `failed_to_start` |
 | [odd-users-and-mnt](odd-users-and-mnt.md) | An odd `/etc/passwd` read `failed_to_start`, and a link at `/mnt` was emptied |
 | [write-cut-by-a-loss-reads-conflict](write-cut-by-a-loss-reads-conflict.md) | A write to stdin that a loss cut short got 409 |
+| [containers-share-memory](containers-share-memory.md) | Workers in two containers each promised all of their host's memory |

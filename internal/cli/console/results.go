@@ -30,7 +30,7 @@ func (c Console) Result(result *apiv1.Result) error {
 		c.Note("the output file %q could not be read: %s", file.Path, file.Error)
 	}
 	c.Reason(result.Reason)
-	c.Frozen(result.Usage)
+	c.Unscorable(result)
 	if result.ExitCode == 0 && (result.Truncated || len(result.UnreadFiles) > 0) {
 		return errors.New("the program exited with 0, but some of its output is missing")
 	}
@@ -44,10 +44,10 @@ func (c Console) Reason(reason apiv1.Reason) {
 	}
 }
 
-// Frozen warns that an outcome may not be the program's own doing.
-func (c Console) Frozen(usage *apiv1.Usage) {
-	if !sandbox.Scorable(usage) {
-		c.Note("its host froze it for %.1f s, so its own timers may have fired: run it again before you trust this outcome", usage.FrozenS)
+// Unscorable warns that an outcome may not be the program's own doing.
+func (c Console) Unscorable(outcome sandbox.Outcome) {
+	if err := sandbox.CheckScorable(outcome); err != nil {
+		c.Note("%v, so its own timers may have fired: run it again before you trust this outcome", err)
 	}
 }
 
@@ -80,7 +80,7 @@ func (f *Feed) Page(page *apiv1.ReadFeedResponse) {
 			took = (time.Duration(r.EndedUs-r.StartedUs) * time.Microsecond).Round(time.Millisecond).String()
 		}
 		fmt.Fprintf(f.Out, feedRow, r.Id, fmt.Sprint(r.ExitCode), r.Reason, took, preview(r.Stdout))
-		f.Frozen(r.Usage)
+		f.Unscorable(r)
 	}
 	for _, id := range page.Lost {
 		fmt.Fprintf(f.Out, feedRow, id, "-", "lost", "-", "-")

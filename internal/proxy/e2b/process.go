@@ -163,8 +163,8 @@ func (s server) relay(ctx context.Context, command *client.Command, follow follo
 		return errTimedOut
 	case err != nil:
 		return s.blame(ctx, command.ID, explain(ctx, err))
-	case !sandbox.Scorable(exit.Usage):
-		return sandbox.Unavailable("the platform froze the command for %.1f s, so its outcome says nothing about it", exit.Usage.FrozenS)
+	case sandbox.CheckScorable(exit) != nil:
+		return sandbox.Unavailable("the command's outcome says nothing about it: %v", sandbox.CheckScorable(exit))
 	case exit.Reason == apiv1.Reason_failed_to_start:
 		return sandbox.BadRequest("the command could not start: %s", lastStderr)
 	case exit.Reason == apiv1.Reason_timeout:

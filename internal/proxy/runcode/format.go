@@ -93,8 +93,8 @@ func (req request) spec() (*sandbox.Spec, error) {
 
 // respond fails if the result says nothing about the code.
 func respond(result *apiv1.Result, worker string) (response, error) {
-	if !sandbox.Scorable(result.Usage) {
-		return response{}, fmt.Errorf("the platform froze sandbox %s for %.1f s", result.Id, result.Usage.FrozenS)
+	if err := sandbox.CheckScorable(result); err != nil {
+		return response{}, fmt.Errorf("sandbox %s: %w", result.Id, err)
 	}
 	run := &commandResult{
 		Status:        "Finished",

@@ -41,6 +41,8 @@ type Host struct {
 	// Promises is nil if the worker shares no supplies. Row is its own there.
 	Promises *Promises
 	Row      int
+	// Strangers is nil if the worker cannot hear of them.
+	Strangers Strangers
 }
 
 func (h Host) tickAt(t time.Time) int64 { return ticks + int64(t.Sub(h.Boot)/tick) }

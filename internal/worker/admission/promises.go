@@ -31,6 +31,15 @@ type promise struct {
 	amount atomic.Int64
 }
 
+// Strangers are the workers that draw on the same memory or processes as this one, but that its Promises leave out:
+// those of other clusters, and those in other containers. Neither method waits.
+type Strangers interface {
+	// Tell says how much this worker has promised in all.
+	Tell(Supplies)
+	// Promised sums what they have.
+	Promised() Supplies
+}
+
 // Sources name where a worker's supplies come from. Workers that give the same number share that supply, unless it is 0.
 type Sources struct{ CPU, Disk, Memory, Processes uint64 }
 
@@ -48,6 +57,9 @@ func (h Host) DrawFrom(s Sources) {
 
 // promise says how much the worker has promised in all.
 func (h Host) promise(s Supplies) {
+	if h.Strangers != nil {
+		h.Strangers.Tell(s)
+	}
 	if h.Promises == nil {
 		return
 	}
@@ -67,6 +79,9 @@ func (h Host) renewPromises(now time.Time) {
 
 // promisedByOthers sums what the host's other workers have promised from this one's sources.
 func (h Host) promisedByOthers(now time.Time) (sum Supplies) {
+	if h.Strangers != nil {
+		sum = h.Strangers.Promised()
+	}
 	if h.Promises == nil {
 		return sum
 	}

@@ -1800,7 +1800,10 @@ type Usage struct {
 	StalledS float64 `protobuf:"fixed64,3,opt,name=stalled_s,json=stalledS,proto3" json:"stalled_s,omitempty"`
 	// The longest time for which the platform stopped its processes. The program's own timers may have fired meanwhile,
 	// so above 0.8 s the outcome says nothing about the program, whatever its exit code. Do not score it.
-	FrozenS       float64 `protobuf:"fixed64,4,opt,name=frozen_s,json=frozenS,proto3" json:"frozen_s,omitempty"`
+	FrozenS float64 `protobuf:"fixed64,4,opt,name=frozen_s,json=frozenS,proto3" json:"frozen_s,omitempty"`
+	// For some stretch it was stalled for a third of the time and half a second more, so its own timers may have fired.
+	// If it then exited with a code other than 0, do not score it: run it again with its requests equal to its limits.
+	Starved       bool `protobuf:"varint,600,opt,name=starved,proto3" json:"starved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1861,6 +1864,13 @@ func (x *Usage) GetFrozenS() float64 {
 		return x.FrozenS
 	}
 	return 0
+}
+
+func (x *Usage) GetStarved() bool {
+	if x != nil {
+		return x.Starved
+	}
+	return false
 }
 
 type UnreadFile struct {
@@ -4701,12 +4711,13 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x05usage\x18\x0e \x01(\v2\x12.swarmbox.v1.UsageR\x05usage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"|\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x01\n" +
 	"\x05Usage\x12\x13\n" +
 	"\x05cpu_s\x18\x01 \x01(\x01R\x04cpuS\x12&\n" +
 	"\x0fpeak_memory_mib\x18\x02 \x01(\x01R\rpeakMemoryMib\x12\x1b\n" +
 	"\tstalled_s\x18\x03 \x01(\x01R\bstalledS\x12\x19\n" +
-	"\bfrozen_s\x18\x04 \x01(\x01R\afrozenS\"6\n" +
+	"\bfrozen_s\x18\x04 \x01(\x01R\afrozenS\x12\x19\n" +
+	"\astarved\x18\xd8\x04 \x01(\bR\astarved\"6\n" +
 	"\n" +
 	"UnreadFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +

@@ -377,3 +377,20 @@ def test_a_try_that_waits_for_room_is_announced_again_before_its_announcement_ex
     story.accept("k~rerun1", "b")
     story.page(completed("b", "k~rerun1"))
     assert story.outcomes() == "Result b"
+
+
+@pytest.mark.parametrize("rejection", [pb.Error.conflict, pb.Error.bad_request])
+def test_a_starved_failure_is_run_again_with_its_limits_reserved(rejection: pb.Error.Code) -> None:
+    story = Story(max_reruns=1)
+    make = RequestMaker("run", named=False).make
+    story.state.submit([make(Job(["true"], key=key, cpu_request_millis=70)) for key in "kp"], 0)
+    story.wait(0)
+    for key, code in ("p", 0), ("k", 1):
+        story.accept(key, key)
+        usage = pb.Usage(starved=True)
+        story.page(pb.Result(id=key, reason=pb.completed, exit_code=code, usage=usage))
+    assert story.outcomes() == "Result p"
+    for _ in range(2):  # the other size is tried once
+        story.answer("k~rerun1", pb.Answer(error=pb.Error(code=rejection)))
+    assert [request.cpu_request_millis for request in story.sent] == [70, 70, 0, 70]
+    assert story.state.jobs.open == story.state.offers.unanswered == 0

@@ -135,7 +135,7 @@ func (c *command) Follow(emit func(*apiv1.ExecEvent) error) error {
 		return err
 	}
 	exit.Usage = cmp.Or(exit.Usage, &apiv1.Usage{})
-	exit.Usage.StalledS = c.process.stalls.since(c.timeout).Seconds()
+	exit.Usage.StalledS, exit.Usage.Starved = c.process.stalls.since(c.timeout).Seconds(), c.process.stalls.starved(c.timeout)
 	exit.Reason = c.process.standing.blameGuard(exit.Reason)
 	return emit(&apiv1.ExecEvent{Exit: exit})
 }

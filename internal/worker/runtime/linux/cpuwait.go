@@ -39,6 +39,7 @@ type cpuInterval struct {
 	threads      []busyThread
 	// earlierWait is the recent intervals' waitRatio. The threads that are alive at one look are a poor sample of those that were not.
 	earlierWait float64
+	isRunnable  func() bool // at the second look
 }
 
 func (t busyThread) wait() time.Duration { return max(t.waited-time.Duration(t.turns)*wakeTime, 0) }
@@ -71,8 +72,10 @@ func (i cpuInterval) stall() (stall, rest time.Duration) {
 	cpus := float64(usableCPUs(demand))
 
 	// Threads may have taken turns, so their times add up. But not if they were waiting for each other or for their quota.
+	// Threads that crowd their CPUs and then sleep leave the same counts as threads that take turns behind a neighbour.
+	// Only the second kind are still runnable at each look.
 	busy := wanted
-	if i.throttled || cpus < float64(len(i.threads)) && cpus <= i.limitCores {
+	if i.throttled || cpus < float64(len(i.threads)) && cpus <= i.limitCores && !i.isRunnable() {
 		busy = longest
 	} else if cpus >= float64(len(i.threads)) {
 		cpus = i.limitCores // those that have ended may have had more

@@ -90,6 +90,7 @@ type linuxRuntime struct {
 	rootDirs   rootDirs
 
 	totals           hostTotals
+	strangers        *strangers
 	spareFiles       spareFiles
 	lingeringFiles   atomic.Int64 // of the connections of sandboxes that have ended
 	diskMiB          atomic.Int64

@@ -29,6 +29,8 @@ const (
 	recentDecay = 0.8
 	// A timeout stands if stalls have taken no more of it than this, or than a tenth.
 	negligibleStall = 100 * time.Millisecond
+	// A program is starved if, over any stretch of its time, it was stalled for this fraction and starvedAfter more.
+	starvedFraction, starvedAfter = 3, 500 * time.Millisecond
 )
 
 var errStalledTooLong = errors.New("it ran out of time while it waited for a CPU or a disk that others had")
@@ -65,6 +67,15 @@ type timeout struct {
 	began         time.Time
 	stalledBefore time.Duration
 	extended      time.Duration
+	// leastExcess is the lowest that its stall, less starvedFraction of its age, has been. The worst stretch begins there.
+	leastExcess time.Duration
+	starved     bool
+}
+
+func (t *timeout) noteStall(stalled time.Duration, now time.Time) {
+	excess := stalled - now.Sub(t.began)/starvedFraction
+	t.leastExcess = min(t.leastExcess, excess)
+	t.starved = t.starved || excess-t.leastExcess > starvedAfter
 }
 
 func (t *timeout) stallAllowed() time.Duration { return max(maxStallRatio*t.length, minStallAllowed) }
@@ -117,7 +128,7 @@ func (m *stallMeter) restart(t *timeout, length time.Duration) {
 
 func (m *stallMeter) restartLocked(t *timeout, length time.Duration) {
 	now := time.Now()
-	t.length, t.began, t.stalledBefore, t.extended = length, now, m.total(now), 0
+	t.length, t.began, t.stalledBefore, t.extended, t.leastExcess = length, now, m.total(now), 0, 0
 	if m.cgroups == nil {
 		return
 	}
@@ -153,6 +164,18 @@ func (m *stallMeter) since(t *timeout) time.Duration {
 		return m.total(time.Now())
 	}
 	return m.during(t, time.Now())
+}
+
+// starved reports whether the program that has this timeout has been stalled so much that its own timers may have fired.
+func (m *stallMeter) starved(t *timeout) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if t == nil {
+		return false
+	}
+	now := time.Now()
+	t.noteStall(m.during(t, now), now)
+	return t.starved
 }
 
 // cutShort is for a timeout that has passed. It reports whether stalls took part of it: because they went beyond what
@@ -197,6 +220,7 @@ func (m *stallMeter) look() {
 		m.recentRate = max(m.rate, m.recentRate*recentDecay)
 		gap := m.nextGap(now)
 		for _, t := range m.timeouts {
+			t.noteStall(m.during(t, now), now)
 			if by := m.extension(t, now, gap) - t.extended; by.Abs() >= time.Millisecond {
 				t.extended += by
 				orders = append(orders, order{t.helper, by})
@@ -244,7 +268,7 @@ func (m *stallMeter) measure(now time.Time) {
 		return
 	}
 	length := now.Sub(m.lookedAt)
-	interval := cpuInterval{length: length + m.uncounted, used: used - m.used, limitCores: m.limitCores, throttled: throttled, earlierWait: m.waitRatio}
+	interval := cpuInterval{length: length + m.uncounted, used: used - m.used, limitCores: m.limitCores, throttled: throttled, earlierWait: m.waitRatio, isRunnable: isRunnable}
 	m.threads, interval.threads = m.cgroups.threadsSince(m.threads)
 	idle := interval.length - time.Duration(float64(interval.used)/m.limitCores) // a program that computes meanwhile loses nothing to its disk
 	stall, rest := interval.stall()

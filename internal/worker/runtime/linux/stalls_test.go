@@ -30,7 +30,7 @@ func TestOnlyNeighboursMakeAStall(t *testing.T) {
 		"its own threads, pinned":         {cpuInterval{used: 400 * ms, limitCores: 4, threads: threads(8, 1, 50*ms, 350*ms)}, 0},
 		"a sleep":                         {cpuInterval{used: 10 * ms, limitCores: 1, threads: threads(1, 8, 10*ms, 0)}, 0},
 	} {
-		test.length = time.Second
+		test.length, test.isRunnable = time.Second, func() bool { return false }
 		stall, _ := test.cpuInterval.stall()
 		require.InDelta(t, test.stall, stall, float64(ms), name)
 	}
@@ -67,7 +67,7 @@ func TestThreadsThatCrowdOneCPUAreNotStalledBecauseOthersCouldRunElsewhere(t *te
 	const ms = time.Millisecond
 	spinners := slices.Repeat([]busyThread{{threadTimes{ran: 250 * ms, waited: 750 * ms}, unix.CPUSet{1}}}, 4)
 	sleepers := slices.Repeat([]busyThread{{threadTimes{ran: ms / 10}, unix.CPUSet{0xff}}}, 4)
-	interval := cpuInterval{length: time.Second, used: time.Second, limitCores: 4, threads: slices.Concat(spinners, sleepers)}
+	interval := cpuInterval{length: time.Second, used: time.Second, limitCores: 4, threads: slices.Concat(spinners, sleepers), isRunnable: func() bool { return true }}
 	stall, rest := interval.stall()
 	require.InDelta(t, 0, stall, float64(ms))
 	require.Zero(t, rest, "or the next interval would count it as a stall")
@@ -104,4 +104,26 @@ func TestATimeoutIsExtendedByAWaitThatIsNotOverAndAheadOfARecentStall(t *testing
 	limit, now := &timeout{length: time.Second, began: began}, began.Add(time.Second)
 	m := &stallMeter{lookedAt: now, uncounted: 400 * time.Millisecond, recentRate: 1}
 	require.Equal(t, m.uncounted+minLookGap+lateLook, m.extension(limit, now, minLookGap))
+}
+
+func TestThreadsThatOutnumberTheirCPUsAndAreStillRunnableHaveTakenTurns(t *testing.T) {
+	const ms = time.Millisecond
+	stallOf := func(count int, ran, waited time.Duration) time.Duration {
+		threads := slices.Repeat([]busyThread{{threadTimes{ran: ran, waited: waited}, unix.CPUSet{3}}}, count)
+		stall, _ := cpuInterval{
+			length: time.Second, used: time.Duration(count) * ran, limitCores: 2, threads: threads, isRunnable: func() bool { return true },
+		}.stall()
+		return stall
+	}
+	require.InDelta(t, 800*ms, stallOf(4, 50*ms, 200*ms), float64(ms))
+	require.InDelta(t, 800*ms, stallOf(40, 5*ms, 20*ms), float64(ms))
+	require.InDelta(t, 0, stallOf(4, 500*ms, 500*ms), float64(ms), "they had both CPUs throughout")
+}
+
+func TestAProgramIsStarvedByItsWorstStretchAndNotByItsTotal(t *testing.T) {
+	limit := &timeout{began: time.Now()}
+	limit.noteStall(15*time.Minute, limit.began.Add(time.Hour))
+	require.False(t, limit.starved)
+	limit.noteStall(15*time.Minute+time.Second, limit.began.Add(time.Hour+time.Second))
+	require.True(t, limit.starved)
 }

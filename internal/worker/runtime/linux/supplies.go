@@ -3,8 +3,6 @@ package linux
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -92,14 +90,18 @@ func (r *linuxRuntime) findSupplies(config Config) (err error) {
 	}
 	r.totals.proc = "/proc"
 	r.host.Row = r.dock.number
+	r.strangers = openStrangers(r.cluster+identify(r.hostDir), r.dock.number)
+	r.host.Strangers, r.undo = r.strangers, append(r.undo, r.strangers.close)
+	if config.MemoryMiB != 0 { // or else the operator has shared the memory out
+		r.strangers.memory.drawFrom("memory " + identify(memoryCgroup))
+	}
 	r.host.Promises, err = mapShared[admission.Promises](filepath.Join(r.hostDir, "promises-2")) // 0.4.0 has another layout
 	return err
 }
 
 // source gives a supply the number that it has for the cluster's other workers on this host.
 func (r *linuxRuntime) source(name string) uint64 {
-	sum := sha256.Sum256([]byte(r.cluster + " " + name))
-	return binary.BigEndian.Uint64(sum[:])
+	return uint64(hashBits(r.cluster+" "+name, 64))
 }
 
 // identify names a file whatever its path. It returns nothing if there is no such file.
@@ -119,6 +121,7 @@ func (e *enclosure) measureKernelLimits() {
 	sources := e.sources
 	if cgroup != "" {
 		sources.Processes = e.source(identify(cgroup))
+		e.strangers.processes.drawFrom("pids " + identify(cgroup))
 	}
 	e.host.DrawFrom(sources)
 	e.processLimit.Store(limit)

@@ -58,7 +58,7 @@ func (b *berth) closeFiles() {
 // completeUsage is called when the sandbox has ended, and before its berth is given back.
 func (p *process) completeUsage(usage *apiv1.Usage) {
 	p.stalls.end()
-	usage.StalledS = p.stalls.since(nil).Seconds()
+	usage.StalledS, usage.Starved = p.stalls.since(nil).Seconds(), p.stalls.starved(p.timeout)
 	c, before := p.berth.cgroups, p.usageBefore
 	if c == nil {
 		return

@@ -65,13 +65,16 @@ func TestWaitingForANeighboursCPUDoesNotCountAgainstATimeout(t *testing.T) {
 		start(pinned+spin, 0)
 	}
 	sound, endless, agent := start(pinned+burn(0.6), 1.5), start(pinned+spin, 0.5), start("sleep 1000", 0)
+	impatient := start(pinned+"timeout 2 "+burn(1), 0)
 	command := shell(pinned + burn(0.6))
 	command.TimeoutS = 1.5
 
 	for _, result := range []*apiv1.Result{agent.Do(command), sound.Wait()} {
 		runtimetest.RequireEnding(t, result, apiv1.Reason_completed, 0)
 		require.Greater(t, result.Usage.StalledS, 1.5)
+		require.True(t, result.Usage.Starved)
 	}
+	require.Error(t, sandbox.CheckScorable(impatient.Wait()), "its own timer counted the wait")
 	result := endless.Wait()
 	runtimetest.RequireEnding(t, result, apiv1.Reason_timeout, runtime.KilledExitCode)
 	require.Greater(t, result.Usage.CpuS, 0.25)

@@ -1,7 +1,7 @@
 """Gives each of a run's jobs exactly one outcome, from what the cluster says. No I/O, and no clock.
 
 A job is tried under its own key, and then under new ones, since a key stays bound to a sandbox that
-was lost, frozen or killed. A result belongs to a job if it has an ID that one of the job's creates
+gave no verdict. A result belongs to a job if it has an ID that one of the job's creates
 was answered with. Where no create can give the ID any more, and for what an earlier trainer ran, it
 must have the job's sealed tag. Only a worker that was offered the job can know that.
 """
@@ -9,11 +9,11 @@ must have the job's sealed tag. Only a worker that was offered the job can know 
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from ._errors import Conflict, SwarmboxError
+from ._errors import BadRequest, Conflict, SwarmboxError
 from ._proto import api_pb2 as pb
 from ._request import Request, Sealer, fingerprint, key_of_try
 from ._shelf import Shelf, Shelved
-from ._types import MAX_FROZEN_S, LossCause, Lost
+from ._types import LossCause, Lost, spoiled_by
 
 # Beyond this, a sandbox that ended before its create was answered is found by a look-up instead.
 _MAX_UNCLAIMED_ENDINGS = 200_000
@@ -131,6 +131,12 @@ class Jobs:
             self.no_result(sandbox_id, *self._unclaimed_endings.pop(sandbox_id))
 
     def rejected(self, job: OpenJob, error: SwarmboxError) -> None:
+        # An earlier trainer may have sent this try in its other size, or no worker has its limits.
+        may_fit = job.tries and isinstance(error, Conflict | BadRequest)
+        if may_fit and (other := job.request.in_other_size()):
+            job.request.withdrawn, job.request = True, other
+            self._offer(other)
+            return
         self._close(job, None)
         self._report(job.key, error)
 
@@ -138,8 +144,9 @@ class Jobs:
         if result.reason == pb.killed:
             self.no_result(result.id, "killed", result.tag)
             return
-        if result.usage.frozen_s > MAX_FROZEN_S:
-            self.no_result(result.id, "frozen")
+        failed = result.exit_code != 0 and result.reason == pb.completed
+        if cause := spoiled_by(result.usage, failed):
+            self.no_result(result.id, cause)
             return
         job = self.by_id.get(result.id) or self._match(result)
         if not job:
@@ -175,9 +182,9 @@ class Jobs:
             self._close(job, Lost(sandbox_id, job.key, dict(job.request.labels), cause))
         else:
             self.reruns += cause != "killed"
-            self.try_again(job)
+            self.try_again(job, reserve_limits=cause == "starved")
 
-    def try_again(self, job: OpenJob) -> None:
+    def try_again(self, job: OpenJob, *, reserve_limits: bool = False) -> None:
         self.tried_again = True
         self.by_id.pop(job.sandbox_id, None)
         job.request.withdrawn = True
@@ -185,6 +192,7 @@ class Jobs:
         job.sandbox_id, job.ended = "", False
         job.tries += 1
         job.request = job.request.as_try(job.key, job.tries)
+        job.request.reserves_limits |= reserve_limits
         self._by_key[job.request.key] = job
         self._offer(job.request)
         self._take_candidate(job)

@@ -27,6 +27,7 @@ _STDIN, _FILES = pb.CreateRequest.STDIN_FIELD_NUMBER, pb.CreateRequest.FILES_FIE
 _FIRST_ATTEMPT = pb.CreateRequest(first_attempt=True).SerializeToString()
 VOID = pb.CreateBatchRequest(void=True).SerializeToString()
 """Appended to a batch, it makes that bar its keys and start nothing."""
+_REQUESTS = "cpu_request_millis", "disk_request_mib"
 _CONTENT = pb.File.CONTENT_FIELD_NUMBER
 
 
@@ -48,6 +49,7 @@ class Request:
     __slots__ = (
         "_credentials",
         "_pieces",
+        "_resized",
         "_try_label",
         "announced_until",
         "batch_limit",
@@ -56,6 +58,7 @@ class Request:
         "first_attempt",
         "key",
         "minted",
+        "reserves_limits",
         "sent",
         "tag",
         "withdrawn",
@@ -79,6 +82,9 @@ class Request:
         """How many requests its call may have, since a larger one was rejected as a whole."""
         self.withdrawn = False
         """Its job has an outcome, or a later try."""
+        self.reserves_limits = False
+        """Its requests are raised to its limits, since an earlier try was short of something."""
+        self._resized = False
         pieces = [_settings(job, run).SerializeToString(deterministic=True)]
         if job.stdin:
             stdin = to_bytes(job.stdin)
@@ -110,11 +116,31 @@ class Request:
         again = copy.copy(self)
         again.key, again.first_attempt = key_of_try(job_key, number), self.minted
         again.doubtful_since, again.withdrawn, again.sent = math.inf, False, False
+        again._resized = False
         if self.fingerprint:
             labels = {TRY_LABEL: f"{self.fingerprint.hex()} {number}"}
             again._try_label = pb.CreateRequest(labels=labels).SerializeToString()
             again.announced_until = -math.inf
         return again
+
+    @property
+    def requests_less(self) -> bool:
+        """Whether its job names a request apart from its limits."""
+        return self._settings_without_requests() != self._pieces[0]
+
+    def in_other_size(self) -> "Request | None":
+        """Return the same try with `reserves_limits` reversed, unless that has been tried."""
+        if self._resized or not self.requests_less:
+            return None
+        other = copy.copy(self)
+        other.reserves_limits, other._resized = not self.reserves_limits, True
+        return other
+
+    def _settings_without_requests(self) -> bytes:
+        settings = pb.CreateRequest.FromString(self._pieces[0])
+        for name in _REQUESTS:
+            setattr(settings, name, 0)
+        return settings.SerializeToString(deterministic=True)
 
     def pieces(self) -> tuple[bytes, ...]:
         pieces = (*self._asked(), *self._credentials, field_head(_TAG, len(self.tag)), self.tag)
@@ -134,8 +160,10 @@ class Request:
         )
 
     def _asked(self) -> tuple[bytes, ...]:
-        key = self.key.encode()
-        return (*self._pieces, self._try_label, field_head(_KEY, len(key)), key)
+        key, pieces = self.key.encode(), self._pieces
+        if self.reserves_limits:
+            pieces = (self._settings_without_requests(), *pieces[1:])
+        return (*pieces, self._try_label, field_head(_KEY, len(key)), key)
 
 
 class Sealer:

@@ -99,6 +99,8 @@ class Usage:
     """Time spent waiting for the platform. It has extended the timeout."""
     frozen_s: float = 0
     """The longest time for which the platform stopped its processes."""
+    starved: bool = False
+    """It was stalled so much that its own timers may have fired."""
 
 
 @dataclass(slots=True, unsafe_hash=True)
@@ -115,8 +117,8 @@ class Exit:
 
     @property
     def scorable(self) -> bool:
-        """False if the platform froze it for so long that its outcome says nothing about it."""
-        return self.usage.frozen_s <= MAX_FROZEN_S
+        """False if the platform delayed it so much that its outcome says nothing about it."""
+        return not spoiled_by(self.usage, self.reason is Reason.COMPLETED and self.exit_code != 0)
 
     @property
     def ok(self) -> bool:
@@ -156,7 +158,14 @@ class Result(ExecResult):
     """Output files that may exist but could not be read, with why. Do not score them as absent."""
 
 
-LossCause = Literal["lost", "result_lost", "killed", "frozen"]
+LossCause = Literal["lost", "result_lost", "killed", "frozen", "starved"]
+
+
+def spoiled_by(usage: Usage | pb.Usage, failed: bool) -> LossCause | None:
+    """Return the delay that may explain an outcome. `failed` is by the program's own exit code."""
+    if usage.frozen_s > MAX_FROZEN_S:
+        return "frozen"
+    return "starved" if failed and usage.starved else None
 
 
 @dataclass(frozen=True, slots=True)
@@ -168,7 +177,7 @@ class Lost:
     labels: dict[str, str]
     cause: LossCause
     """Its worker went away before it exited, or before shipping its result; or it was killed; or
-    its host froze it."""
+    its host froze it; or it failed while starved of a CPU or a disk."""
 
 
 Outcome = Result | Lost
@@ -197,7 +206,7 @@ def to_argv(command: Sequence[str]) -> Sequence[str]:
 
 
 def from_usage(usage: pb.Usage) -> Usage:
-    return Usage(usage.cpu_s, usage.peak_memory_mib, usage.stalled_s, usage.frozen_s)
+    return Usage(usage.cpu_s, usage.peak_memory_mib, usage.stalled_s, usage.frozen_s, usage.starved)
 
 
 def from_result(result: pb.Result, key: str) -> Result:

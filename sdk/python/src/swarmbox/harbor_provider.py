@@ -17,7 +17,7 @@ from harbor.environments.capabilities import (
 )
 from harbor.models.task.config import NetworkMode
 
-from ._adapters import MEMORY_WITH_NO_LIMIT_MIB, check_scorable, failure_to_start
+from ._adapters import MEMORY_WITH_NO_LIMIT_MIB, check_scorable, delayed, failure_to_start
 from ._client import AsyncClient
 from ._errors import Conflict, SandboxLost
 from ._sandbox import AsyncSandbox
@@ -27,6 +27,7 @@ from ._types import Job, Reason
 _RUN = "harbor"
 _ALLOWED_PORTS = 80, 443
 _MAX_DOWNLOAD_BYTES = 1 << 30
+_VERIFIER_LOGS = "/logs/verifier"
 _MAX_OUTPUT_BYTES = 16 << 20
 # For a task that names no limit, and so has the whole host under Docker.
 _CPU_WITH_NO_LIMIT_MILLIS, _CPU_REQUEST_MILLIS = 4000, 1000
@@ -142,6 +143,8 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
             max_output_bytes=_MAX_OUTPUT_BYTES,
         )
         self._check_scorable(done)
+        if done.usage.starved and _VERIFIER_LOGS in command:  # it exits with 0 if its tests fail
+            raise delayed(done.usage)
         if done.reason is Reason.TIMEOUT:
             raise RuntimeError(f"Command timed out after {timeout_sec} seconds")  # as with Docker
         stdout, stderr = done.stdout.decode(errors="replace"), done.stderr.decode(errors="replace")

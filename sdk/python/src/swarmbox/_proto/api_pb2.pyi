@@ -374,16 +374,18 @@ class Result(_message.Message):
     def __init__(self, id: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., truncated: bool = ..., run: _Optional[str] = ..., key: _Optional[str] = ..., labels: _Optional[_Mapping[str, str]] = ..., accepted_us: _Optional[int] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., unread_files: _Optional[_Iterable[_Union[UnreadFile, _Mapping]]] = ..., tag: _Optional[bytes] = ..., image_digest: _Optional[str] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ...) -> None: ...
 
 class Usage(_message.Message):
-    __slots__ = ("cpu_s", "peak_memory_mib", "stalled_s", "frozen_s")
+    __slots__ = ("cpu_s", "peak_memory_mib", "stalled_s", "frozen_s", "starved")
     CPU_S_FIELD_NUMBER: _ClassVar[int]
     PEAK_MEMORY_MIB_FIELD_NUMBER: _ClassVar[int]
     STALLED_S_FIELD_NUMBER: _ClassVar[int]
     FROZEN_S_FIELD_NUMBER: _ClassVar[int]
+    STARVED_FIELD_NUMBER: _ClassVar[int]
     cpu_s: float
     peak_memory_mib: float
     stalled_s: float
     frozen_s: float
-    def __init__(self, cpu_s: _Optional[float] = ..., peak_memory_mib: _Optional[float] = ..., stalled_s: _Optional[float] = ..., frozen_s: _Optional[float] = ...) -> None: ...
+    starved: bool
+    def __init__(self, cpu_s: _Optional[float] = ..., peak_memory_mib: _Optional[float] = ..., stalled_s: _Optional[float] = ..., frozen_s: _Optional[float] = ..., starved: bool = ...) -> None: ...
 
 class UnreadFile(_message.Message):
     __slots__ = ("path", "error")

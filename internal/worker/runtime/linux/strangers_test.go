@@ -1,0 +1,34 @@
+package linux
+
+import (
+	"crypto/rand"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
+)
+
+func TestWorkersThatShareNoFilesCountEachOthersPromises(t *testing.T) {
+	source, heard := rand.Text(), int64(1)
+	if os.Geteuid() != 0 {
+		heard = 0
+	}
+	promise := func(source, group string, worker int, amount int64) *strangers {
+		s := openStrangers(group, worker)
+		s.memory.drawFrom("memory " + source)
+		s.processes.drawFrom("pids " + source)
+		s.Tell(admission.Supplies{MemoryMiB: amount, Processes: 2 * amount})
+		return s
+	}
+	own, kin, elsewhere := promise(source, "a", 0, 64), promise(source, "a", 1, 128), promise(rand.Text(), "b", 2, 256)
+	first, second, third := promise(source, "b", 0, 512), promise(source, "b", 1, 1024), promise(source, "c", 0, 2048)
+	for _, s := range []*strangers{own, kin, elsewhere, first, second} {
+		defer s.close()
+	}
+	require.Equal(t, admission.Supplies{MemoryMiB: 3584 * heard, Processes: 7168 * heard}, own.Promised())
+	second.Tell(admission.Supplies{MemoryMiB: 32})
+	require.NoError(t, third.close())
+	require.Equal(t, admission.Supplies{MemoryMiB: 544 * heard, Processes: 1024 * heard}, own.Promised())
+}
