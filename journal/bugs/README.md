@@ -26,7 +26,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [cgroup-v2-tests-fail](cgroup-v2-tests-fail.md) | `make test-cgroup-v2` failed |
 | [cgroup-v2-worker-exits-or-has-no-limits](cgroup-v2-worker-exits-or-has-no-limits.md) | Under cgroup v2 a worker exited, or silently had no limits |
 | [cgroup-v2-worker-fails-every-sandbox](cgroup-v2-worker-fails-every-sandbox.md) | Under cgroup v2 a worker joined, and failed every sandbox |
-| [clone-of-a-running-machine](clone-of-a-running-machine.md) | A clone of a running machine makes live sandboxes read `lost` (partly open) |
+| [clone-of-a-running-machine](clone-of-a-running-machine.md) | A clone of a running machine makes live sandboxes read `lost` |
 | [closed-client](closed-client.md) | A closed client, or a cancelled start, left sandboxes running |
 | [collector-uses-another-store](collector-uses-another-store.md) | A collector used an empty or a different store |
 | [dead-workers-sandbox-dies-slowly](dead-workers-sandbox-dies-slowly.md) | A dead worker's sandbox took over 20 minutes to die |

@@ -1,4 +1,4 @@
-# A clone of a running machine makes live sandboxes read `lost` (partly open)
+# A clone of a running machine makes live sandboxes read `lost`
 
 **How it showed.** By reading, and then `clone_of_running_machine_reads_lost_while_alive`. A clone of the disk alone is safe, since it boots with another boot ID. That is the test's control.
 
@@ -18,3 +18,11 @@ Meanwhile every real crash would have kept lists stale, and `KillRun` waiting, u
 **Attacked by a non-author.** A worker was killed twice, and restarted at a new port each time. Its sandboxes read `lost` after 11 to 12 s, no create waited, and every key kept its sandbox.
 
 **Later.** No join brings a verdict before the lease is over now, nor does a goodbye that leaves a sandbox open: see [lease-extensions.md](../lease-extensions.md#joins-and-goodbyes). The second run, and the clone's word for exits, remain.
+
+**Later still: the copies can be told apart.** "The same bytes" was a wrong guess. Two copies read their clocks at different nanoseconds, so each publish now carries its own time, and those of the publishes back to the last that was taken.
+The first copy to publish fixes the history. The other's next publish, goodbye or request for an extension contradicts it, is not applied, and is told that the incarnation has ended, so that copy fences within a second. If it is cut off, its lease runs out.
+Random numbers would not do, since the generator is cloned too. Nor would the kernel's notice of a fork, which many hypervisors do not give.
+A goodbye may be the first publish, so an ID that it does not account for reads `lost` only once the fence has passed. A result whose exit contradicts the published one does not count. The tests are in `ledger/state/clones_test.go`. No real machine was cloned.
+
+**What cannot be mended.** From the cloning until the second copy's fence, the programs run twice. Nothing of ours runs between the two, so nothing can prevent it. A result that either copy ships in that time is the whole of one true run, and only one counts.
+If the two runs end differently, the status can have one's exit code and the result the other's. Not counting such a result was tried, and dropped: its worker deletes what is acknowledged, so any other cause of a mismatch would lose data.

@@ -21,3 +21,12 @@ Waiting for the third would stop a cell whenever one of three dead witnesses sta
 
 **Later.** Two disks now wait for the third, unless a watermark proves one whole or one has settled in a later epoch. After a power loss that leaves one witness gone, the cell takes no key until the retention has passed or an operator accepts the loss.
 Sparing that wait once every live worker has published looked promising, but the dead witnesses are workers too, so it would never apply. What is left is three disks that all lack the key, with its worker dead as well: nothing holds the key then.
+
+**Why the rest has no mend.** Take two runs. In the first, every machine of a cell loses power at time T. In the second, the disks are copied at T, a key is decided a millisecond later, the power fails before any publish, and the copies are put back.
+Afterwards every disk, the ledger and the store hold the same bytes in both. A create with that key must start a sandbox in the first and must not in the second. There are three ways out, and each is worse than the fault:
+
+- Refuse. Every key that the map lacks is in doubt, so after any power loss the cell would take no new key for the retention, or until an operator consents, although it has all of its disks. Promise 11 says that it catches up by itself.
+- Have the ledger log each key before the answer. That puts it on the creation path, and only makes it six disks that must not be put back in place of three.
+- Have the client send the ID that it was given. A client that has the ID does not send the key again, and one that missed the answer has none.
+
+The first ID's status is still right: it reads `lost`, and it is dead before the key can run again.

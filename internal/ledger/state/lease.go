@@ -91,7 +91,7 @@ func (s *State) liveIncarnation(number uint32) *incarnation {
 // publisher returns the incarnation that a publish renews, or nil if it may not.
 func (s *State) publisher(req *nodev1.PublishRequest) *incarnation {
 	inc := s.liveIncarnation(req.GetIncarnation())
-	if inc == nil || inc.Retired || inc.Worker.Name != req.Name {
+	if inc == nil || inc.Retired || inc.Worker.Name != req.Name || forks(req, inc.Last) {
 		return nil
 	}
 	return inc

@@ -230,7 +230,7 @@ func (s *State) find(id sandbox.ID) (nodev1.AuditResponse_Fate, *incarnation, *r
 		return nodev1.AuditResponse_ORPHANED, inc, nil
 	case inc.gone(id.Seq) || inc.expiredEarlier(id.Seq):
 		return nodev1.AuditResponse_EXPIRED, inc, nil
-	case inc.Ended:
+	case inc.Ended && !s.cloneMayRun(inc, id.Seq):
 		return nodev1.AuditResponse_ORPHANED, inc, nil
 	}
 	return nodev1.AuditResponse_PENDING, inc, nil

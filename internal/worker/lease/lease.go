@@ -29,6 +29,8 @@ const (
 	voidWithin = timing.KeyKept - timing.LostWithin - timing.PublishEvery
 	// describedPublishes covers a whole lease of an idle worker.
 	describedPublishes = 12
+	// maxSentNs is more publishes than go unapplied in a lease.
+	maxSentNs = 32
 )
 
 // A Lease is not safe for concurrent use.
@@ -49,7 +51,8 @@ type Lease struct {
 	deadline    time.Time
 
 	number, echo uint64
-	sent         []sent // the publishes up to number that a lease could still be counted from
+	sent         []sent   // the publishes up to number that a lease could still be counted from
+	sentNs       []uint32 // as in the latest publish, which shares them
 	answeredAt   time.Time
 	due          time.Time
 	bulk         sent // the bulk publish that is on its way, if one is
@@ -256,7 +259,8 @@ func (l *Lease) begin(now time.Time) *nodev1.PublishRequest {
 	for now.Sub(l.sent[0].at) > timing.EchoAge+timing.Lease {
 		l.sent = l.sent[1:]
 	}
-	req := &nodev1.PublishRequest{Incarnation: l.incarnation, Name: l.name, Number: l.number, Echo: l.echo, Cancels: l.cancels}
+	l.sentNs = append([]uint32{uint32(now.UnixNano())}, l.sentNs[:min(len(l.sentNs), maxSentNs-1)]...)
+	req := &nodev1.PublishRequest{Incarnation: l.incarnation, Name: l.name, Number: l.number, Echo: l.echo, SentNs: l.sentNs, Cancels: l.cancels}
 	if !l.started.Empty() {
 		req.Started = l.started.CloneVT()
 	}
@@ -276,7 +280,7 @@ func (l *Lease) Extended(askedAt, now time.Time) {
 
 // ExtensionRequest is to be sent while a publish is unanswered.
 func (l *Lease) ExtensionRequest(heardClockMs int64) *nodev1.PublishRequest {
-	return &nodev1.PublishRequest{Incarnation: l.incarnation, Name: l.name, Echo: l.echo, HeardClockMs: heardClockMs}
+	return &nodev1.PublishRequest{Incarnation: l.incarnation, Name: l.name, Number: l.number, Echo: l.echo, SentNs: l.sentNs, HeardClockMs: heardClockMs}
 }
 
 // Overdue reports whether all that was published is too old for any ledger to give out. A ledger dates that by the last
@@ -353,6 +357,7 @@ func nameBytes(runs []string) (bytes int) {
 
 // dropNews forgets the steps that a publish had, which the ledger has taken.
 func (l *Lease) dropNews(taken uint64) {
+	l.sentNs = l.sentNs[:min(uint64(len(l.sentNs)), l.number-taken+1)]
 	l.order = slices.DeleteFunc(l.order, func(seq uint64) bool {
 		firstIn := l.news[seq].firstIn
 		if firstIn == 0 || firstIn > taken {

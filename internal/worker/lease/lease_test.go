@@ -261,3 +261,12 @@ func TestALoserThatTheSettledMarkIsSlowToPassIsAbandoned(t *testing.T) {
 	require.Len(t, req.Changes, 1)
 	require.EqualValues(t, []uint64{loser + 1, 1}, []uint64{req.Settled, req.Voided})
 }
+
+func TestAPublishHasTheTimesOfThoseBackToTheLastThatWasTaken(t *testing.T) {
+	l := New("w", &nodev1.JoinResponse{})
+	l.Next(time.Unix(0, 1))
+	l.Next(time.Unix(0, 2))
+	require.Equal(t, []uint32{3, 2, 1}, l.Next(time.Unix(0, 3)).SentNs)
+	l.Acknowledged(renewed(2), time.Unix(0, 4))
+	require.Equal(t, []uint32{5, 3, 2}, l.Next(time.Unix(0, 5)).SentNs)
+}

@@ -494,6 +494,9 @@ type PublishRequest struct {
 	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	// The number of the last publish whose acknowledgement arrived.
 	Echo uint64 `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`
+	// When this one was made, and each before it back to the last whose changes were taken: the low bits of the nanosecond.
+	// They tell the publishes of two clones of one machine apart.
+	SentNs []uint32 `protobuf:"fixed32,540,rep,packed,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"`
 	// The latest answer to Clock, which a worker asks while acknowledgements are slow in coming.
 	HeardClockMs int64     `protobuf:"varint,21,opt,name=heard_clock_ms,json=heardClockMs,proto3" json:"heard_clock_ms,omitempty"`
 	Changes      []*Change `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -601,6 +604,13 @@ func (x *PublishRequest) GetEcho() uint64 {
 		return x.Echo
 	}
 	return 0
+}
+
+func (x *PublishRequest) GetSentNs() []uint32 {
+	if x != nil {
+		return x.SentNs
+	}
+	return nil
 }
 
 func (x *PublishRequest) GetHeardClockMs() int64 {
@@ -3295,13 +3305,14 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x18\n" +
 	"\acancels\x18\x02 \x01(\x04R\acancels\x12-\n" +
 	"\x05panel\x18\x03 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1b\n" +
-	"\tfirst_seq\x18\x04 \x01(\x04R\bfirstSeq\"\x92\a\n" +
+	"\tfirst_seq\x18\x04 \x01(\x04R\bfirstSeq\"\xac\a\n" +
 	"\x0ePublishRequest\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12$\n" +
+	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12\x18\n" +
+	"\asent_ns\x18\x9c\x04 \x03(\aR\x06sentNs\x12$\n" +
 	"\x0eheard_clock_ms\x18\x15 \x01(\x03R\fheardClockMs\x122\n" +
 	"\achanges\x18\x05 \x03(\v2\x18.swarmbox.node.v1.ChangeR\achanges\x12\x18\n" +
 	"\asettled\x18\x06 \x01(\x04R\asettled\x12\x16\n" +
