@@ -92,10 +92,12 @@ func (w *worker) Inspect(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1
 		return nil, err
 	}
 	w.mu.Lock()
-	exited := b.exited
+	if _, err = w.find(req.Id); b.stage == recording { // its box stays for as long as the disk hangs
+		err = runtime.ErrEnded
+	}
 	w.mu.Unlock()
-	if exited { // its box stays for as long as the disk hangs
-		return nil, runtime.ErrEnded
+	if err != nil {
+		return nil, err
 	}
 	return w.details(b), nil
 }

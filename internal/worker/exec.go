@@ -75,7 +75,7 @@ func (w *worker) table(ctx context.Context, text string) (*execs.Table, error) {
 func (w *worker) liveTable(b *box) *execs.Table {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if b.execs == nil && !b.released {
+	if b.execs == nil && b.stage < released {
 		b.execs = w.execs.NewTable(b.process.Exec, b.memoryMiB)
 	}
 	return b.execs

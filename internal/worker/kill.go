@@ -44,13 +44,14 @@ func (w *worker) Kill(_ context.Context, req *apiv1.SandboxRequest) (*apiv1.Empt
 
 // kills are the sandboxes of cancelled runs that have yet to end. They are guarded by the worker's mu.
 type kills struct {
-	left    map[string]int     // by run
-	waiting []waitingKill      // not yet killed, oldest first
-	dying   map[*box]time.Time // killed, and when
-	extra   int                // how many more than one may be in progress
-	latest  time.Time          // the last kill
-	excused time.Time          // sandboxes killed before this time are stuck, and do not count towards the limit
-	retry   *time.Timer
+	cancelled map[*box]bool
+	left      map[string]int     // by run
+	waiting   []waitingKill      // not yet killed, oldest first
+	dying     map[*box]time.Time // killed, and when
+	extra     int                // how many more than one may be in progress
+	latest    time.Time          // the last kill
+	excused   time.Time          // sandboxes killed before this time are stuck, and do not count towards the limit
+	retry     *time.Timer
 }
 
 type waitingKill struct {
@@ -58,7 +59,9 @@ type waitingKill struct {
 	due time.Time
 }
 
-func newKills() kills { return kills{left: map[string]int{}, dying: map[*box]time.Time{}} }
+func newKills() kills {
+	return kills{cancelled: map[*box]bool{}, left: map[string]int{}, dying: map[*box]time.Time{}}
+}
 
 // runs returns the fingerprints of the runs that still have sandboxes to kill.
 func (k *kills) runs() (fingerprints []uint32) {
@@ -120,10 +123,10 @@ func (w *worker) cancelRuns(inc *incarnation, runs []string) {
 			b.killEarly()
 		}
 		// An undecided candidate will never start, but it is waited for too. A client may have its ID, and it reads accepted.
-		if b.cancelled || b.ended {
+		if k.cancelled[b] || b.stage >= ended {
 			continue
 		}
-		b.cancelled = true
+		k.cancelled[b] = true
 		k.left[b.run]++
 		if b.process != nil {
 			k.waiting = append(k.waiting, waitingKill{b, time.Now().Add(timing.KillAllAfter)})
@@ -149,7 +152,7 @@ func (w *worker) killMore(k *kills) {
 		}
 		b := k.waiting[0].box
 		k.waiting[0], k.waiting = waitingKill{}, k.waiting[1:]
-		if !b.ended {
+		if b.stage < ended {
 			k.latest = time.Now()
 			k.dying[b] = k.latest
 			go b.process.Kill()
@@ -161,11 +164,12 @@ func (w *worker) killMore(k *kills) {
 func (w *worker) noteEnd(inc *incarnation, b *box) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	b.ended = true
-	if !b.cancelled {
+	b.advance(ended)
+	k := &inc.kills
+	if !k.cancelled[b] {
 		return
 	}
-	k := &inc.kills
+	delete(k.cancelled, b)
 	k.left[b.run]--
 	if k.left[b.run] == 0 {
 		delete(k.left, b.run)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	goscheduler "runtime"
+	"sync"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/process/goruntime"
@@ -38,21 +39,18 @@ type box struct {
 	spec         *sandbox.Spec // dropped at the start, since it can be large
 
 	// Guarded by the worker's mu.
+	stage     stage
+	holds     int // on its room: one until it is released, and one while it has processes, if only dying ones
 	process   runtime.Process
 	started   chan struct{} // made by a call that waits for the start
 	stopStart func()        // set while the runtime is starting it
 	killedUs  int64         // when it was killed, if that was before it had a process
-	cancelled bool          // it is among its incarnation's kills
-	ended     bool
-	exited    bool // it has a result, which may be waiting for the disk
-	released  bool
-	occupying bool         // it has processes, if only dying ones
-	execs     *execs.Table // made by the first call that needs it
+	execs     *execs.Table  // made by the first call that needs it
 }
 
 func newBox(spec *sandbox.Spec) *box {
 	b := &box{
-		key: sandbox.KeyOf(spec), specHash: sandbox.SpecHash(spec), run: spec.Run, rawKey: spec.Key, labels: spec.Labels, tag: spec.Tag,
+		holds: 1, key: sandbox.KeyOf(spec), specHash: sandbox.SpecHash(spec), run: spec.Run, rawKey: spec.Key, labels: spec.Labels, tag: spec.Tag,
 		cpuMillis: spec.CpuMillis, memoryMiB: spec.MemoryMib, spec: spec, image: sandbox.PinnedImage(spec),
 	}
 	if b.image != nil {
@@ -63,14 +61,6 @@ func newBox(spec *sandbox.Spec) *box {
 
 func (b *box) change(state apiv1.State) *nodev1.Change {
 	return &nodev1.Change{Seq: b.id.Seq, Key: b.key[:], SpecHash: b.specHash, Run: b.run, State: state, Labels: b.labels}
-}
-
-// startIsOver is called when the sandbox has started, or never will.
-func (b *box) startIsOver() {
-	if b.started != nil {
-		close(b.started)
-		b.started = nil
-	}
 }
 
 // killEarly is for a sandbox that has no process yet.
@@ -87,15 +77,12 @@ func (b *box) killEarly() {
 func (w *worker) release(inc *incarnation, b *box, last *nodev1.Change) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	b.released = true
-	b.startIsOver()
+	b.advance(released)
 	delete(inc.boxes, b.id.Seq)
 	if b.execs != nil {
 		w.execs.Retire(b.id, b.execs)
 	}
-	if !b.occupying {
-		w.freeRoom(b)
-	}
+	w.dropHold(b)
 	if last.GetState() == apiv1.State_lost {
 		inc.lost[b.id.Seq] = true
 	}
@@ -109,15 +96,15 @@ func (w *worker) release(inc *incarnation, b *box, last *nodev1.Change) {
 func (w *worker) vacate(b *box) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	b.occupying = false
-	if b.released {
-		w.freeRoom(b)
-		w.tellLater()
-	}
+	w.dropHold(b)
 }
 
-// freeRoom is called with mu held.
-func (w *worker) freeRoom(b *box) {
+// dropHold frees a box's room once nothing holds it. It is called with mu held.
+func (w *worker) dropHold(b *box) {
+	if b.holds--; b.holds != 0 {
+		return
+	}
+	w.tellLater()
 	w.desk.Release(b.ticket)
 	if b.releaseDisk != nil {
 		b.releaseDisk()
@@ -156,26 +143,29 @@ func (w *worker) start(inc *incarnation, b *box) {
 	defer stop()
 	w.mu.Lock()
 	spec, killed := b.spec, b.killedUs != 0
-	b.spec, b.occupying, b.stopStart = nil, true, stop
+	b.spec, b.stopStart = nil, stop
+	b.holds++
+	b.advance(starting)
 	w.mu.Unlock()
 
 	defer time.AfterFunc(timing.PublishEvery, func() { w.noteAccepted(inc, b) }).Stop()
+	vacate := sync.OnceFunc(func() { w.vacate(b) })
 	var process runtime.Process
 	var err error
 	if !killed {
-		process, err = inc.enclosure.Start(ctx, b.id, spec, func(result *apiv1.Result) { w.finish(inc, b, result) }, func() { w.vacate(b) })
+		process, err = inc.enclosure.Start(ctx, b.id, spec, func(result *apiv1.Result) { w.finish(inc, b, result) }, vacate)
 	}
 	if process == nil {
-		w.vacate(b)
+		vacate()
 	}
 
 	w.mu.Lock()
 	w.desk.Started(time.Now(), b.ticket)
 	startSecondsMetric.Observe(time.Since(b.ticket.WonAt).Seconds())
 	b.stopStart, killed = nil, b.killedUs != 0
-	if process != nil && !b.released {
+	if process != nil && b.stage < released {
 		b.process = process
-		b.startIsOver()
+		b.advance(running)
 		inc.lease.Note(b.change(apiv1.State_running))
 		w.tellLater()
 	}
@@ -207,7 +197,7 @@ func (w *worker) start(inc *incarnation, b *box) {
 func (w *worker) noteAccepted(inc *incarnation, b *box) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if b.process == nil && !b.released {
+	if b.process == nil && b.stage < released {
 		inc.lease.Note(b.change(apiv1.State_accepted))
 		w.tellLater()
 	}
@@ -233,7 +223,7 @@ func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 	exit := b.change(apiv1.State_exited)
 	exit.ExitCode, exit.Reason = result.ExitCode, result.Reason
 	w.mu.Lock()
-	b.exited = true
+	b.advance(recording)
 	w.mu.Unlock()
 	w.noteAccepted(inc, b)
 	w.spool.Record(&nodev1.Shipment{Incarnation: inc.number, Exit: exit, Result: encoded}, func() { w.release(inc, b, exit) })
