@@ -99,7 +99,7 @@ func addSpareSlots(config *cluster.Config, w *workload.Workload) {
 	const newSlotsPerS, maxSpares = 1500, 10_000
 	if peak, _ := w.PeakPhase(); config.Runtime != "simulated" && peak.CreatesPerS > newSlotsPerS {
 		flag := fmt.Sprint("--spare-slots=", maxSpares/w.Fleet.WorkerCount())
-		config.Flags[cluster.Worker] = append([]string{flag}, config.Flags[cluster.Worker]...)
+		config.Flags[cluster.Worker] = append([]string{flag, "--spare-wait=50s"}, config.Flags[cluster.Worker]...)
 	}
 }
 

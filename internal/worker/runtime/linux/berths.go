@@ -20,6 +20,7 @@ type berth struct {
 	firstID int64 // of its range of IDs for containers, or 0 until it has had one
 	cgroups *cgroups
 	used    bool
+	kept    *keptInit // nil unless its last init has stayed
 	freedAt time.Time
 	alarms  memoryAlarms
 	peak    *os.File // under v2, which has no alarms: see resetPeak
@@ -51,6 +52,9 @@ func (b *berth) prepare(l limits) error {
 		b.throttles, b.leftoverBytes = 0, 0
 		b.refusedFork.Store(false)
 		b.closeFiles()
+		if b.kept != nil { // its /sys has the old cgroups
+			b.kept.usesLeft = 0
+		}
 		if err := b.cgroups.renew(); err != nil {
 			return err
 		}

@@ -31,7 +31,7 @@ func TestAWorkerThatCannotSetLimitsStartsNoSandbox(t *testing.T) {
 	r := opened.(*linuxRuntime)
 	r.berths = newBerthPool(1, &cgroups{v2: true, dirs: []string{t.TempDir()}}, r.dock)
 	for _, r.returning = range []bool{false, true} {
-		require.ErrorContains(t, r.stockUp(), "start a sandbox")
+		require.ErrorContains(t, r.stockUp(DefaultSpareWait), "start a sandbox")
 	}
 }
 

@@ -54,7 +54,7 @@ func (h *testHost) join(owner string) (*dock, *berth) {
 	h.Cleanup(func() { s.file.Close() })
 	c := &cgroups{v2: h.cgroups.v2, dirs: slices.Clone(h.cgroups.dirs)}
 	require.NoError(h, s.settle(c))
-	first, err := newBerthPool(1, c, s).take(someLimits)
+	first, err := newBerthPool(1, c, s).take(someLimits, initKey{})
 	require.NoError(h, err)
 	return s, first
 }
@@ -299,7 +299,7 @@ func TestTheWorkersOfAClusterKnowThatTheyShareADisk(t *testing.T) {
 	require.NotEqual(t, one.host.Row, other.host.Row)
 }
 
-func TestANewWorkerHasViewsOfEachNamedRootBeforeItsFirstStart(t *testing.T) {
+func TestANewWorkerHasInitsInEachNamedRootBeforeItsFirstStart(t *testing.T) {
 	t.Parallel()
 	opened, err := Open(Config{Dir: t.TempDir(), Slots: 4, Spares: 4, Roots: map[string]string{"a": t.TempDir(), "b": t.TempDir()}, AllowNoLimits: true, AllowUntraced: true})
 	require.NoError(t, err)
@@ -309,18 +309,18 @@ func TestANewWorkerHasViewsOfEachNamedRootBeforeItsFirstStart(t *testing.T) {
 		require.Empty(t, r.views.views)
 		return
 	}
-	first := r.berths.choose(defaultLimits.quotaMillis)
-	defer r.berths.give(first)
 	require.Len(t, r.views.views, 4)
 	for _, name := range []string{"a", "b"} {
-		require.Contains(t, r.views.views, viewKey{r.roots[name], first.cgroups.berthName()})
+		inits := r.berths.takeInits(func(b *berth) bool { return b.kept.suits(initKey{root: r.roots[name]}) })
+		require.Len(t, inits, 2)
+		for _, kept := range inits {
+			kept.Close()
+		}
 	}
 }
 
 func TestAWorkerOnASlowHostJoinsFirstAndMakesItsSparesAfterwards(t *testing.T) {
-	defer func(usual time.Duration) { stockUpTime = usual }(stockUpTime)
-	stockUpTime = 0
-	opened, err := Open(Config{Dir: t.TempDir(), Slots: 8, Spares: 8, AllowNoLimits: true, AllowUntraced: true})
+	opened, err := Open(Config{Dir: t.TempDir(), Slots: 8, Spares: 8, SpareWait: -1, AllowNoLimits: true, AllowUntraced: true})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, opened.Close()) }()
 	r := opened.(*linuxRuntime)

@@ -69,12 +69,16 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	e.users.Go(func() { e.guard.run(e.broken, r.berths.cgroups) })
 	e.users.Go(func() { e.changes.run(e.broken) })
 	e.users.Go(e.keepSpares)
+	e.users.Go(e.sweepInits)
 	e.users.Go(e.favourLateRenewals)
 	e.users.Go(func() { r.berths.shared.watch(e.broken, r.berths.cgroups) })
 	return e, nil
 }
 
 func (r *linuxRuntime) enclose(deadline time.Time) (*enclosure, error) {
+	if e := r.takeStocked(deadline); e != nil {
+		return e, nil
+	}
 	e := &enclosure{
 		linuxRuntime: r, deadline: deadline,
 		reaped: make(chan struct{}), empty: make(chan struct{}),
@@ -274,6 +278,9 @@ func (e *enclosure) Close() error {
 	}
 	<-e.empty
 	e.users.Wait()
+	for _, kept := range e.berths.takeInits(func(*berth) bool { return true }) {
+		kept.Close()
+	}
 	e.endHolder()
 	e.pidfd.Close()
 	e.forks.close()

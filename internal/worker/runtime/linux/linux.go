@@ -43,6 +43,8 @@ type Config struct {
 	// unless the worker has run in Dir before.
 	// A host makes only about 1,500 a second, and each takes up to 0.5 MB of the kernel's memory.
 	Spares int
+	// SpareWait is the longest that Open makes spares; 0 means DefaultSpareWait. The rest are made afterwards.
+	SpareWait time.Duration
 	// SharedCPUMillis, if not 0, is one CPU limit for all sandboxes that ask for at least that much,
 	// until they need more between them. It is for hosts with tens of thousands that are mostly asleep.
 	// Until it ends, a busy sandbox starves its neighbours, so it is not for work that is timed or rewarded.
@@ -77,7 +79,9 @@ type linuxRuntime struct {
 	calls    *semaphore.Weighted // those in progress in all its sandboxes
 	host     admission.Host
 	exits    runtime.ExitQueue
-	program  *os.File // the helper's executable
+	program  *os.File   // the helper's executable
+	lastPID  *os.File   // see openLastPID
+	stocked  *enclosure // see takeStocked
 	berths   *berthPool
 	networks chan *os.File // namespaces that are as good as new
 	views    keptViews
@@ -174,7 +178,8 @@ func (r *linuxRuntime) open(config Config) (err error) {
 			return err
 		}
 	}
-	if err := r.stockUp(); err != nil {
+	r.openLastPID()
+	if err := r.stockUp(cmp.Or(config.SpareWait, DefaultSpareWait)); err != nil {
 		return err
 	}
 	opened := time.Now()

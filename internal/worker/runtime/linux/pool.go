@@ -33,20 +33,22 @@ type berthPool struct {
 	free map[int64][]*berth // by limits.quotaMillis, oldest first; none is empty
 	idle int                // how many those are
 	made int
+	// idleInits is how many of the free have an init.
+	idleInits int
 }
 
 func newBerthPool(slots int, c *cgroups, d *dock) *berthPool {
 	return &berthPool{dock: d, cgroups: c, slots: slots, free: map[int64][]*berth{}}
 }
 
-func (p *berthPool) take(l limits) (*berth, error) {
+func (p *berthPool) take(l limits, init initKey) (*berth, error) {
 	p.shared.ending.RLock()
 	defer p.shared.ending.RUnlock()
 	l = p.shared.apply(l)
-	b := p.choose(l.quotaMillis)
+	b := p.choose(l.quotaMillis, init)
 	if b == nil {
 		p.adding.Lock()
-		b = p.choose(l.quotaMillis)
+		b = p.choose(l.quotaMillis, init)
 		p.adding.Unlock()
 	}
 	if b == nil {
@@ -69,12 +71,12 @@ func (p *berthPool) take(l limits) (*berth, error) {
 }
 
 // choose takes a berth from another shape only when no more may be made.
-func (p *berthPool) choose(quotaMillis int64) *berth {
+func (p *berthPool) choose(quotaMillis int64, init initKey) *berth {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, suitable := range []int64{quotaMillis, noQuota, inheritedLimits.quotaMillis, 0} {
 		if len(p.free[suitable]) > 0 {
-			return p.pop(suitable, readiest(p.free[suitable]))
+			return p.pop(suitable, readiest(p.free[suitable], init))
 		}
 	}
 	if at := slices.IndexFunc(p.free[defaultLimits.quotaMillis], isSpare); at >= 0 {
@@ -97,13 +99,47 @@ func (p *berthPool) choose(quotaMillis int64) *berth {
 
 func isSpare(b *berth) bool { return !b.used }
 
-// readiest is the place of the used berth that has rested longest, if that is long enough, or else of a spare, if there is one.
-func readiest(free []*berth) int {
-	at := slices.IndexFunc(free, func(b *berth) bool { return b.used })
-	if at < 0 || time.Since(free[at].freedAt) < restTime {
-		return max(slices.IndexFunc(free, isSpare), 0)
+// readiest prefers a berth whose init has served this run, and then one with a spare init. Among those with no init it takes the used one
+// that has rested longest, if that is long enough, or else a spare, if there is one. Only then does it take another run's.
+func readiest(free []*berth, init initKey) int {
+	for _, suits := range []func(*berth) bool{
+		func(b *berth) bool { return b.kept.suits(init) },
+		func(b *berth) bool { return b.kept.suits(initKey{root: init.root}) },
+		func(b *berth) bool { return !b.hasInit() && b.used && time.Since(b.freedAt) >= restTime },
+		func(b *berth) bool { return !b.hasInit() && isSpare(b) },
+		func(b *berth) bool { return !b.hasInit() },
+	} {
+		if at := slices.IndexFunc(free, suits); at >= 0 {
+			return at
+		}
 	}
-	return at
+	return 0
+}
+
+func (b *berth) hasInit() bool { return b.kept != nil && b.kept.usesLeft > 0 }
+
+// equip has an init made for a free berth, unless so many have one, and reports whether it was.
+func (p *berthPool) equip(enough int, makeInit func(b *berth, number int)) bool {
+	p.adding.Lock()
+	defer p.adding.Unlock()
+	var b *berth
+	p.mu.Lock()
+	number := p.idleInits
+	for quota, free := range p.free {
+		if b != nil || number >= min(enough, p.idle) || quota == 0 {
+			continue
+		}
+		if at := slices.IndexFunc(free, func(b *berth) bool { return b.kept == nil }); at >= 0 {
+			b = p.pop(quota, at)
+		}
+	}
+	p.mu.Unlock()
+	if b == nil {
+		return false
+	}
+	defer p.give(b)
+	makeInit(b, number)
+	return b.kept != nil
 }
 
 // pop and next are called with mu held.
@@ -115,6 +151,9 @@ func (p *berthPool) pop(quotaMillis int64, at int) *berth {
 		delete(p.free, quotaMillis)
 	}
 	p.idle--
+	if b.kept != nil {
+		p.idleInits--
+	}
 	return b
 }
 
@@ -137,6 +176,9 @@ func (p *berthPool) give(b *berth) {
 	b.freedAt = time.Now()
 	p.free[b.limits.quotaMillis] = append(p.free[b.limits.quotaMillis], b)
 	p.idle++
+	if b.kept != nil {
+		p.idleInits++
+	}
 }
 
 var errCgroupRemoved = errors.New("a program of the host has removed one of its cgroups")
@@ -178,6 +220,13 @@ func (p *berthPool) freeCount() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.idle
+}
+
+// withoutInit counts the free berths that would need a network namespace.
+func (p *berthPool) withoutInit() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.idle - p.idleInits
 }
 
 // addSpare makes one more berth, unless every slot has one, and reports whether it did.

@@ -56,6 +56,7 @@ func (r *root) beginView(workerDir string) error {
 	for _, dir := range []string{emptyLayer, viewRoot, namedOverlay} {
 		r.template.add(stepDirectory, dir, "")
 	}
+	r.template.coverInit()
 	r.view = view{{isOverlay: true, source: "/", target: viewRoot}}
 	if hasDataOnlyLayers() {
 		return nil

@@ -55,6 +55,8 @@ type process struct {
 	container        *container // nil unless it has an image
 	upper            *container // nil unless its writable root has a disk
 	init             channel
+	initKey          initKey
+	initUsesLeft     int
 	probe            probe
 	brokerThreads    brokerThreads
 	startedUs        int64
@@ -81,6 +83,9 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 		done(nil)
 	})
 	p, err := e.startProcess(ctx, id, spec, watch)
+	if watch.initLeft = err == errInitLeft; watch.initLeft {
+		p, err = e.startProcess(ctx, id, spec, watch)
+	}
 	if errors.Is(err, errDiskRefused) {
 		e.containers.scratch.discardFree() // what spoiled one has probably spoiled them all
 		p, err = e.startProcess(ctx, id, spec, watch)
@@ -142,7 +147,10 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 	p.standing.delays = p.delays()
 	pass := e.gate.enter()
 	p.maxProcesses = e.maxProcesses(spec)
-	p.berth, err = e.berths.take(limitsOf(spec, p.maxProcesses))
+	if e.mayKeepInit(spec, root, p.container) {
+		p.initKey = initKey{root, spec.Run}
+	}
+	p.berth, err = e.berths.take(limitsOf(spec, p.maxProcesses), p.initKey)
 	if err == nil {
 		err = ctx.Err()
 	}
@@ -179,7 +187,7 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 		return ctx.Err()
 	case failed != nil && p.container != nil && p.container.overlay == nil && failed.errno != unix.EAGAIN:
 		return fmt.Errorf("%w: %w", errDiskRefused, err)
-	case failed != nil || errors.Is(err, unix.EMFILE):
+	case failed != nil || errors.Is(err, unix.EMFILE) || err == errInitLeft:
 		return err
 	case e.fenceExplains():
 		return runtime.ErrFenced
@@ -209,16 +217,51 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	if err != nil {
 		return err
 	}
-	q.number(forSandbox)
-	q.file(e.takeNetwork())
-	e.noteDrawn()
-	q.sockets(network.Sockets)
-	q.number(uid)
-	q.number(p.berth.processRlimit(p.maxProcesses))
-	q.number(int64(spec.MemoryMib) << 20 / scratchFraction)
-	q.number(int64(spec.CpuMillis))
-	q.number(int64(spec.MaxResultBytes))
 	p.root = newRootWatch(root)
+	kept := p.takeKeptInit(watch)
+	if kept != nil {
+		p.describeNext(q, spec)
+	} else {
+		q.number(forSandbox)
+		err = p.describeNamespaces(q, spec, uid, network.Sockets)
+	}
+	e.noteDrawn()
+	if err == nil {
+		err = p.describeSandbox(q, spec)
+	}
+	if err == nil && e.fenced() { // the wait at the gate may have been long
+		err = runtime.ErrFenced
+	}
+	if err == nil && kept == nil {
+		p.init, err = e.spawner.branch(orderBranch, 0)
+		p.initUsesLeft = newInitUses()
+	} else if err == nil {
+		p.init, p.initUsesLeft, p.root.mounts = kept.channel, kept.usesLeft, kept.mounts
+	}
+	if err != nil {
+		p.berth.kept = kept
+		return err
+	}
+	watch.noteInit(p)
+	defer context.AfterFunc(ctx, p.Kill)() // the request may yet wait long for its init
+	started, sockets, err := p.awaitStart(q, len(network.Sockets))
+	if len(sockets) > 0 {
+		e.users.Go(func() { p.serveNetwork(network, sockets) })
+	}
+	p.startedUs, p.deadlineUs = started.value, started.value+sandbox.Seconds(spec.TimeoutS).Microseconds()
+	if err == nil {
+		p.timeout = p.stalls.watch(p.init, sandbox.Seconds(spec.TimeoutS))
+	}
+	return err
+}
+
+// describeNamespaces writes what a new init reads first.
+func (p *process) describeNamespaces(q *request, spec *sandbox.Spec, uid int64, sockets []egress.Socket) error {
+	e, root := p.enclosure, p.root.root
+	q.file(e.takeNetwork())
+	q.sockets(sockets)
+	q.number(uid)
+	p.describeLimits(q, spec)
 	if spec.WritableRoot && p.container == nil {
 		q.number(writableRoot)
 		q.text(p.berth.cgroups.berthName())
@@ -236,6 +279,19 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	if err := q.container(p.container, spec.Root != ""); err != nil {
 		return err
 	}
+	q.flag(p.initKey != initKey{})
+	return nil
+}
+
+func (p *process) describeLimits(q *request, spec *sandbox.Spec) {
+	q.number(p.berth.processRlimit(p.maxProcesses))
+	q.number(int64(spec.MemoryMib) << 20 / scratchFraction)
+	q.number(int64(spec.CpuMillis))
+	q.number(int64(spec.MaxResultBytes))
+}
+
+// describeSandbox writes what run_sandbox reads.
+func (p *process) describeSandbox(q *request, spec *sandbox.Spec) error {
 	q.text(p.container.userFor(""))
 	q.number(int64(len(spec.OutputFiles)))
 	for _, path := range spec.OutputFiles {
@@ -247,32 +303,15 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 		return err
 	}
 	command := &apiv1.ExecRequest{Command: spec.Command, TimeoutS: spec.TimeoutS}
-	if err := p.describe(q, command, spec.Files); err != nil {
-		return err
-	}
-
-	if e.fenced() { // the wait at the gate may have been long
-		return runtime.ErrFenced
-	}
-	p.init, err = e.spawner.branch(orderBranch, 0)
-	if err != nil {
-		return err
-	}
-	watch.noteInit(p)
-	defer context.AfterFunc(ctx, p.Kill)() // the request may yet wait long for its init
-	started, sockets, err := p.awaitStart(q, len(network.Sockets))
-	if len(sockets) > 0 {
-		e.users.Go(func() { p.serveNetwork(network, sockets) })
-	}
-	p.startedUs, p.deadlineUs = started.value, started.value+sandbox.Seconds(spec.TimeoutS).Microseconds()
-	if err == nil {
-		p.timeout = p.stalls.watch(p.init, sandbox.Seconds(spec.TimeoutS))
-	}
-	return err
+	return p.describe(q, command, spec.Files)
 }
 
 // awaitStart sends the init its request, and takes the files that come before the answer.
 func (p *process) awaitStart(q *request, socketCount int) (started frame, sockets []*os.File, err error) {
+	if q.followsOrderNext {
+		started, err = p.awaitNext(q)
+		return started, nil, err
+	}
 	f, err := p.init.call(q)
 	for ; err == nil && f.kind != frameOK; f, err = p.init.receive() {
 		switch {
@@ -406,6 +445,9 @@ func (p *process) collect(report func(*apiv1.Result)) error {
 	report(p.settle(result))
 	gone, err := p.init.receive()
 	p.enclosure.giveNetwork(gone.file)
+	if gone.kind == frameStays && p.initKey.run != "" {
+		p.keepInit()
+	}
 	return err
 }
 

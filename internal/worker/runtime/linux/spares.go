@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"sync"
 	"time"
@@ -22,7 +21,7 @@ import (
 const (
 	forSandbox = iota
 	forNetwork
-	forView
+	forSpare
 )
 
 // By default a worker of the usual size has all of its berths before it joins: on a host with thousands
@@ -32,8 +31,8 @@ const defaultSpareBerths, defaultSpareNetworks = 128, 16
 // restockDelay keeps the making of spares out of the burst that has drawn on them.
 const restockDelay = 200 * time.Millisecond
 
-// stockUpTime is the longest that a new worker makes spares before it joins. It is a variable for a test.
-var stockUpTime = 5 * time.Second
+// DefaultSpareWait is the longest that a new worker makes spares before it joins.
+const DefaultSpareWait = 5 * time.Second
 
 // takeNetwork returns nil if the pool is empty, and the init then makes a namespace.
 func (e *enclosure) takeNetwork() *os.File {
@@ -61,7 +60,7 @@ func (e *enclosure) noteDrawn() { env.Wake(e.drawn) }
 
 // stockUp makes the first spares, in an enclosure of their own, since that may outlast a lease.
 // A worker that is returning has results to ship, and only checks that it can start a sandbox.
-func (r *linuxRuntime) stockUp() error {
+func (r *linuxRuntime) stockUp(patience time.Duration) error {
 	r.releaseSuperblocks = func() {}
 	if !r.returning {
 		r.dock.removeStale()
@@ -81,13 +80,36 @@ func (r *linuxRuntime) stockUp() error {
 	err = e.trySandbox()
 	if err == nil && !r.returning {
 		// The kernel's locks decide how long this takes, so a worker joins with what it has by then, and makes the rest in its turn.
-		ctx, cancel := context.WithTimeout(e.broken, stockUpTime)
+		ctx, cancel := context.WithTimeout(e.broken, patience)
 		defer cancel()
 		e.restock(ctx)
-		e.makeViews(ctx)
+		for ctx.Err() == nil && e.addSpareInit() {
+			r.stocked = e
+		}
 		r.returning = ctx.Err() != nil
 	}
-	return errors.Join(err, e.Close())
+	if r.stocked == nil {
+		return errors.Join(err, e.Close())
+	}
+	e.isForSpares = false
+	r.undo = append(r.undo, func() error {
+		if r.stocked == nil {
+			return nil
+		}
+		return r.stocked.Close()
+	})
+	return nil
+}
+
+// takeStocked gives a worker's first lease the enclosure that has its spare inits. It returns nil if there is none.
+func (r *linuxRuntime) takeStocked(deadline time.Time) *enclosure {
+	e := r.stocked
+	r.stocked = nil
+	if e != nil && e.Extend(deadline) != nil {
+		_ = e.Close() // it has had no sandbox
+		return nil
+	}
+	return e
 }
 
 // trySandbox starts one with no program, so that a worker which could start none, or set no limits, does not join.
@@ -127,7 +149,7 @@ func (e *enclosure) keepSpares() {
 func (e *enclosure) restock(ctx context.Context) {
 	for e.berths.freeCount() < e.spareBerths && ctx.Err() == nil && !e.fenced() && e.berths.addSpare() {
 	}
-	for !e.lean && len(e.networks) < min(e.spareNetworks, e.berths.freeCount()) && ctx.Err() == nil && !e.fenced() {
+	for !e.lean && len(e.networks) < min(e.spareNetworks, e.berths.withoutInit()) && ctx.Err() == nil && !e.fenced() {
 		network := e.makeNetwork()
 		if network == nil {
 			return
@@ -148,36 +170,6 @@ func (e *enclosure) makeNetwork() *os.File {
 	q.number(forNetwork)
 	q.file(nil)
 	return e.askInit(q).file
-}
-
-// makeViews makes a view for each of --spare-slots. The named roots, if any, share them equally, each in the berths that are taken first.
-// It lets one host launch 3,000 a second and not 2,000. It is off by default, since thousands of idle views make any worker that
-// stops hold up its neighbours' starts. Set that flag on a host that launches thousands at once. See journal/cost-of-right-answers.md.
-func (e *enclosure) makeViews(ctx context.Context) {
-	if e.roots[""].view == nil {
-		return
-	}
-	roots := maps.Clone(e.roots)
-	if len(roots) > 1 { // an operator who names roots means to use them
-		delete(roots, "")
-	}
-	for number := range min(e.views.ahead/len(roots), e.berths.freeCount()) {
-		for _, root := range roots {
-			if ctx.Err() != nil {
-				return
-			}
-			key, q := viewKey{root, e.berths.cgroups.child(number).berthName()}, newRequest()
-			q.number(forView)
-			q.number(int64(root.number))
-			q.text(key.berth)
-			q.view(keptView{})
-			answer := e.askInit(q)
-			if answer.file == nil {
-				return
-			}
-			e.views.keep(key, keptView{namespace: answer.file, madeNs: answer.value})
-		}
-	}
 }
 
 // askInit has an init make a spare. If that fails, the answer has no file, and a start will say why.

@@ -18,6 +18,7 @@ type startWatch struct {
 	deadline time.Time
 	timer    *time.Timer // nil if there is no deadline
 	report   func()      // says that the sandbox is lost, once however often it is called
+	initLeft bool        // in an earlier try, so the next has a new one
 
 	mu       sync.Mutex
 	late     bool

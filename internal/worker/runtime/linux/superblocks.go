@@ -17,8 +17,12 @@ func (r *linuxRuntime) holdSuperblocks() (release func()) {
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
 	slots := r.berths.slots
+	spares := min(r.spareBerths, slots)
+	if !r.lean { // spare inits have their own
+		spares -= r.views.ahead
+	}
 	var held []int
-	for range min(perSandbox*min(r.spareBerths, slots), int(limit.Cur)-slots-reservedFiles) {
+	for range min(perSandbox*spares, int(limit.Cur)-slots-reservedFiles) {
 		fd, err := unix.Fsopen("ramfs", unix.FSOPEN_CLOEXEC)
 		if err != nil {
 			break

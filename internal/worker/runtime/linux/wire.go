@@ -18,7 +18,10 @@ import (
 // A request is numbers and strings in the order that the helper takes them, after its own length.
 type request struct {
 	bytes []byte
-	files []*os.File // sent along, and closed by close
+	fds   []int      // sent along
+	files []*os.File // closed by close
+
+	followsOrderNext bool
 }
 
 const numberBytes = 8
@@ -54,9 +57,17 @@ func (q *request) texts(list []string) {
 
 // file passes a descriptor, or none if file is nil.
 func (q *request) file(file *os.File) {
-	q.flag(file != nil)
+	q.lend(file)
 	if file != nil {
 		q.files = append(q.files, file)
+	}
+}
+
+// lend is file, for one that the request is not to close.
+func (q *request) lend(file *os.File) {
+	q.flag(file != nil)
+	if file != nil {
+		q.fds = append(q.fds, int(file.Fd()))
 	}
 }
 
@@ -73,7 +84,7 @@ func (q *request) close() {
 	for _, file := range q.files {
 		file.Close()
 	}
-	q.files = nil
+	q.fds, q.files = nil, nil
 }
 
 type frameKind uint32
@@ -96,6 +107,7 @@ const (
 	frameWantsBroker   // a program waits on the listener whose number in the init is the value; from a broker, it needs so many more threads
 	frameWatchedMounts // the body has their IDs
 	frameView          // a mount namespace for the berth's next sandbox; the value is when it was made
+	frameStays         // as frameGone, from an init that now waits for orderNext
 )
 
 type orderKind int64
@@ -107,6 +119,7 @@ const (
 	orderSignal
 	orderResize
 	orderPing
+	orderNext
 )
 
 // maxFrameBytes has room for a whole result and its ending.
@@ -143,14 +156,22 @@ func newChannel() (channel, int, error) {
 		return channel{}, 0, os.NewSyscallError("socketpair", err)
 	}
 	_, _ = unix.FcntlInt(uintptr(fds[0]), unix.F_SETFL, unix.O_NONBLOCK) // cannot fail on a new socket
-	ours := os.NewFile(uintptr(fds[0]), "helper")
+	return channelOf(fds[0]), fds[1], nil
+}
+
+func channelOf(fd int) channel {
+	ours := os.NewFile(uintptr(fd), "helper")
 	raw, _ := ours.SyscallConn() // fails only for nil
-	return channel{ours, raw}, fds[1], nil
+	return channel{ours, raw}
 }
 
 func (c channel) order(kind orderKind, value int64, fds ...int) error {
+	return c.write(orderBytes(kind, value), fds...)
+}
+
+func orderBytes(kind orderKind, value int64) []byte {
 	order := binary.NativeEndian.AppendUint64(make([]byte, 0, 2*numberBytes), uint64(kind))
-	return c.write(binary.NativeEndian.AppendUint64(order, uint64(value)), fds...)
+	return binary.NativeEndian.AppendUint64(order, uint64(value))
 }
 
 // branch makes a new channel, and sends its other end over this one, with an order.
@@ -169,11 +190,10 @@ func (c channel) branch(kind orderKind, value int64) (channel, error) {
 
 func (c channel) send(q *request) error {
 	binary.NativeEndian.PutUint64(q.bytes, uint64(len(q.bytes)-numberBytes))
-	var fds []int
-	for _, file := range q.files {
-		fds = append(fds, int(file.Fd()))
+	if q.followsOrderNext { // in one write, so that the init wakes once
+		return c.write(append(orderBytes(orderNext, int64(len(q.bytes)-numberBytes)), q.bytes[numberBytes:]...), q.fds...)
 	}
-	return c.write(q.bytes, fds...)
+	return c.write(q.bytes, q.fds...)
 }
 
 func (c channel) write(b []byte, fds ...int) error {

@@ -1,6 +1,7 @@
 // Reaping a process frees its entries in /proc, of which it can have as many as its memory allows.
 // So whoever keeps a deadline only looks at its children, and a thread with no other duty reaps them.
 #include "helper.h"
+#include <stdatomic.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 
@@ -10,7 +11,10 @@ enum { ORDERED_PIDS = 300 };
 // Returns the pid of a child that has exited, or 0, and leaves it to be reaped.
 static pid_t find_exited(struct children *children, idtype_t which, pid_t pid) {
     siginfo_t child = {0};
-    waitid(which, pid, &child, WEXITED | WNOHANG | WNOWAIT | __WALL);
+    struct rusage usage = {0};
+    syscall(SYS_waitid, which, pid, &child, WEXITED | WNOHANG | WNOWAIT | __WALL, &usage);
+    for (long largest = 0; usage.ru_maxrss > largest;)
+        if (atomic_compare_exchange_weak(&children->largest_kib, &largest, usage.ru_maxrss)) break;
     // A child that has asked to be traced reports its stops too.
     if (child.si_pid == children->first && child.si_code != CLD_TRAPPED && !children->first_has_exited) {
         children->exit_code = child.si_status + (child.si_code == CLD_EXITED ? 0 : 128);
@@ -43,7 +47,7 @@ static void *run_reaper(void *argument) {
 void reap_in_background(struct children *children) {
     if (!children->has_reaper) {
         sem_init(&children->news, 0, 0);
-        children->has_reaper = try_thread(&(pthread_t){0}, run_reaper, children);
+        children->has_reaper = run_parked(REAPER, run_reaper, children) || try_thread(&(pthread_t){0}, run_reaper, children);
     }
     sem_post(&children->news);
 }
@@ -71,12 +75,18 @@ static int64_t cpu_us(struct rusage *usage) {
     return (user.tv_sec + system.tv_sec) * 1000000 + user.tv_usec + system.tv_usec;
 }
 
+static struct rusage earlier; // of an init's earlier sandboxes
+
+void forget_usage(void) { getrusage(RUSAGE_CHILDREN, &earlier); }
+
 struct usage children_usage(struct children *children) {
     struct rusage reaped, first = {0};
     getrusage(RUSAGE_CHILDREN, &reaped);
     // If it is not there, it may have been reaped only just now.
     if (syscall(SYS_waitid, P_PID, children->first, NULL, WEXITED | WNOHANG | WNOWAIT | __WALL, &first) < 0)
         getrusage(RUSAGE_CHILDREN, &reaped);
+    if (getpid() == 1) // whose count of the largest cannot be reset
+        return (struct usage){cpu_us(&reaped) - cpu_us(&earlier) + cpu_us(&first), MAX(children->largest_kib, first.ru_maxrss)};
     return (struct usage){cpu_us(&reaped) + cpu_us(&first), MAX(reaped.ru_maxrss, first.ru_maxrss)};
 }
 

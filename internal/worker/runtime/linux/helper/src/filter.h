@@ -12,10 +12,11 @@ struct filter_options {
     bool shares_inodes;  // with other sandboxes, through a root
     bool shares_locks;   // it has no overlay on that root
     bool may_dump_core;
+    bool init_may_stay;
 };
 
 // The calls that the seal sends to a broker.
-enum brokered { SENDFILE, SENDFILE_32, SPLICE, VMSPLICE, ICMP_SOCKET, SOCKETCALL, TRACE_EXITS, FLOCK };
+enum brokered { SENDFILE, SENDFILE_32, SPLICE, VMSPLICE, ICMP_SOCKET, SOCKETCALL, TRACE_EXITS, FLOCK, MAKE_IPC };
 
 struct abi {
     unsigned architecture, pointer_bytes;

@@ -45,9 +45,11 @@ enum { MAX_PASSED_FDS = 12 };
 // A request is a sequence of numbers and strings, and the descriptors that came with it.
 struct request {
     char *buffer, *next;
+    size_t size;
     int fds[MAX_PASSED_FDS], fds_taken;
 };
 struct request receive_request(void);
+bool receive_next_request(struct request *); // after an ORDER_NEXT; false if the worker hangs up first
 int64_t take_number(struct request *);
 char *take_bytes(struct request *, size_t *size);
 char *take_string(struct request *);
@@ -63,7 +65,8 @@ struct order {
                        // to a visitor, that the worker has been awake for its command's timeout
         ORDER_SIGNAL,
         ORDER_RESIZE,
-        ORDER_PING // to the spawner or an init, which answers with FRAME_OK
+        ORDER_PING, // to the spawner or an init, which answers with FRAME_OK
+        ORDER_NEXT  // to an init that has stayed; a request of value bytes follows
     } kind;
     int64_t value;
     int fd;
@@ -87,7 +90,8 @@ enum frame_kind {
     FRAME_DRAINED,
     FRAME_WANTS_BROKER,
     FRAME_WATCHED_MOUNTS,
-    FRAME_VIEW
+    FRAME_VIEW,
+    FRAME_STAYS
 };
 // Sends a frame whose body is the parts joined, with fd unless that is -1.
 void send_parts(enum frame_kind, int64_t value, const struct iovec *parts, int count, int fd);
@@ -145,10 +149,19 @@ extern struct sandbox {
     int program_users, clerk_users;
     // A pipe that a forked program holds until its exec. Each end is 0 once it is closed, or if there is none.
     int starting[2];
+    bool may_stay; // its init may, for another sandbox
     int listeners_out; // a socket, by which a new program hands its init the listener of its seal
 } sandbox;
 static inline bool in_container(void) { return sandbox.program_users; }
 enum { IDS_PER_CONTAINER = 1 << 16 };
+
+// ---- parked.c: the threads of an init that stays ----
+
+enum parked_thread { READER, REAPER, PARKED_THREADS };
+pid_t park_thread(enum parked_thread);
+// These return false, and do nothing, in a process that has no such thread.
+bool run_parked(enum parked_thread, void *(*run)(void *), void *argument);
+bool await_parked(enum parked_thread);
 
 // ---- seccomp.c ----
 
@@ -228,6 +241,7 @@ const char *mount_view(int root); // for a container, in a copy of the template;
 // Any other sandbox enters a mount namespace whose root is the view, copies that, and then begins to use it.
 void take_view(int root, const char *berth, struct request *);
 void begin_view(int root);
+bool refresh_view(void); // for an init's next sandbox; false if it no longer shows the host's root
 void watch_writable_root(struct request *);
 void close_views(void);
 void cover_root(const char *new_root);
@@ -245,6 +259,7 @@ int enter_network(int pooled);
 // Sends the worker each listening socket that the request asks for, and returns how many.
 int send_listeners(struct request *);
 int connect_to_port(int port);
+void open_network_counters(void); // before /proc/1 is covered
 bool network_is_unused(void);
 
 // ---- output.c: reading a program's stdout and stderr ----
@@ -263,6 +278,7 @@ struct output {
 };
 void open_pipe(int ends[2]);
 void open_output(struct output *);
+void close_output(struct output *); // once its reader has ended
 void start_reader(struct output *);
 // Has the reader end, once it has read what is in the pipes now.
 void stop_reader(struct output *);
@@ -308,6 +324,7 @@ struct children {
     pid_t first; // the program; the others are orphans and visitors
     _Atomic bool first_has_exited;
     _Atomic int exit_code;
+    _Atomic long largest_kib; // of those that have been seen to exit
     bool has_reaper;
     sem_t news;
 };
@@ -318,6 +335,7 @@ void reap_in_background(struct children *);
 bool await_no_live_children(int64_t until_us, int stop); // true if none is, or stop is readable, by that time
 // What the kernel has counted for the first child and those that have been reaped.
 struct usage { int64_t cpu_us, peak_kib; } children_usage(struct children *);
+void forget_usage(void); // of the children that have been reaped so far
 void kill_every_process(void);
 
 // ---- program.c: running something as the sandbox's user, and watching it ----
@@ -345,8 +363,17 @@ void send_ending(struct program *, enum reason, bool truncated, const struct iov
 
 void prepare_for_brokers(void);
 int broker_events(void); // in an init, a descriptor that is readable when tend_listeners has work; elsewhere -1
-void tend_listeners(void);
+bool tend_listeners(void); // false if it had none
+bool has_had_no_broker(void); // once every program has been reaped
 void keep_broker(struct request *); // in a visitor
+
+// ---- stay.c: an init that serves one sandbox after another ----
+
+void prepare_to_stay(void);    // before its first
+void cover_init(int last_pid); // which is /proc/sys/kernel/ns_last_pid
+bool clear_for_next(void);     // false if something may be left
+// Waits for the next sandbox, and replaces the request with that one's. Returns false if there is to be none.
+bool stay(struct request *, int locks[2]);
 
 // ---- visitor.c, init.c, spawner.c and hurry.c. holder.c has main. ----
 

@@ -8,7 +8,9 @@
 
 enum { WRITABLE_ROOT = -1 };
 // The worker may only want a spare for one of its pools: see ../../spares.go.
-enum purpose { FOR_SANDBOX, FOR_NETWORK, FOR_VIEW };
+enum purpose { FOR_SANDBOX, FOR_NETWORK, FOR_SPARE };
+// An init stays only after a request and a result that are smaller than this. Its heap would show their size to the next program.
+enum { MAX_BYTES_TO_STAY = 256 << 10 };
 // Most sandboxes die with their program's process group within this time, which saves looking for
 // other processes.
 enum { PROMPT_DEATH_MS = 25 };
@@ -119,7 +121,7 @@ static void kill_sandbox(struct program *program) {
 static void finish_reading(struct output *output) {
     if (!output->has_reader) return read_remaining_output(output);
     stop_reader(output);
-    pthread_join(output->reader, NULL);
+    if (!await_parked(READER)) pthread_join(output->reader, NULL);
 }
 
 // Returns 0 or an errno. Staying on one mount keeps a link from leading to our own files in /proc.
@@ -157,16 +159,58 @@ static void send_output_files(struct request *request) {
     }
 }
 
+// Returns once every process is gone, and says whether all was so ordinary that we might stay.
+static bool run_sandbox(struct request *request, const int locks[2]) {
+    struct request output_files = *request;
+    take_string(request);
+    char **paths = take_strings(request);
+    bool has_output_files = paths[0];
+    free(paths);
+    // A file is charged to the cgroup of whoever owns the writer's memory. And an image's links can make
+    // the way to exec as long as they like, while a parent whose memory is borrowed can do nothing.
+    enum birth birth = take_number(request) || in_container() ? FORKED : BORROWS_MEMORY;
+    if (birth == FORKED) must(pipe2(sandbox.starting, O_CLOEXEC), "make a pipe");
+    struct output output = {.read = keep_output};
+    static struct program program; // a reaper uses it until the process ends
+    program = (struct program){.output = &output, .obey = obey_for_sandbox, .idle = take_number(request)};
+    program.stop = program.idle ? lifeline : -1; // others hear of the fence when it kills their program
+    int input = take_fd(request);
+    open_output(&output);
+    start_program(&program, birth, input, request);
+    if (input >= 0) close(input);
+    for (int i = 0; i < 2; i++) close(locks[i]);
+
+    enum reason reason = watch_program(&program);
+    kill_sandbox(&program);
+    finish_reading(&output);
+    program.usage = children_usage(&program.children);
+    // A container's clerk has to enter a user namespace, which a process with threads cannot. And no clerk can stay.
+    bool needs_child = in_container() ? program.children.has_reaper : sandbox.may_stay && has_output_files;
+    pid_t clerk = needs_child ? must(fork(), "fork") : 0;
+    if (clerk == 0) {
+        send_output_files(&output_files);
+        send_ending(&program, reason, truncated, kept);
+        if (needs_child) _exit(0);
+    }
+
+    int clerks_status = 0;
+    if (clerk && !program.children.has_reaper) waitpid(clerk, &clerks_status, 0);
+    while (waitpid(-1, NULL, __WALL) > 0) continue;
+    if (!sandbox.may_stay || clerks_status || program.children.has_reaper || worker_has_hung_up() ||
+        request->size + kept[0].iov_len + kept[1].iov_len > MAX_BYTES_TO_STAY)
+        return false;
+    close_output(&output);
+    if (sandbox.starting[0]) close(sandbox.starting[0]);
+    sandbox.starting[0] = kept[0].iov_len = kept[1].iov_len = truncated = 0;
+    forget_usage();
+    await_child(0);
+    return true;
+}
+
 void run_init(void) {
     signal(SIGCHLD, SIG_DFL);
     struct request request = receive_request();
     enum purpose purpose = take_number(&request);
-    if (purpose == FOR_VIEW) {
-        int root = take_number(&request);
-        const char *berth = take_string(&request);
-        take_view(root, berth, &request);
-        _exit(0);
-    }
     int network = take_fd(&request);
     prepare_for_brokers(); // whose sockets would keep the sandbox's network from being used again
     if (!lean) network = enter_network(network);
@@ -181,38 +225,24 @@ void run_init(void) {
     sandbox.cpu_millis = take_number(&request);
     budget_bytes = take_number(&request);
     enter_root(&request);
-
-    struct request output_files = request;
-    take_string(&request);
-    free(take_strings(&request));
-    // A file is charged to the cgroup of whoever owns the writer's memory. And an image's links can make
-    // the way to exec as long as they like, while a parent whose memory is borrowed can do nothing.
-    enum birth birth = take_number(&request) || in_container() ? FORKED : BORROWS_MEMORY;
-    if (birth == FORKED) must(pipe2(sandbox.starting, O_CLOEXEC), "make a pipe");
-    struct output output = {.read = keep_output};
-    struct program program = {.output = &output, .obey = obey_for_sandbox, .idle = take_number(&request)};
-    program.stop = program.idle ? lifeline : -1; // others hear of the fence when it kills their program
-    int input = take_fd(&request);
-    open_output(&output);
-    start_program(&program, birth, input, &request);
-    if (input >= 0) close(input);
-    syscall(SYS_close_range, FIRST_LOCK_FD, LAST_LOCK_FD, 0);
-
-    enum reason reason = watch_program(&program);
-    kill_sandbox(&program);
-    finish_reading(&output);
-    program.usage = children_usage(&program.children);
-    // A container's clerk has to enter a user namespace, which a process with threads cannot.
-    bool needs_child = in_container() && program.children.has_reaper;
-    if (!needs_child || must(fork(), "fork") == 0) {
-        send_output_files(&output_files);
-        send_ending(&program, reason, truncated, kept);
-        if (needs_child) _exit(0);
+    if (take_number(&request)) prepare_to_stay();
+    if (purpose == FOR_SPARE) {
+        int last_pid = take_fd(&request);
+        cover_init(last_pid);
+        close(last_pid);
+        syscall(SYS_close_range, FIRST_LOCK_FD, LAST_LOCK_FD, 0);
+        send_frame(FRAME_OK, 0, NULL, 0);
     }
 
-    while (waitpid(-1, NULL, __WALL) > 0) continue;
-    forget_leftovers();
-    bool network_is_clean = !lean && !has_listeners && network_is_unused();
+    int locks[] = {FIRST_LOCK_FD, LAST_LOCK_FD};
+    bool network_is_clean;
+    for (bool has_sandbox = purpose == FOR_SANDBOX;; has_sandbox = true) {
+        bool might_stay = has_sandbox ? run_sandbox(&request, locks) : sandbox.may_stay;
+        forget_leftovers();
+        network_is_clean = !lean && !has_listeners && network_is_unused();
+        if (!might_stay || !network_is_clean || !clear_for_next() || !stay(&request, locks)) break;
+        budget_bytes = take_number(&request);
+    }
     send_parts(FRAME_GONE, 0, NULL, 0, network_is_clean ? network : -1);
     _exit(0);
 }

@@ -39,18 +39,25 @@ static void take_listener(void) {
     if (has_come) watch(order.fd, EPOLL_CTL_ADD);
 }
 
-void tend_listeners(void) {
+bool tend_listeners(void) {
     struct epoll_event event;
-    if (epoll_wait(events, &event, 1, 0) < 1) return;
-    if (event.data.fd == listeners_in) return take_listener();
-    if (event.events & EPOLLIN) {
+    if (epoll_wait(events, &event, 1, 0) < 1) return false;
+    if (event.data.fd == listeners_in) {
+        take_listener();
+    } else if (event.events & EPOLLIN) {
         prepare_for_tracers();
         if (icmp_sockets < 0) icmp_sockets = must(epoll_create1(EPOLL_CLOEXEC), "make an epoll");
-        return send_frame(FRAME_WANTS_BROKER, event.data.fd, NULL, 0);
+        send_frame(FRAME_WANTS_BROKER, event.data.fd, NULL, 0);
+    } else { // every process that had this seal has gone
+        epoll_ctl(events, EPOLL_CTL_DEL, event.data.fd, NULL);
+        close(event.data.fd);
     }
-    // Every process that had this seal has gone.
-    epoll_ctl(events, EPOLL_CTL_DEL, event.data.fd, NULL);
-    close(event.data.fd);
+    return true;
+}
+
+bool has_had_no_broker(void) {
+    while (tend_listeners()) continue;
+    return icmp_sockets < 0;
 }
 
 void keep_broker(struct request *request) {

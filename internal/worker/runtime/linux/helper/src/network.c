@@ -106,11 +106,17 @@ int connect_to_port(int port) {
     return fd;
 }
 
-static bool counter_is_zero(const char *path, const char *label) {
+static int devices, sockets; // files of /proc
+
+void open_network_counters(void) {
+    if (devices) return;
+    devices = openat(sandbox.proc, "1/net/dev", O_RDONLY | O_CLOEXEC);
+    sockets = openat(sandbox.proc, "1/net/sockstat", O_RDONLY | O_CLOEXEC);
+}
+
+static bool counter_is_zero(int fd, const char *label) {
     char text[1024];
-    int fd = openat(sandbox.proc, path, O_RDONLY | O_CLOEXEC);
-    ssize_t size = read(fd, text, sizeof text - 1);
-    close(fd);
+    ssize_t size = pread(fd, text, sizeof text - 1, 0);
     text[size > 0 ? size : 0] = '\0';
     const char *at = strstr(text, label);
     if (!at) return false;
@@ -118,9 +124,12 @@ static bool counter_is_zero(const char *path, const char *label) {
     return *at == '0';
 }
 
-static bool has_sent_packets(void) { return !counter_is_zero("1/net/dev", " lo:"); }
-static bool has_sockets(void) { return !counter_is_zero("1/net/sockstat", "sockets: used"); }
+static bool has_sent_packets(void) { return !counter_is_zero(devices, " lo:"); }
+static bool has_sockets(void) { return !counter_is_zero(sockets, "sockets: used"); }
 
 // A connection can outlive its process, but not without having sent a packet. A Unix socket can
 // too, by being sent through itself.
-bool network_is_unused(void) { return !has_sent_packets() && !has_sockets(); }
+bool network_is_unused(void) {
+    open_network_counters();
+    return !has_sent_packets() && !has_sockets();
+}

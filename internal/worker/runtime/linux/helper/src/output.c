@@ -31,6 +31,14 @@ void open_output(struct output *output) {
     }
 }
 
+void close_output(struct output *output) {
+    for (int stream = 0; stream < 2; stream++) {
+        close(output->pipes[stream]);
+        close(output->write_ends[stream]);
+    }
+    if (output->has_reader) close(output->stop);
+}
+
 // Reads no more than is there now, since a command's children may go on writing.
 void read_remaining_output(struct output *output) {
     for (int stream = 1; stream >= 0; stream--) {
@@ -57,7 +65,7 @@ static void *run_reader(void *argument) {
 
 void start_reader(struct output *output) {
     output->stop = must(eventfd(0, EFD_CLOEXEC), "eventfd");
-    output->reader = start_thread(run_reader, output);
+    if (!run_parked(READER, run_reader, output)) output->reader = start_thread(run_reader, output);
     output->has_reader = true;
 }
 

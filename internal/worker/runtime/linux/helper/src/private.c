@@ -18,6 +18,7 @@ static struct view {
 
 enum { LONGEST_TICK_NS = 10 * 1000 * 1000 };
 
+static struct { const struct view *view; int64_t made_ns; } own; // an init's
 static char *overlay_options;
 static int opens = -1; // a fanotify group
 
@@ -135,7 +136,7 @@ static bool is_current(const struct view *view, int64_t made_ns) {
         bool is_inside = strncmp(step->target, root, strlen(root)) == 0;
         if (is_inside && !is_current_at(path_of(view, step), step->is_watched, made_ns)) return false;
     }
-    return !view->has_sys || sys_has_its_cgroups();
+    return true;
 }
 
 void take_view(int root, const char *berth, struct request *request) {
@@ -145,7 +146,7 @@ void take_view(int root, const char *berth, struct request *request) {
     if (lean) return enter_template(root);
     int proc = must(open("/proc", O_PATH | O_CLOEXEC), "/proc");
     if (kept >= 0) must(setns(kept, CLONE_NEWNS), "enter the root");
-    if (kept < 0 || !is_current(view, made_ns)) {
+    if (kept < 0 || !is_current(view, made_ns) || (view->has_sys && !sys_has_its_cgroups())) {
         if (kept >= 0) close(kept);
         made_ns = now_us(CLOCK_REALTIME) * 1000;
         if (view->has_sys) clone_sys(berth, false);
@@ -166,11 +167,15 @@ void take_view(int root, const char *berth, struct request *request) {
         must(chdir("/"), "enter the root");
         if (is_whole) send_parts(FRAME_VIEW, made_ns, NULL, 0, kept);
     }
+    own.view = view;
+    own.made_ns = made_ns;
     close(kept);
     close(proc);
 }
 
 // A remount drops the names that an overlay has cached, so the sandbox sees the root as it is now. It takes no lock of the whole host for long.
+static int forget_names(const char *path) { return mount_on(path, NULL, NULL, MS_REMOUNT | MS_RDONLY | MS_NOSUID | MS_NODEV, NULL); }
+
 void begin_view(int root) {
     const struct view *view = &views[root];
     int32_t watched[view->step_count];
@@ -178,12 +183,20 @@ void begin_view(int root) {
     for (const struct view_step *step = view->steps; step < view->steps + view->step_count; step++) {
         if (!step->is_watched) continue;
         const char *path = path_of(view, step);
-        int result = lean ? access(path, F_OK) : mount_on(path, NULL, NULL, MS_REMOUNT | MS_RDONLY | MS_NOSUID | MS_NODEV, NULL);
+        int result = lean ? access(path, F_OK) : forget_names(path);
         if (result < 0 && (errno == EINVAL || errno == ENOENT)) continue; // it has left the host, and is no mount
         must(result, path);
         watched[count++] = watch(path);
     }
     send_frame(FRAME_WATCHED_MOUNTS, 0, watched, count * sizeof *watched);
+}
+
+bool refresh_view(void) {
+    const struct view *view = own.view;
+    if (!is_current(view, own.made_ns)) return false;
+    for (const struct view_step *step = view->steps; step < view->steps + view->step_count; step++)
+        if (step->is_watched && forget_names(path_of(view, step)) < 0) return false;
+    return true;
 }
 
 void close_views(void) {

@@ -76,6 +76,11 @@ static size_t write_lean_rules(struct sock_filter *into) {
 // This advice would drop the root's pages from the cache that all share.
 #define KEEP_CACHE(name, advice) IF_EQUAL(__NR_##name, LOAD(args[advice]), IF_NOT(POSIX_FADV_DONTNEED, ALLOW), REFUSE(0))
 
+// The clocks of pid 1's CPU time would include what an init has used for earlier sandboxes.
+#define FIRST_CLOCK_OF_INIT 0xfffffff0
+#define NO_CLOCK_OF_INIT(name) \
+    IF_EQUAL(__NR_##name, LOAD(args[0]), BPF_STMT(BPF_ALU | BPF_AND | BPF_K, ~3u), IF_NOT(FIRST_CLOCK_OF_INIT, ALLOW), REFUSE(EINVAL))
+
 static size_t write_main_rules(struct filter_options options, struct sock_filter *into) {
     struct sock_filter rules[] = {
         LOAD(nr), IF_ABOVE(LAST_REVIEWED_CALL, REFUSE(ENOSYS)),
@@ -84,9 +89,11 @@ static size_t write_main_rules(struct filter_options options, struct sock_filter
         IF_EQUAL(__NR_ioctl, LOAD(args[1]), IF_NOT(TIOCSETD, ALLOW), REFUSE(EPERM)),
 #ifdef FOR_I386
         KEEP_CACHE(fadvise64, 4), KEEP_CACHE(fadvise64_64, 5),
+        NO_CLOCK_OF_INIT(clock_gettime64), NO_CLOCK_OF_INIT(clock_nanosleep_time64),
 #else
         KEEP_CACHE(fadvise64, 3),
 #endif
+        NO_CLOCK_OF_INIT(clock_gettime), NO_CLOCK_OF_INIT(clock_nanosleep), NO_CLOCK_OF_INIT(timer_create),
         // A file in memory could keep an access list of 64 KiB, which is charged to no cgroup. A filter cannot read the name.
         SMALL_ATTRIBUTES(setxattr), SMALL_ATTRIBUTES(lsetxattr), SMALL_ATTRIBUTES(fsetxattr),
         // These would flush the host's disks. A sandbox has nothing to flush.
@@ -170,6 +177,10 @@ static size_t write_main_rules(struct filter_options options, struct sock_filter
     IF_EQUAL(__NR_##name, LOAD(args[1]), IF_EQUAL(F_NOTIFY, REFUSE(EINVAL)), IF_NOT(F_SETLEASE, ALLOW), \
              ALLOW_IF(options.in_container && !options.shares_inodes, EINVAL))
 
+// An ipc namespace remembers how many objects it has had, so an init does not stay after one: see has_had_no_broker.
+#define NOTE_IPC BPF_STMT(BPF_RET | BPF_K, options.init_may_stay ? SECCOMP_RET_USER_NOTIF : SECCOMP_RET_ALLOW)
+enum { IPC_CALL_MASK = 0xffff, IPC_SEMGET = 2, IPC_MSGGET = 13, IPC_SHMGET = 23 };
+
 static size_t write_seal_rules(struct filter_options options, struct sock_filter *into) {
     struct sock_filter rules[] = {
         LOAD(nr),
@@ -192,7 +203,11 @@ static size_t write_seal_rules(struct filter_options options, struct sock_filter
         IF_EQUAL(__NR_ptrace,
             LOAD(args[0]), IF_NOT(PTRACE_SEIZE, IF_NOT(PTRACE_SETOPTIONS, IF_NOT(OLD_SETOPTIONS, ALLOW))),
             LOAD(args[3]), IF_ANY(PTRACE_O_TRACEEXIT, ASK_BROKER), ALLOW),
+        IF_EQUAL(__NR_shmget, NOTE_IPC), IF_EQUAL(__NR_semget, NOTE_IPC), IF_EQUAL(__NR_msgget, NOTE_IPC),
+        IF_EQUAL(__NR_mq_open, LOAD(args[1]), IF_ANY(O_CREAT, NOTE_IPC), ALLOW),
 #ifdef FOR_I386
+        IF_EQUAL(__NR_ipc, LOAD(args[0]), BPF_STMT(BPF_ALU | BPF_AND | BPF_K, IPC_CALL_MASK),
+                 IF_NOT(IPC_SEMGET, IF_NOT(IPC_MSGGET, IF_NOT(IPC_SHMGET, ALLOW))), NOTE_IPC),
         OWN_NOTICES(fcntl64), BROKERED(sendfile64),
         IF_EQUAL(__NR_socketcall, LOAD(args[0]), IF_NOT(SYS_SOCKET, IF_NOT(SYS_SOCKETPAIR, IF_NOT(SYS_SETSOCKOPT, ALLOW))), ASK_BROKER),
 #else
@@ -213,6 +228,14 @@ static size_t write_rules(enum filter filter, struct filter_options options, str
 
 static enum brokered name_call(int number) {
     switch (number) {
+#ifdef FOR_I386
+    case __NR_ipc:
+#endif
+    case __NR_shmget:
+    case __NR_semget:
+    case __NR_msgget:
+    case __NR_mq_open:
+        return MAKE_IPC;
     case __NR_splice:
         return SPLICE;
     case __NR_vmsplice:

@@ -57,5 +57,6 @@ void install_filter(bool may_dump_core) {
 int install_seal(void) {
     struct filter_options options = {.in_container = in_container(), .shares_inodes = sandbox.shares_root || sandbox.shows_template};
     options.shares_locks = sandbox.shares_root && (lean || rootless);
+    options.init_may_stay = sandbox.may_stay;
     return install(SEAL, options, SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV);
 }

@@ -31,14 +31,30 @@ bool receive_order(struct order *order) {
     return true;
 }
 
+static void receive_body(struct request *request, int64_t size) {
+    request->buffer = request->next = grow(NULL, size);
+    request->size = size;
+    for (ssize_t got = 0, n; got < size; got += n)
+        if ((n = read(channel, request->buffer + got, size - got)) <= 0) _exit(1);
+}
+
 struct request receive_request(void) {
     struct request request = {0};
     int64_t size;
     if (!receive(&size, sizeof size, request.fds)) _exit(1);
-    request.buffer = request.next = grow(NULL, size);
-    for (ssize_t got = 0, n; got < size; got += n)
-        if ((n = read(channel, request.buffer + got, size - got)) <= 0) _exit(1);
+    receive_body(&request, size);
     return request;
+}
+
+// Orders that were meant for the last sandbox may come first.
+bool receive_next_request(struct request *request) {
+    for (int64_t order[2];; close(request->fds[0])) {
+        *request = (struct request){.fds = {-1}};
+        if (!receive(order, sizeof order, request->fds)) return false;
+        if (order[0] != ORDER_NEXT) continue;
+        receive_body(request, order[1]);
+        return true;
+    }
 }
 
 int64_t take_number(struct request *request) {

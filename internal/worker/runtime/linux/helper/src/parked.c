@@ -1,0 +1,48 @@
+// An init that stays makes its threads once, and parks them. Their directories in /proc would show the totals of
+// its earlier sandboxes, so stay.c covers them, which it could not do for threads that came and went.
+#include "helper.h"
+
+static struct parked {
+    sem_t begin, done;
+    void *(*run)(void *), *argument;
+    pid_t id;
+} threads[PARKED_THREADS];
+
+static void await(sem_t *event) {
+    while (sem_wait(event) < 0) continue;
+}
+
+static void *serve(void *argument) {
+    struct parked *self = argument;
+    for (self->id = gettid();; self->run(self->argument)) {
+        sem_post(&self->done);
+        await(&self->begin);
+    }
+    return NULL;
+}
+
+pid_t park_thread(enum parked_thread which) {
+    struct parked *thread = &threads[which];
+    sem_init(&thread->begin, 0, 0);
+    sem_init(&thread->done, 0, 0);
+    start_thread(serve, thread);
+    await(&thread->done);
+    return thread->id;
+}
+
+// A visitor has a copy of our memory, and none of our threads.
+static bool is_parked(enum parked_thread which) { return threads[which].id && getpid() == 1; }
+
+bool run_parked(enum parked_thread which, void *(*run)(void *), void *argument) {
+    if (!is_parked(which)) return false;
+    threads[which].run = run;
+    threads[which].argument = argument;
+    sem_post(&threads[which].begin);
+    return true;
+}
+
+bool await_parked(enum parked_thread which) {
+    if (!is_parked(which)) return false;
+    await(&threads[which].done);
+    return true;
+}

@@ -1,0 +1,105 @@
+// An init may stay for the next sandbox of the same run, with its namespaces and mounts, so that the start takes
+// none of the host's locks on those. It stays only if it can show that the last sandbox has left nothing in them, and
+// otherwise exits, which destroys them. ../../kept.go is the other side. See journal/kept-inits.md.
+#include "helper.h"
+#include <linux/fs.h>
+#include <malloc.h>
+#include <sys/inotify.h>
+#include <sys/ioctl.h>
+#include <sys/xattr.h>
+
+// Parked threads have pids that few programs reach, and that the lowest usual kernel.pid_max allows.
+#define PID_BEFORE_PARKED "32000"
+// Where /proc waits while what lies under it is bound: see coverInit in ../../kept.go.
+#define PROC_ASIDE "/dev/pts"
+enum { KEPT_HEAP_BYTES = 512 << 10 };
+
+static const char *const scratch_dirs[] = {WORK_DIR, "/dev/shm", "/tmp"};
+static int scratch_events; // an inotify instance
+static bool is_covered;
+
+// A file with no name, from O_TMPFILE, shows only when it is closed.
+static bool watch_scratch(void) {
+    for (size_t i = 0; i < COUNT(scratch_dirs); i++)
+        if (inotify_add_watch(scratch_events, scratch_dirs[i], IN_CREATE | IN_CLOSE_WRITE | IN_ONESHOT) < 0) return false;
+    return true;
+}
+
+// The kernel allows each user only 128 instances, so this one counts as the sandbox's.
+void prepare_to_stay(void) {
+    must(syscall(SYS_setresuid, -1, sandbox.uid, -1), "setresuid");
+    scratch_events = inotify_init1(IN_CLOEXEC | IN_NONBLOCK);
+    must(syscall(SYS_setresuid, -1, 0, -1), "setresuid");
+    sandbox.may_stay = watch_scratch();
+}
+
+static bool take_scratch_events(void) {
+    char events[4096];
+    return read(scratch_events, events, sizeof events) > 0;
+}
+
+// The sandbox owns this directory, and only root can change the other two. Their times are set anew at each start.
+static bool work_dir_is_as_new(void) {
+    struct stat status;
+    int flags = 0, dir = open(WORK_DIR, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    uint64_t write_hint = 0;
+    ioctl(dir, FS_IOC_GETFLAGS, &flags); // a kernel that cannot read one of these cannot set it
+    fcntl(dir, F_GET_RW_HINT, &write_hint);
+    bool is_as_new = fstat(dir, &status) == 0 && status.st_mode == (S_IFDIR | 0755) && !flags && !write_hint &&
+                     flistxattr(dir, NULL, 0) == 0;
+    close(dir);
+    return is_as_new;
+}
+
+// Emptying it would leave its count of inodes, and take a walk whose length the sandbox decides.
+static bool replace_scratch(void) {
+    if (chdir("/") < 0) return false;
+    for (size_t i = 0; i < COUNT(scratch_dirs); i++)
+        while (syscall(SYS_umount2, scratch_dirs[i], UMOUNT_DETACH) == 0) continue;
+    mount_private_directories();
+    while (take_scratch_events()) continue;
+    return watch_scratch();
+}
+
+bool clear_for_next(void) {
+    return has_had_no_broker() && ((!take_scratch_events() && work_dir_is_as_new()) || replace_scratch());
+}
+
+static void set_last_pid(int setting, const char *pid) { must(pwrite(setting, pid, strlen(pid), 0), "set the next pid"); }
+
+void cover_init(int last_pid) {
+    if (is_covered) return;
+    is_covered = true;
+    mallopt(M_TRIM_THRESHOLD, KEPT_HEAP_BYTES);
+    open_network_counters();
+    set_last_pid(last_pid, PID_BEFORE_PARKED);
+    must(mount_on(PROC_ASIDE, "/proc", NULL, MS_MOVE, NULL), "move /proc");
+    must(mount_on(PROC_ASIDE "/1", "/proc/1", NULL, MS_BIND, NULL), "cover the init");
+    for (enum parked_thread which = 0; which < PARKED_THREADS; which++) {
+        char path[32];
+        snprintf(path, sizeof path, PROC_ASIDE "/%d", park_thread(which));
+        must(mount_on(path, "/proc/1", NULL, MS_BIND, NULL), "cover a thread");
+    }
+    must(mount_on("/proc", PROC_ASIDE, NULL, MS_MOVE, NULL), "move /proc");
+}
+
+bool stay(struct request *request, int locks[2]) {
+    send_frame(FRAME_STAYS, 0, NULL, 0);
+    free(request->buffer);
+    if (!receive_next_request(request) || !refresh_view()) return false;
+    for (int i = 0; i < 2; i++) locks[i] = take_fd(request);
+    int last_pid = take_fd(request);
+    cover_init(last_pid);
+    set_last_pid(last_pid, "1");
+    close(last_pid);
+
+    sandbox.max_processes = take_number(request);
+    int64_t scratch_bytes = take_number(request);
+    sandbox.cpu_millis = take_number(request);
+    if (scratch_bytes != sandbox.scratch_bytes) {
+        sandbox.scratch_bytes = scratch_bytes;
+        mount_scratch("/tmp", MS_NODEV | MS_REMOUNT);
+    }
+    for (size_t i = 0; i < COUNT(scratch_dirs); i++) must(utimensat(AT_FDCWD, scratch_dirs[i], NULL, 0), scratch_dirs[i]);
+    return true;
+}

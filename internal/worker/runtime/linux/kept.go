@@ -1,0 +1,209 @@
+package linux
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+)
+
+// An init may stay in its berth for the next sandbox of the same run, with its namespaces and mounts.
+// This is the worker's side of helper/src/stay.c. See journal/kept-inits.md.
+
+const (
+	// An init serves between half of maxInitUses and all of them, so that those made together are not replaced together.
+	maxInitUses = 256
+	// One that has served a run is dismissed once it has been idle for initIdleFor, at the next sweep.
+	initIdleFor, initSweepEvery = 3 * time.Second, time.Second
+	// dismissalTime bounds the wait for a dismissed init's network namespace.
+	dismissalTime = 100 * time.Millisecond
+)
+
+// An initKey says which sandboxes an init may serve. The zero value is for a sandbox whose init cannot stay.
+type initKey struct {
+	root *root
+	run  string // empty for a spare, which has had no sandbox
+}
+
+// A keptInit is idle, and belongs to whoever has its berth.
+type keptInit struct {
+	channel
+	key      initKey
+	usesLeft int
+	mounts   []int32 // see rootWatch
+}
+
+// mayKeepInit is false of a sandbox that can change its root or its network, or that is there for visitors.
+func (e *enclosure) mayKeepInit(spec *sandbox.Spec, root *root, c *container) bool {
+	return e.keepsInits(root) && c == nil && !spec.WritableRoot && !spec.Idle && len(spec.AllowNetwork) == 0 && spec.Run != ""
+}
+
+func (e *enclosure) keepsInits(root *root) bool {
+	return e.lastPID != nil && root.view != nil && !e.lean
+}
+
+// openLastPID opens the setting by which an init has its pids begin again. It acts on the namespace of whoever
+// writes it. If the kernel lacks it, or we may not write it, no init stays.
+func (r *linuxRuntime) openLastPID() {
+	const path = "/proc/sys/kernel/ns_last_pid"
+	if fd, err := unix.Open(path, unix.O_WRONLY|unix.O_CLOEXEC, 0); err == nil {
+		r.lastPID = os.NewFile(uintptr(fd), path)
+		r.undo = append(r.undo, r.lastPID.Close)
+	}
+}
+
+// coverInit adds what a sandbox sees at /proc/1 once its init has stayed. The real files have the totals of earlier sandboxes.
+func (r *recipe) coverInit() {
+	const dir = "/proc/1/"
+	r.add(stepDirectory, dir, "")
+	r.add(stepDirectory, dir+"task", "")
+	r.add(stepSymlink, dir+"task/1", "..")
+	r.add(stepText, dir+"comm", helperName+"\n")
+	r.add(stepText, dir+"cmdline", helperName)
+	r.add(stepText, dir+"stat", "1 ("+helperName+") S 0 0 0 0 -1 0 0 0 0 0 0 0 0 0 20 0 1"+strings.Repeat(" 0", 32)+"\n")
+	r.add(stepText, dir+"statm", "0 0 0 0 0 0 0\n")
+	r.add(stepText, dir+"status", "Name:\t"+helperName+"\nState:\tS (sleeping)\nTgid:\t1\nPid:\t1\nPPid:\t0\nTracerPid:\t0\n"+
+		"Uid:\t0\t0\t0\t0\nGid:\t0\t0\t0\t0\nThreads:\t1\nvoluntary_ctxt_switches:\t0\nnonvoluntary_ctxt_switches:\t0\n")
+	for _, name := range []string{"cgroup", "limits", "mountinfo", "mounts", "net"} {
+		r.add(stepSymlink, dir+name, "/proc/self/"+name)
+	}
+}
+
+// keepInit moves the init's socket to a new descriptor, so that nothing which still knows this sandbox can reach the next.
+func (p *process) keepInit() {
+	_ = p.init.raw.Control(func(old uintptr) {
+		if fd, err := unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0); err == nil { // or else it ends with its socket
+			p.berth.kept = &keptInit{channelOf(fd), p.initKey, p.initUsesLeft - 1, p.root.mounts}
+		}
+	})
+}
+
+func newInitUses() int { return maxInitUses - rand.IntN(maxInitUses/2) }
+
+// errInitLeft means that nothing has run, and that the sandbox needs a new init.
+var errInitLeft = errors.New("the init that had stayed has gone")
+
+// takeKeptInit returns the berth's init if that can serve the sandbox, and otherwise dismisses it.
+func (p *process) takeKeptInit(watch *startWatch) *keptInit {
+	kept := p.berth.kept
+	p.berth.kept = nil
+	if !watch.initLeft && (kept.suits(p.initKey) || kept.suits(initKey{root: p.initKey.root})) {
+		return kept
+	}
+	p.enclosure.dismiss(kept)
+	return nil
+}
+
+// describeNext writes what stay reads.
+func (p *process) describeNext(q *request, spec *sandbox.Spec) {
+	e := p.enclosure
+	q.followsOrderNext = true
+	for _, file := range []*os.File{e.dirLock, e.dock.file, e.lastPID} {
+		q.lend(file)
+	}
+	p.describeLimits(q, spec)
+}
+
+// awaitNext is awaitStart for an init that has stayed.
+func (p *process) awaitNext(q *request) (started frame, err error) {
+	if p.init.send(q) != nil {
+		return frame{}, errInitLeft
+	}
+	started, err = p.init.receive()
+	switch {
+	case started.kind == frameGone || errors.Is(err, unix.ECONNRESET): // its root has changed, or it died with the request unread
+		p.enclosure.giveNetwork(started.file)
+		return frame{}, errInitLeft
+	case err == nil && started.kind != frameOK:
+		started.file.Close()
+		return frame{}, errBadFrame
+	}
+	return started, err
+}
+
+func (k *keptInit) suits(key initKey) bool { return k != nil && k.key == key && k.usesLeft > 0 }
+
+// dismiss ends an init, if there is one, and pools its network namespace.
+func (e *enclosure) dismiss(kept *keptInit) {
+	if kept == nil {
+		return
+	}
+	defer kept.Close()
+	kept.hangUp()
+	_ = kept.SetReadDeadline(time.Now().Add(dismissalTime)) // a socket can have one
+	gone, _ := kept.receive()
+	e.giveNetwork(gone.file)
+}
+
+// takeInits takes the inits of the free berths that match.
+func (p *berthPool) takeInits(matches func(*berth) bool) (taken []*keptInit) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, berths := range p.free {
+		for _, b := range berths {
+			if b.kept != nil && matches(b) {
+				taken, b.kept = append(taken, b.kept), nil
+			}
+		}
+	}
+	p.idleInits -= len(taken)
+	return taken
+}
+
+// sweepInits dismisses idle inits, and puts spares in their place once the host has stopped starting sandboxes.
+func (e *enclosure) sweepInits() {
+	for ctxtime.Sleep(e.broken, initSweepEvery) {
+		for _, kept := range e.berths.takeInits(func(b *berth) bool { return b.kept.key.run != "" && time.Since(b.freedAt) >= initIdleFor }) {
+			e.dismiss(kept)
+		}
+		for e.host.Idle(time.Now()) && e.addSpareInit() {
+		}
+	}
+}
+
+// addSpareInit makes an init ahead, unless each of --spare-slots has one, and reports whether it did. The named roots, if any, share them equally.
+// With them a host can begin a launch at its full rate, and not at a third of that. They are off by default, since each takes about 0.5 MB, and
+// its superblocks slow any worker that stops. Set that flag on a host that launches thousands at once. See journal/kept-inits.md.
+func (e *enclosure) addSpareInit() bool {
+	if e.views.ahead == 0 || !e.keepsInits(e.roots[""]) || e.fenced() {
+		return false
+	}
+	names := slices.Sorted(maps.Keys(e.roots))
+	if len(names) > 1 { // an operator who names roots means to use them
+		names = names[1:]
+	}
+	return e.berths.equip(e.views.ahead, func(b *berth, number int) {
+		b.kept = e.makeSpareInit(b, e.roots[names[number%len(names)]])
+	})
+}
+
+// makeSpareInit returns nil if it fails, and a start will say why.
+func (e *enclosure) makeSpareInit(b *berth, root *root) *keptInit {
+	p, q := &process{enclosure: e, berth: b, root: newRootWatch(root), initKey: initKey{root: root}}, newRequest()
+	defer q.close()
+	q.number(forSpare)
+	err := p.describeNamespaces(q, &sandbox.Spec{MemoryMib: sandbox.DefaultMemoryMiB}, int64(b.uid), nil)
+	q.lend(e.lastPID)
+	if err == nil {
+		p.init, err = e.spawner.branch(orderBranch, 0)
+	}
+	if err != nil {
+		return nil
+	}
+	if _, _, err = p.awaitStart(q, 0); err == nil {
+		if f, err := p.init.receive(); err == nil && f.kind == frameStays {
+			return &keptInit{p.init, p.initKey, newInitUses(), p.root.mounts}
+		}
+	}
+	e.forks.excuse(err)
+	p.init.Close()
+	return nil
+}
