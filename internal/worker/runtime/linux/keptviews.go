@@ -83,7 +83,7 @@ func (k *keptViews) keep(key viewKey, view keptView) {
 func (k *keptViews) sweepLater() {
 	if !k.sweeping && len(k.views) > k.ahead {
 		k.sweeping = true
-		time.AfterFunc(viewIdleFor, func() { k.dropIdle(time.Now()) })
+		time.AfterFunc(initSweepEvery, func() { k.dropIdle(time.Now()) })
 	}
 }
 

@@ -46,7 +46,7 @@ func TestLeaksNothing(t *testing.T) {
 	s.Wait()
 
 	churn(t, h, 1000)
-	time.Sleep(2 * time.Second) // for the pools to be restocked
+	time.Sleep(7 * time.Second) // for the pools to be restocked, and idle inits and views to go
 	warm, warmKB := steadyCensus(cgroups), memoryKB()
 	churn(t, h, *sandboxes)
 	requireCensus(t, warm, cgroups)
