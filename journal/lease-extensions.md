@@ -39,9 +39,19 @@ and a quiet run's results were up to 40 s late. Neither mend was run by itself t
 ## What it costs
 
 - Nothing while publishes are answered within a second. Otherwise one more small call a second from each worker to each replica, and those share barriers.
-- If a ledger had no quorum from before a worker's third second of silence, that worker's verdict comes 6.5 s after the quorum is back, and not at once. The log cannot show that nothing was extended meanwhile.
+- If a ledger had no quorum from before a worker's third second of silence, and one of its replicas is still down, that worker's verdict comes 6.5 s after the quorum is back.
 - Extensions end a minute after the last renewal. A worker that could extend for ever could keep `KillRun` waiting for ever.
-- A new leader must commit once before it can pass a barrier. So losing the leader, or a worker's link to one replica, while the disks hang can still fence.
+- A replica that a worker cannot reach makes it a suspect. If the disks are too slow for its renewals but commit that, it is fenced.
+
+## Two later mends
+
+**`lost` came up to 4.4 s late after a whole ledger's pause**, since the suspicion could be logged only afterwards, and the wait began then. Now each replica that has applied a late suspicion logs when it was last asked for an extension.
+Once all have, the wait counts from the latest of those times. A majority's word would do if a worker needed a majority's grants, but then a worker that reaches one replica would be fenced while disks hang. A late `lost` costs less than that.
+The model has the new entry, and holds.
+
+**A leader that died while the disks hung fenced every worker**, since a new leader passes no barrier until it has committed. An extension needs less than a barrier: only that no suspicion was committed.
+A replica whose log is as up to date as a majority's holds every committed entry, which is Raft's rule for votes, and the pulses already say how far each log has got. So it looks through the entries that it has not applied (`Replica.Unapplied`),
+and uses a barrier only if one of them suspects that worker. That takes no leader and no new message. The log's simulation checks this read beside every barrier.
 
 ## Collectors yield
 

@@ -4,6 +4,7 @@
    Raft is taken as given: there is one log, a proposal is committed after any delay or never, and a barrier returns once
    the replica has applied all that was committed before it began. Replicas lag and restart at will. Clocks are exact, since
    package timing adds the margins for drift and for the killing. A replica may suspect a worker at any time.
+   A replica that looks through the unapplied end of its log grants only what it would after a barrier, so that has no step here.
 
    Each of these breaks one rule:
      NO_BARRIER   a replica extends the lease from its own state, which may be behind
@@ -11,7 +12,8 @@
      FORGET       a restart forgets the suspicion
      FROM_ANSWER  the worker counts an extension from the answer, and not from its request
      ANY_VERDICT  a verdict counts although a renewal has come since it was proposed
-     ANY_AGE      a suspicion's logged age counts although a renewal has come since it was measured */
+     ANY_AGE      a suspicion's logged age counts although a renewal has come since it was measured
+     NEVER_ASKED  a replica shortens the wait although it was asked for an extension lately */
 
 #define LEASE 3
 #define EXTENSION 2
@@ -21,15 +23,16 @@
 #define WAIT EXTENSION
 #endif
 
-mtype = { renewal, suspicion, verdict };
-typedef Entry { mtype kind; byte renewed; byte age };
-typedef View { byte applied; byte renewed; bool suspect; bool ended; byte silence; byte suspected };
+mtype = { renewal, suspicion, unasked, verdict };
+typedef Entry { mtype kind; byte renewed; byte age; byte by };
+typedef View { byte applied; byte renewed; bool suspect; bool ended; byte silence; byte suspected; byte said; byte leastUnasked };
 
 Entry log[ENTRIES];
 byte committed;
 View s[REPLICAS + 1]; /* the last has applied all that is committed */
 #define TRUTH s[REPLICAS]
 Entry proposal[REPLICAS];
+byte sinceAsked[REPLICAS];
 
 byte left = LEASE; /* until the fence */
 /* A publish and a request for an extension: 0 is none, 1 is sent, 2 is at a barrier, and 3 is granted. */
@@ -40,7 +43,15 @@ inline apply(r) {
 	if
 	:: s[r].ended
 	:: !s[r].ended && log[e].kind == renewal ->
-		s[r].renewed++; s[r].silence = 0; s[r].suspect = false; s[r].suspected = 0
+		s[r].renewed++; s[r].silence = 0; s[r].suspect = false; s[r].suspected = 0; s[r].said = 0; s[r].leastUnasked = 0
+	:: !s[r].ended && log[e].kind == unasked ->
+		if
+		:: s[r].suspect && log[e].renewed == s[r].renewed ->
+			s[r].leastUnasked = (s[r].said == 0 || log[e].age < s[r].leastUnasked -> log[e].age : s[r].leastUnasked);
+			s[r].said = s[r].said | 1 << log[e].by;
+			s[r].suspected = (s[r].said == (1 << REPLICAS) - 1 && s[r].leastUnasked > s[r].suspected -> s[r].leastUnasked : s[r].suspected)
+		:: else
+		fi
 	:: !s[r].ended && log[e].kind == suspicion ->
 		s[r].suspect = true; /* even a late one, which only costs the worker its extensions */
 #ifdef ANY_AGE
@@ -75,7 +86,9 @@ active proctype clock() {
 		less(left); less(publishLeft); less(askLeft);
 		for (r : 0 .. REPLICAS - 1) {
 			s[r].silence = (s[r].silence < LEASE -> s[r].silence + 1 : LEASE);
-			s[r].suspected = (s[r].suspect && s[r].suspected < EXTENSION -> s[r].suspected + 1 : s[r].suspected)
+			s[r].suspected = (s[r].suspect && s[r].suspected < EXTENSION -> s[r].suspected + 1 : s[r].suspected);
+			s[r].leastUnasked = (s[r].said != 0 && s[r].leastUnasked < EXTENSION -> s[r].leastUnasked + 1 : s[r].leastUnasked);
+			sinceAsked[r] = (sinceAsked[r] < EXTENSION -> sinceAsked[r] + 1 : EXTENSION)
 		}
 		r = 0
 	}
@@ -105,6 +118,9 @@ active [REPLICAS] proctype replica() {
 	:: d_step { s[me].applied < committed -> apply(me) }
 	:: d_step {
 		ask == 1 -> ask = 2; askOf = me;
+#ifndef NEVER_ASKED
+		sinceAsked[me] = 0;
+#endif
 #ifndef NO_BARRIER
 		askAfter = committed
 #endif
@@ -118,16 +134,23 @@ active [REPLICAS] proctype replica() {
 		proposal[me].kind = suspicion; proposal[me].renewed = s[me].renewed; proposal[me].age = s[me].suspected
 	}
 	:: d_step {
+		proposal[me].kind == 0 && sinceAsked[me] > s[me].suspected && s[me].suspect ->
+		proposal[me].kind = unasked; proposal[me].renewed = s[me].renewed; proposal[me].age = sinceAsked[me]
+	}
+	:: d_step {
 		proposal[me].kind == 0 && s[me].silence >= LEASE && s[me].suspect && s[me].suspected >= WAIT ->
 		proposal[me].kind = verdict; proposal[me].renewed = s[me].renewed
 	}
 	:: d_step {
 		proposal[me].kind != 0 && committed < ENTRIES ->
 		k = proposal[me].kind; n = proposal[me].renewed; a = proposal[me].age;
+		log[committed].by = (k == unasked -> me : 0);
 		commit(k, n, a); k = 0; n = 0; a = 0;
 		proposal[me].kind = 0; proposal[me].renewed = 0; proposal[me].age = 0
 	}
 	:: d_step { /* a restart, which leaves a proposal on its way */
+		sinceAsked[me] = 0;
+		s[me].said = 0; s[me].leastUnasked = 0;
 #ifdef FORGET
 		s[me].suspect = false; s[me].suspected = 0
 #else

@@ -34,10 +34,12 @@ type loneLog struct {
 	asked, accepted string
 }
 
-func (l *loneLog) Generation() uint64          { return l.generation.Load() + 1 }
-func (*loneLog) Founding() uint64              { return testFounding }
-func (*loneLog) Leader() (int, bool)           { return 0, true }
-func (*loneLog) Ready() error                  { return nil }
+func (l *loneLog) Generation() uint64                        { return l.generation.Load() + 1 }
+func (*loneLog) Founding() uint64                            { return testFounding }
+func (*loneLog) Leader() (int, bool)                         { return 0, true }
+func (*loneLog) Ready() error                                { return nil }
+func (*loneLog) Unapplied(context.Context) ([][]byte, error) { return nil, nil }
+
 func (*loneLog) Barrier(context.Context) error { return nil }
 
 func (l *loneLog) Append(_ context.Context, entry []byte) error {

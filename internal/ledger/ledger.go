@@ -70,6 +70,7 @@ type queue = batch.Queue[*ledgerv1.Command]
 type Log interface {
 	Append(ctx context.Context, entry []byte) error
 	Barrier(ctx context.Context) error
+	Unapplied(ctx context.Context) (entries [][]byte, err error)
 	Leader() (replica int, ok bool)
 	Generation() uint64
 	Founding() uint64
@@ -85,6 +86,7 @@ type ledger struct {
 	// Two queues, so that leases never wait behind results or keys.
 	leases, urgent *queue
 	barriers       *batch.Queue[struct{}]
+	extensions     extensions
 	admission
 	cancels    cancels
 	collectors collectors
@@ -141,6 +143,9 @@ func newLedger(ctx context.Context, cfg Config, openLog func(raftlog.Machine) Lo
 	l.barriers = batch.NewQueue(batch.Config[struct{}]{
 		Send: func([]struct{}) error { return l.log.Barrier(ctx) }, PerSecond: barriersPerS, OverlapAfter: overlapAfter, Env: l.env,
 	})
+	l.extensions.queue = batch.NewQueue(batch.Config[*extension]{
+		Send: func(asked []*extension) error { return l.clearExtensions(ctx, asked) }, PerSecond: extensionChecksPerS, OverlapAfter: overlapAfter, Env: l.env,
+	})
 	return l
 }
 
@@ -151,7 +156,7 @@ func (l *ledger) loops() []func(context.Context) {
 
 func (cfg Config) stateConfig() state.Config {
 	return state.Config{
-		Cell: cfg.Cell, Cells: len(cfg.Ledgers), Replica: cfg.Replica, Boot: cfg.boot,
+		Cell: cfg.Cell, Cells: len(cfg.Ledgers), Replica: cfg.Replica, Replicas: len(cfg.Ledgers[cfg.Cell]), Boot: cfg.boot,
 		Retention:       cmp.Or(cfg.Retention, DefaultRetention),
 		ResultRetention: cmp.Or(cfg.ResultRetention, DefaultResultRetention),
 	}

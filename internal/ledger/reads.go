@@ -27,12 +27,17 @@ const (
 	barriersPerS = 200
 )
 
-// barrier returns once the state has all that was committed before the call. Between an accepted loss and the first entry of
-// the new life, the state is the old disk's and does not know that, so nothing may be read from it.
+// barrier returns once the state has all that was committed before the call.
 func (l *ledger) barrier(ctx context.Context) error {
 	if err := l.barriers.Do(ctx, struct{}{}); err != nil {
 		return err
 	}
+	return l.checkGeneration()
+}
+
+// checkGeneration fails between an accepted loss and the first entry of the new life. The state is then the old disk's and does
+// not know that, so nothing may be read from it.
+func (l *ledger) checkGeneration() error {
 	generation := l.log.Generation()
 	if generation == 0 || peek(l, func(s *state.State) bool { return s.Life() != 0 && s.Generation() < generation }) {
 		return errStarting

@@ -13,14 +13,11 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// This file, reads.go, cancel.go and feed.go implement nodev1.LedgerServer. proto/node/v1/ledger.proto says what each call is for.
+// This file, reads.go, cancel.go, extend.go and feed.go implement nodev1.LedgerServer. proto/node/v1/ledger.proto says what each call is for.
 
 const bindingsPerChunk = 4096
 
-var (
-	errStarting    = sandbox.Unavailable("this ledger replica is still starting")
-	errNotExtended = sandbox.Unavailable("only a publish can renew this lease")
-)
+var errStarting = sandbox.Unavailable("this ledger replica is still starting")
 
 func (l *ledger) Join(ctx context.Context, req *nodev1.JoinRequest) (*nodev1.JoinResponse, error) {
 	if req.Worker.GetName() == "" || req.Worker.Address == "" {
@@ -77,22 +74,6 @@ func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*node
 		resp.Leader = l.cfg.Ledgers[l.cfg.Cell][leader]
 	}
 	return resp, nil
-}
-
-func (l *ledger) Extend(ctx context.Context, req *nodev1.PublishRequest) (*apiv1.Empty, error) {
-	if !l.shares.takePublish(wire.PeerOf(ctx)) {
-		return nil, errOverShare
-	}
-	if !peek(l, func(s *state.State) bool { return s.AskedToExtend(req, l.env.Now()) }) {
-		return nil, errNotExtended
-	}
-	if err := l.barrier(ctx); err != nil {
-		return nil, err
-	}
-	if !peek(l, func(s *state.State) bool { return s.Extends(req) }) {
-		return nil, errNotExtended
-	}
-	return &apiv1.Empty{}, nil
 }
 
 func (l *ledger) Clock(context.Context, *apiv1.Empty) (*nodev1.Moment, error) {

@@ -33,7 +33,7 @@ func (startingLog) Leader() (int, bool) { return 0, false }
 func TestAPublishThatCameBeforeAReplicaCaughtUpIsNotLoggedAfterwards(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := startingLog{caughtUpAt: time.Now().Add(time.Millisecond)}
-		l := newLedger(t.Context(), Config{Logger: slog.New(slog.DiscardHandler)}, func(raftlog.Machine) Log { return log })
+		l := newLedger(t.Context(), Config{Ledgers: [][]string{{"a:1"}}, Logger: slog.New(slog.DiscardHandler)}, func(raftlog.Machine) Log { return log })
 		for range 4 * leaseWritesPerS { // enough that one would wait in the queue
 			_, err := l.Publish(t.Context(), &nodev1.PublishRequest{})
 			require.Error(t, err)

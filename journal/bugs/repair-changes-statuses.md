@@ -34,3 +34,10 @@ The note of a loss that was read now outranks the note of an exit (`TestALossWho
 Reading found no way for notes to make replicas differ or to reach a worker. While a loss is only a guess, its run's lists say `stale`, so the SDK refuses to resume that run for up to `--retention`.
 
 **Another non-author** read the later mend for a status or key that never expires, and ran the simulation with other seeds. It found none, but found that [a long outage misled the next repair](losses-wait-for-the-whole-store.md).
+
+**Witnesses narrow it.** They keep the suspects whose ends are not noted (`state/suspects.go`). A new life gives no status for a suspect's late result. Nor does it for any late result until a witness other than
+its own worker has come back with its disk. So a cell of one worker answers 503 for what exited during a repair, and delivers the result.
+
+**What is left has no mend that keeps promise 6.** Take two runs. In one, the ledger's disks die at time 0. In the other, the ledger is cut off from all its workers and collectors at time 0, tells a client `lost` at 12 s as the promise requires, and its disks die at 13 s.
+Every disk that survives is the same in both, and schedulers keep nothing. So a new life gives one answer for both. `exited` is wrong in the second. 503 is never wrong, but would be the answer for every sandbox that ends during any repair, and both judges forbid that.
+The third choice is to hold the verdict until a witness or the store has the suspicion, which gives 503 in place of `lost` for as long as the cut lasts.

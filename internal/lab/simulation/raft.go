@@ -30,6 +30,13 @@ func (l *raftLog) Append(_ context.Context, entry []byte) error {
 
 func (l *raftLog) Barrier(context.Context) error { return l.request(l.Replica.Barrier) }
 
+func (l *raftLog) Unapplied(context.Context) (unapplied [][]byte, err error) {
+	err = l.request(func(done func(error)) {
+		l.Replica.Unapplied(func(entries [][]byte, err error) { unapplied = entries; done(err) })
+	})
+	return unapplied, err
+}
+
 func (l *raftLog) request(start func(done func(error))) (err error) {
 	over := false
 	start(func(outcome error) { over, err, l.process.stirred = true, outcome, true })

@@ -181,6 +181,18 @@ func (l *Log) Append(ctx context.Context, entry []byte) error {
 // Barrier returns nil once the local Machine has applied all that committed before the call.
 func (l *Log) Barrier(ctx context.Context) error { return l.request(ctx, (*core.Replica).Barrier) }
 
+// Unapplied returns the end of the log, which has all that committed before the call and is not yet applied. It needs no leader.
+func (l *Log) Unapplied(ctx context.Context) ([][]byte, error) {
+	var unapplied [][]byte
+	err := l.request(ctx, func(r *core.Replica, done func(error)) {
+		r.Unapplied(func(entries [][]byte, err error) { unapplied = entries; done(err) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	return unapplied, nil
+}
+
 func (l *Log) request(ctx context.Context, start func(*core.Replica, func(error))) error {
 	done := make(chan error, 1)
 	if !l.with(func(r *core.Replica) { start(r, func(err error) { done <- err }) }) {

@@ -40,6 +40,8 @@ type incarnation struct {
 	// suspectedAt is when this replica applied its suspicion, and askedAt when its worker last asked it for an extension.
 	suspectedAt time.Time
 	askedAt     atomic.Pointer[time.Time]
+	// unaskedSince has, for each replica that has said so during this suspicion, a time since which it has granted no extension.
+	unaskedSince map[uint32]time.Time
 }
 
 func (inc *incarnation) number() uint32 { return inc.Worker.Incarnation }
@@ -73,7 +75,7 @@ func (inc *incarnation) renew(p *ledgerv1.Publish, now time.Time) {
 	inc.Renewed, inc.LateMs, inc.Echoed = p.Request.Number, p.LateMs, inc.Arrivals[i].Number
 	inc.SilentMs = 0
 	if p.LateMs == 0 { // a worker that cannot hear goes on publishing, and must stay a suspect
-		inc.Suspect, inc.SuspectMs = false, 0
+		inc.Suspect, inc.SuspectMs, inc.unaskedSince = false, 0, nil
 	}
 	late := min(time.Duration(p.LateMs)*time.Millisecond, max(0, now.Sub(inc.appliedAt[i])-timing.EchoAge))
 	if from := now.Add(-late); from.After(inc.renewedAt) {

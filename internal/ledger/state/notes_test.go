@@ -167,6 +167,7 @@ func TestAGuessedLossIsStillAGuessAfterASecondRepair(t *testing.T) {
 		c.pass(absentWorkerWait + time.Second)
 		require.Equal(t, []string{"lost 1"}, c.feed())
 		require.Equal(t, "unavailable", c.reads(w, 1))
+		c.hearAnotherWitness()
 		c.apply(&ledgerv1.Command{Commit: w.commitOf(c, 1, 1)})
 		require.Equal(t, "exited", c.reads(w, 1))
 	})

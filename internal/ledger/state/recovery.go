@@ -91,7 +91,7 @@ func (s *State) hearOfLastLife(inc *incarnation, req *nodev1.JoinRequest) {
 		return
 	}
 	s.recall(req.Previous, req.Worker.Name)
-	s.hearSuspects(req.Suspects)
+	s.hearSuspects(req)
 	s.hearDirectory(req)
 	inc.HasEarlierMap = req.HasMap && s.head.Panel.Inherits()
 	if s.awaitsFirstPanel() && len(req.LastPanel.GetSeats()) > 0 && req.LastPanel.Life != s.Life() {

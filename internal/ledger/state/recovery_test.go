@@ -223,6 +223,7 @@ func TestANewLifeCallsNothingLostUntilItHasAskedEveryone(t *testing.T) {
 		require.Equal(t, []string{"exited", wait, wait, wait}, reads(), "its worker has more")
 		require.True(t, c.Recovering())
 
+		c.hearAnotherWitness()
 		c.apply(&ledgerv1.Command{Commit: w.commitOf(c, 2, 3)})
 		back.next.EarlierNews = false
 		c.pass(time.Second)
@@ -247,6 +248,7 @@ func TestANewLifeCallsNothingLostWhileItsWorkerStaysAway(t *testing.T) {
 		require.Equal(t, []string{"unavailable", "unavailable", "unavailable", "unavailable"}, reads(), "each may have read exited")
 
 		back := c.rejoin(w)
+		c.hearAnotherWitness()
 		c.apply(&ledgerv1.Command{Commit: w.commitOf(c, 1, 1, 3)})
 		require.Contains(t, c.feed(), "segment 1 at 0+20", "a late result is still delivered")
 		back.next.EarlierNews = false

@@ -23,9 +23,9 @@ const maxClockStep = 2 * time.Second
 
 // Config describes the cell.
 type Config struct {
-	Cell, Cells int
-	Replica     int
-	Boot        uint64 // random for each run of the process
+	Cell, Cells       int
+	Replica, Replicas int
+	Boot              uint64 // random for each run of the process
 	// These are this replica's flags, and only decide what it proposes. The cell's own are in its log: see retention.go.
 	Retention, ResultRetention time.Duration
 }

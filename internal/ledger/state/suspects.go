@@ -10,7 +10,7 @@ import (
 // A sandbox reads lost before the store has a note of that, since a verdict cannot wait for the store. If the ledger's disks are lost
 // meanwhile and the sandbox's result comes late, a new life would call it exited. But an incarnation is a suspect for seconds before its
 // verdict. So witnesses keep the suspects whose ends are not noted, and a new life gives no status for such a late result.
-// The result is in its feed all the same.
+// Nor does it until another witness has come back to say that it knows of no suspicion. The result is in its feed all the same.
 
 // maxSuspects bounds a witness's list, and a new life takes maxSuspectLists that differ wholly.
 const maxSuspects, maxSuspectLists = 4096, 8
@@ -31,8 +31,11 @@ func (s *State) SuspectsFor(number uint32) (suspects []uint32) {
 }
 
 // hearSuspects takes the list of a worker that has just joined a new life.
-func (s *State) hearSuspects(suspects []uint32) {
-	r := s.head.Recovery
+func (s *State) hearSuspects(req *nodev1.JoinRequest) {
+	r, suspects := s.head.Recovery, req.Suspects
+	if req.HasMap && len(r.WitnessesHeard) < 2 && !slices.Contains(r.WitnessesHeard, req.Worker.Name) {
+		r.WitnessesHeard = append(r.WitnessesHeard, req.Worker.Name)
+	}
 	for _, number := range suspects[:min(len(suspects), maxSuspects)] {
 		ofThisLife := number >= s.head.LifeFirstIncarnation && number < s.head.NextIncarnation
 		if i, known := slices.BinarySearch(r.Suspects, number); !known && !ofThisLife && len(r.Suspects) < maxSuspects*maxSuspectLists {
@@ -53,5 +56,7 @@ func (s *State) mayHaveReadLost(inc *incarnation, r *record) bool {
 	}
 	late := s.head.Segments[r.segment-s.head.SegmentsDropped-1].Name.GetFolder() == s.head.Folder
 	witnessesMayCome := s.awaitsFirstPanel() && s.lastLifeMayRun()
-	return late && (s.wasSuspect(inc) || witnessesMayCome)
+	// A worker that is suspected is the one that does not hear of it.
+	othersWouldKnow := slices.ContainsFunc(s.head.Recovery.WitnessesHeard, func(name string) bool { return name != inc.Worker.Name })
+	return late && (s.wasSuspect(inc) || witnessesMayCome || !othersWouldKnow)
 }

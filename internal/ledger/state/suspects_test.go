@@ -75,3 +75,24 @@ func TestAnExitThatWasNeverNotedDoesNotReadLostOnceItsWorkersDiskIsGoneToo(t *te
 	c.comeBack(w)
 	require.Equal(t, "lost", c.reads(w, 2))
 }
+
+// hearAnotherWitness is the join of a witness of the last life that knows of no suspect.
+func (c *testCell) hearAnotherWitness() {
+	c.apply(&ledgerv1.Command{Join: &nodev1.JoinRequest{Worker: &nodev1.WorkerInfo{Name: "witness"}, HasMap: true}})
+}
+
+func TestALateResultGivesNoStatusIfNoOtherWitnessCouldHaveHeardOfALoss(t *testing.T) {
+	old := newCell()
+	w := old.join("a")
+	w.publish(change(1, apiv1.State_running))
+	w.silent, old.storeIsDown = true, true
+	old.pass(timing.LostWithin)
+	require.Equal(t, "lost", old.reads(w, 1))
+
+	c := old.rebuild(nextLife)
+	c.reindexAll(old.notes...)
+	c.apply(&ledgerv1.Command{Commit: w.commitOf(c, 1, 1)})
+	c.comeBack(w)
+	require.Equal(t, "unavailable", c.reads(w, 1))
+	require.Len(t, c.feed(), 1, "the result is delivered")
+}

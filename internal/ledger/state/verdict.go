@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +18,9 @@ import (
 // That entry is the quorum's promise to extend no more, and outlasts any restart. Every extension was asked for before it was
 // committed, so a verdict waits for two things: the last renewal's lease, and one extension's length after the suspicion.
 // A renewal lifts the suspicion, and voids any verdict that was proposed before it.
+//
+// A ledger that could not commit suspects late. Each replica then logs when it was last asked, and once all have, the wait counts
+// from the latest of those times.
 
 // A silence is logged once it has outlasted logSilenceAfter, and again each time that it has grown by logSilenceEvery.
 const logSilenceAfter, logSilenceEvery = 2 * timing.PublishEvery, timing.PublishEvery
@@ -27,11 +32,46 @@ func (s *State) AskedToExtend(req *nodev1.PublishRequest, now time.Time) bool {
 	if inc == nil || s.sinceHeard(req, now) > timing.EchoAge || s.quiet(inc) || now.Sub(inc.renewedAt) > timing.ExtendWithin {
 		return false
 	}
-	inc.askedAt.Store(&now)
-	return true
+	for { // requests run side by side, and the time must never go back
+		if last := inc.askedAt.Load(); last != nil && !now.After(*last) || inc.askedAt.CompareAndSwap(last, &now) {
+			return true
+		}
+	}
 }
 
-// Extends reports whether an extension is granted. The state must have all that was committed before it was asked for.
+// Suspicions says whose extensions an entry of the log may end.
+type Suspicions struct {
+	all          bool
+	incarnations []uint32 // in order
+}
+
+// Include reports whether the entry may end this incarnation's.
+func (s Suspicions) Include(incarnation uint32) bool {
+	_, found := slices.BinarySearch(s.incarnations, incarnation)
+	return s.all || found
+}
+
+// SuspicionsIn reads an entry that has not been applied.
+func SuspicionsIn(entry []byte) (s Suspicions) {
+	batch, err := ReadEntry(entry)
+	s.all = err != nil
+	for _, c := range batch.GetCommands() {
+		switch {
+		case c.Found != 0 || c.AcceptRollback != nil:
+			s.all = true
+		case c.Silence.GetSuspects():
+			s.incarnations = append(s.incarnations, c.Silence.Incarnation)
+		case c.Join != nil:
+			s.incarnations = append(s.incarnations, c.Join.Previous)
+		case c.Publish.GetRequest().GetLeaving():
+			s.incarnations = append(s.incarnations, c.Publish.Request.Incarnation)
+		}
+	}
+	slices.Sort(s.incarnations)
+	return s
+}
+
+// Extends reports whether an extension is granted. The state must have any suspicion that was committed before it was asked for.
 func (s *State) Extends(req *nodev1.PublishRequest) bool {
 	inc := s.publisher(req)
 	return inc != nil && !inc.Suspect && !s.RolledBack()
@@ -74,20 +114,45 @@ func (s *State) verdict(v *ledgerv1.Verdict) {
 // clock, so without them each restart would begin the counts again, and put the verdict off.
 func (s *State) silences(now time.Time, leader bool) (commands []*ledgerv1.Command) {
 	for _, inc := range s.live {
-		if silence := inc.silenceToLog(now, choreDelay(leader)); silence != nil {
+		if silence := cmp.Or(s.unaskedToLog(inc, now), inc.silenceToLog(now, choreDelay(leader))); silence != nil {
 			commands = append(commands, &ledgerv1.Command{Silence: silence})
 		}
 	}
 	return commands
 }
 
+// unaskedToLog returns nil unless a late suspicion holds a verdict up, and this replica has yet to say when it was last asked.
+// It knows nothing of what was asked before it caught up.
+func (s *State) unaskedToLog(inc *incarnation, now time.Time) *ledgerv1.Silence {
+	_, said := inc.unaskedSince[uint32(s.cfg.Replica)]
+	if !inc.Suspect || said || !s.HasCaughtUp() || inc.extensionsAreOver(now) || inc.suspectedAt.Sub(inc.renewedAt) <= timing.HurriedLostAfter-timing.SuspectFor {
+		return nil
+	}
+	unasked := &ledgerv1.Unasked{Replica: uint32(s.cfg.Replica), Ms: inc.sinceAskedOr(s.caughtUpAt, now).Milliseconds()}
+	return &ledgerv1.Silence{Incarnation: inc.number(), Renewed: inc.Renewed, Unasked: unasked}
+}
+
+// sinceAskedOr returns the time since the worker last asked this replica for an extension, or since t if that is later.
+func (inc *incarnation) sinceAskedOr(t, now time.Time) time.Duration {
+	if asked := inc.askedAt.Load(); asked != nil && asked.After(t) {
+		t = *asked
+	}
+	return now.Sub(t)
+}
+
+func (s *State) noteUnasked(inc *incarnation, unasked *ledgerv1.Unasked, now time.Time) {
+	if inc.unaskedSince == nil {
+		inc.unaskedSince = map[uint32]time.Time{}
+	}
+	inc.unaskedSince[unasked.Replica] = now.Add(-milliseconds(unasked.Ms))
+	if len(inc.unaskedSince) == s.cfg.Replicas {
+		inc.suspectedAt = earlier(inc.suspectedAt, slices.MaxFunc(slices.Collect(maps.Values(inc.unaskedSince)), time.Time.Compare))
+	}
+}
+
 // silenceToLog returns nil if nothing is due.
 func (inc *incarnation) silenceToLog(now time.Time, delay time.Duration) *ledgerv1.Silence {
-	silence := now.Sub(inc.renewedAt)
-	unheard := silence
-	if asked := inc.askedAt.Load(); asked != nil {
-		unheard = min(unheard, now.Sub(*asked))
-	}
+	silence, unheard := now.Sub(inc.renewedAt), inc.sinceAskedOr(inc.renewedAt, now)
 	suspects := !inc.Suspect && unheard >= timing.SuspectAfter+delay
 	grown := unheard >= logSilenceAfter && silence >= max(logSilenceAfter, milliseconds(inc.SilentMs)+logSilenceEvery)+delay
 	verdictIsNear := silence >= timing.HurriedLostAfter && inc.extensionsAreOver(now.Add(logSilenceEvery)) // an entry could hold it up
@@ -118,6 +183,9 @@ func (s *State) noteSilence(silence *ledgerv1.Silence, now time.Time) {
 	inc.SilentMs, inc.SuspectMs = max(inc.SilentMs, silence.Ms), max(inc.SuspectMs, silence.SuspectMs)
 	inc.renewedAt = earlier(inc.renewedAt, now.Add(-milliseconds(inc.SilentMs)))
 	inc.suspectedAt = earlier(inc.suspectedAt, now.Add(-milliseconds(inc.SuspectMs)))
+	if silence.Unasked != nil && inc.Suspect {
+		s.noteUnasked(inc, silence.Unasked, now)
+	}
 }
 
 func earlier(a, b time.Time) time.Time {

@@ -205,3 +205,49 @@ func TestARestartedLedgerDoesNotWaitForAWorkerThatSaidGoodbye(t *testing.T) {
 	c.restore(t)
 	require.False(t, c.AwaitsEarlierWorker())
 }
+
+func TestALateSuspicionDelaysNoVerdictOnceEveryReplicaHasSaidWhenItWasAsked(t *testing.T) {
+	const pause = 17 * time.Second
+	for name, test := range map[string]struct {
+		others []time.Duration
+		want   time.Duration
+	}{
+		"all were paused":      {[]time.Duration{pause, pause}, 0},
+		"one was asked lately": {[]time.Duration{pause, 2 * time.Second}, timing.SuspectFor - 2*time.Second},
+		"one says nothing":     {[]time.Duration{pause}, timing.SuspectFor},
+	} {
+		c, w := joinWith(change(1, apiv1.State_running))
+		c.cfg.Replicas, c.now = 3, c.now.Add(pause)
+		c.apply(c.silences(c.now, true)...)
+		for i, unasked := range test.others {
+			said := &ledgerv1.Unasked{Replica: uint32(1 + i), Ms: unasked.Milliseconds()}
+			c.apply(&ledgerv1.Command{Silence: &ledgerv1.Silence{Incarnation: w.next.Incarnation, Renewed: w.next.Number, Unasked: said}})
+		}
+		require.InDelta(t, test.want+100*time.Millisecond, w.untilLost(func() {}), float64(100*time.Millisecond), name)
+	}
+}
+
+func TestAnEntryThatEndsExtensionsShowsThatBeforeItIsApplied(t *testing.T) {
+	for name, command := range map[string]func(*testWorker) *ledgerv1.Command{
+		"suspicion": func(w *testWorker) *ledgerv1.Command {
+			return w.cell.silences(w.cell.now.Add(timing.SuspectAfter), true)[0]
+		},
+		"new life": func(*testWorker) *ledgerv1.Command { return &ledgerv1.Command{Found: nextLife, Generation: 2} },
+		"join": func(w *testWorker) *ledgerv1.Command {
+			return &ledgerv1.Command{Join: &nodev1.JoinRequest{Worker: w.info, Nonce: 9, Previous: w.next.Incarnation}, Retires: true}
+		},
+		"goodbye": func(w *testWorker) *ledgerv1.Command {
+			w.next.Number, w.next.Leaving = w.next.Number+1, true
+			return w.cell.Publish(&w.next, w.cell.now)
+		},
+	} {
+		c, w := joinWith(change(1, apiv1.State_running))
+		other, ending := c.join("b"), command(w)
+		entry, err := c.Batch([]*ledgerv1.Command{ending}, c.now).MarshalVT()
+		require.NoError(t, err)
+		c.apply(ending)
+		require.False(t, c.Extends(&w.next), name)
+		require.True(t, SuspicionsIn(entry).Include(w.next.Incarnation), name)
+		require.Equal(t, !c.Extends(&other.next), SuspicionsIn(entry).Include(other.next.Incarnation), name)
+	}
+}

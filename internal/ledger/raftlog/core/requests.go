@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -47,6 +48,8 @@ type request struct {
 	id    uint64
 	entry []byte // nil for a barrier
 	done  func(error)
+	// A request of Unapplied waits only for the log to hold the entries.
+	logOnly bool
 
 	began, sentAt time.Duration
 	sentInTerm    uint64
@@ -64,6 +67,30 @@ func (r *Replica) Append(entry []byte, done func(error)) {
 
 // Barrier calls done with nil once this replica's Machine has applied all that committed before the call.
 func (r *Replica) Barrier(done func(error)) { r.serve(r.newRequest(done)) }
+
+// Unapplied is a barrier that needs no leader and no commit. All that committed before the call has been applied, or is among the
+// entries that done is given. Those may never commit. A new leader passes no Barrier until it has committed, which takes disks.
+func (r *Replica) Unapplied(done func(entries [][]byte, err error)) {
+	q := r.newRequest(func(err error) {
+		var entries [][]byte
+		if err == nil {
+			for _, entry := range r.log.between(r.requests.applied, r.log.last().index, math.MaxUint64) {
+				if isRequest(entry) {
+					entries = append(entries, entry.Data[idBytes:])
+				}
+			}
+		}
+		done(entries, err)
+	})
+	q.logOnly = true
+	r.serve(q)
+}
+
+// holdsAllCommittedBy applies Raft's rule for votes: a log that is as up to date as a majority's holds every committed entry.
+// A pulse that echoes a later time was sent after it.
+func (r *Replica) holdsAllCommittedBy(t time.Duration) bool {
+	return r.current() && r.majority(func(p *peer) bool { return p.echo > t && positionOf(p.pulse.Last).compare(r.log.last()) <= 0 })
+}
 
 func (r *Replica) newRequest(done func(error)) *request {
 	r.requests.lastID++
@@ -155,6 +182,8 @@ func (r *Replica) advanceRequest(q *request, inTouch bool) (over bool, err error
 	case q.index > 0:
 	case !inTouch:
 		return true, ErrNoLeader
+	case q.logOnly:
+		return r.holdsAllCommittedBy(q.began), nil
 	case q.entry != nil && q.sentAt > 0:
 		return q.sentInTerm != r.term, ErrNoLeader
 	case !r.hasLeader():

@@ -196,6 +196,15 @@ func (m *machine) request() {
 		p.Barrier(func(err error) {
 			m.require(err != nil || len(p.applied) >= acked, "replica %d answered a read without an acknowledged entry", m.number)
 		})
+		p.Unapplied(func(entries [][]byte, err error) {
+			known := len(p.applied)
+			for _, entry := range entries { // the Machine may be at work on the first of them
+				if known < acked && bytes.Equal(m.list[known:known+idBytes], entry[:idBytes]) {
+					known += idBytes
+				}
+			}
+			m.require(err != nil || known >= acked, "replica %d gave the end of its log without an acknowledged entry", m.number)
+		})
 		return
 	}
 	m.lastID++
