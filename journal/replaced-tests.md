@@ -696,3 +696,9 @@ The check's runner, who wrote none of the system, made these changes. The 29 old
 |---|---|---|
 | `TestResultsInS3OutliveTheStoreHangingAndEveryCollectorDying` | Once, the first result after the store's pause was stored. SIGSTOP stops a process only when one of its threads takes the signal, which may be in an fsync. That is the likely cause, and was not shown. `Pause` now waits for the stop. | As strict, by reading. No assertion changed, and the store is now hung when the test says that it is. |
 | `TestTwoDisksWaitForTheThirdHoweverLongItIsAway` | It runs without the race detector, which itself crashed in 17 runs of 54. | Its assertions are the same, and `make simulate` runs it. **Looser** in that no race is looked for on this path. |
+
+## A late result needs another witness
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `TestAGuessedLossIsStillAGuessAfterASecondRepair`, `TestANewLifeCallsNothingLostUntilItHasAskedEveryone`, `TestANewLifeCallsNothingLostWhileItsWorkerStaysAway` | Their cells had one worker, whose late result read `exited`. That [could be wrong](bugs/repair-changes-statuses.md), and is now 503. So a second witness joins first. No assertion changed. | Yet to be checked. |
