@@ -48,6 +48,32 @@ groups:
         annotations:
           summary: The witnesses of cell {{ $labels.cell }} have not all caught up. Its creates need the ledger, or fail.
 
+      - alert: CellDecidesNoKeys
+        expr: max by (cell) (swarmbox_cell_deciding_keys) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Creates whose keys belong to cell {{ $labels.cell }} are failing. `swarmbox status` says why.
+
+      - alert: QuorumInOneZone
+        expr: max by (cell) (swarmbox_cell_zone_risk) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The loss of one zone would stop cell {{ $labels.cell }}. `swarmbox status` says which, and why.
+
+      - alert: LeasesRenewedLate
+        expr: min by (cell) (swarmbox_cell_least_lease_seconds) < 4
+        labels: {severity: warning}
+        annotations:
+          summary: A worker of cell {{ $labels.cell }} had used over half of its lease. At the end of it, its sandboxes are killed.
+
+      - alert: ResultsLate
+        expr: max by (cell) (swarmbox_cell_result_backlog_age_seconds) > 60
+        labels: {severity: warning}
+        annotations:
+          summary: A result in cell {{ $labels.cell }} has waited over a minute to be stored.
+
       - alert: NoCollector
         expr: max by (cell) (swarmbox_cell_collectors) == 0
         for: 30s

@@ -41,10 +41,10 @@ const flushLogWithin = 2 * time.Second
 
 // A node is what every role is given.
 type node struct {
-	name, listen, logLevel string
-	ledgers                topology.Ledgers
-	cell                   int
-	access                 accessFlags
+	name, zone, listen, logLevel string
+	ledgers                      topology.Ledgers
+	cell                         int
+	access                       accessFlags
 
 	listener net.Listener
 	network  rpc.Network
@@ -68,6 +68,7 @@ func (n *node) command(role, short string, run func(context.Context) error) *cob
 	flags.Var(&n.ledgers, "ledgers", "every ledger's HOST:PORT, with commas within a cell and a slash between cells")
 	flags.StringVar(&n.listen, "listen", "", "HOST:PORT to serve on")
 	flags.StringVar(&n.name, "name", "", "this node's name (default: the host's name and the port)")
+	flags.StringVar(&n.zone, "zone", "", "the group of machines that this one may fail together with; witnesses are spread over zones")
 	flags.StringVar(&n.logLevel, "log-level", "info", "debug, info, warn or error")
 	n.access.register(flags)
 	if role != "scheduler" {
@@ -79,7 +80,7 @@ func (n *node) command(role, short string, run func(context.Context) error) *cob
 
 func (n *node) open(role string, log io.Writer) (err error) {
 	var level slog.Level
-	if err := cmp.Or(level.UnmarshalText([]byte(n.logLevel)), n.ledgers.CheckCell(n.cell)); err != nil {
+	if err := cmp.Or(level.UnmarshalText([]byte(n.logLevel)), n.ledgers.CheckCell(n.cell), topology.CheckZone(n.zone)); err != nil {
 		return err
 	}
 	_, portNumber, err := net.SplitHostPort(n.listen)
@@ -89,7 +90,7 @@ func (n *node) open(role string, log io.Writer) (err error) {
 	n.name = cmp.Or(n.name, hostname()+"-"+portNumber)
 	n.logger = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: level})).With("role", role, "node", n.name)
 	slog.SetDefault(n.logger)
-	n.logger.Info("starting", "version", root.Version)
+	n.logger.Info("starting", "version", root.Version, "zone", n.zone)
 	n.network, err = n.access.open(credentials.Role(role), n.name, n.listen, n.logger)
 	if err != nil {
 		return err
@@ -189,6 +190,7 @@ func workerCommand() *cobra.Command {
 			return openRuntime(runtimeName, sandboxes, killTime)
 		}
 		cfg.Lean, cfg.Terminated = sandboxes.Lean, ctx.Done()
+		cfg.Zone = n.zone
 		return worker.Run(interrupted, cfg)
 	})
 	cmd.Long = `Run sandboxes.
@@ -235,6 +237,7 @@ func ledgerCommand() *cobra.Command {
 	var cfg ledger.Config
 	cmd := n.command("ledger", "Keep one replica of a cell's published state", func(ctx context.Context) error {
 		cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.listener, n.ledgers, n.cell, n.network, n.logger
+		cfg.Zone = n.zone
 		return ledger.Run(ctx, cfg)
 	})
 	cmd.PreRunE = func(*cobra.Command, []string) error {
@@ -271,6 +274,7 @@ func collectorCommand() *cobra.Command {
 		if err := cfg.Images.Check(); err != nil {
 			return fmt.Errorf("--registry-realm: %w", err)
 		}
+		cfg.Zone = n.zone
 		return collector.Run(ctx, cfg)
 	})
 	cmd.Flags().StringVar(&cfg.Store, "store", "", "a directory, or s3://BUCKET/PREFIX?endpoint=URL; a cell's collectors must share it")

@@ -45,6 +45,7 @@ type Config struct {
 	Listener net.Listener
 	// Advertise is the address that others dial. The default is the listener's.
 	Advertise string
+	Zone      string
 	Cell      int
 	Ledgers   topology.Ledgers
 	// Store is a directory or a URL; see store.Open.
@@ -146,7 +147,7 @@ func (c *collector) announceLoop(replica int) {
 	for pause := announceSooner; c.ctx.Err() == nil; {
 		next := time.Now().Add(pause)
 		ctx, cancel := progress.Watch(c.ctx, env.Env{}, announceTimeout)
-		req := &nodev1.AnnounceRequest{Address: c.Advertise, OtherCellId: c.otherCellID()}
+		req := &nodev1.AnnounceRequest{Address: c.Advertise, Zone: c.Zone, OtherCellId: c.otherCellID()}
 		c.reportSearch(req)
 		req.Receipts, req.StoreReceiptRead = c.receipts()
 		req.StoredFoundings, req.ListedUnder = c.storedFoundings()

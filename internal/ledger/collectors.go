@@ -15,17 +15,19 @@ const collectorSilence = 5 * time.Second
 type collectors struct {
 	mu      sync.Mutex
 	heardAt map[string]time.Time
+	zoneOf  map[string]string
 	sorted  []string
 }
 
-func (c *collectors) hear(address string, now time.Time) {
+func (c *collectors) hear(address, zone string, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.heardAt == nil {
-		c.heardAt = map[string]time.Time{}
+		c.heardAt, c.zoneOf = map[string]time.Time{}, map[string]string{}
 	}
-	c.heardAt[address] = now
+	c.heardAt[address], c.zoneOf[address] = now, zone
 	maps.DeleteFunc(c.heardAt, func(_ string, at time.Time) bool { return now.Sub(at) > collectorSilence })
+	maps.DeleteFunc(c.zoneOf, func(address, _ string) bool { return c.heardAt[address].IsZero() })
 	c.sorted = slices.Sorted(maps.Keys(c.heardAt))
 }
 
@@ -33,4 +35,10 @@ func (c *collectors) list() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.sorted
+}
+
+func (c *collectors) zones() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Collect(maps.Values(c.zoneOf))
 }

@@ -52,7 +52,7 @@ type Config struct {
 	Listener      net.Listener
 	Ledgers       topology.Ledgers
 	Cell, Replica int
-	Dir           string
+	Dir, Zone     string
 	// A new cell takes these retentions. One that exists keeps its own, unless they are the Replaced ones.
 	Retention, ResultRetention                 time.Duration
 	ReplacedRetention, ReplacedResultRetention time.Duration
@@ -156,7 +156,7 @@ func (l *ledger) loops() []func(context.Context) {
 
 func (cfg Config) stateConfig() state.Config {
 	return state.Config{
-		Cell: cfg.Cell, Cells: len(cfg.Ledgers), Replica: cfg.Replica, Replicas: len(cfg.Ledgers[cfg.Cell]), Boot: cfg.boot,
+		Cell: cfg.Cell, Cells: len(cfg.Ledgers), Replica: cfg.Replica, Replicas: len(cfg.Ledgers[cfg.Cell]), Boot: cfg.boot, Zone: cfg.Zone,
 		Retention:       cmp.Or(cfg.Retention, DefaultRetention),
 		ResultRetention: cmp.Or(cfg.ResultRetention, DefaultResultRetention),
 	}

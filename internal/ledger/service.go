@@ -8,6 +8,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -22,6 +23,9 @@ var errStarting = sandbox.Unavailable("this ledger replica is still starting")
 func (l *ledger) Join(ctx context.Context, req *nodev1.JoinRequest) (*nodev1.JoinResponse, error) {
 	if req.Worker.GetName() == "" || req.Worker.Address == "" {
 		return nil, sandbox.BadRequest("a worker needs a name and an address")
+	}
+	if err := topology.CheckZone(req.Worker.Zone); err != nil {
+		return nil, sandbox.BadRequest("%v", err)
 	}
 	if err := l.refuseStranger(req); err != nil {
 		return nil, err
@@ -134,7 +138,7 @@ func (l *ledger) AcceptKeyLoss(ctx context.Context, _ *apiv1.Empty) (*apiv1.Empt
 }
 
 func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1.AnnounceResponse, error) {
-	l.collectors.hear(req.Address, l.env.Now())
+	l.collectors.hear(req.Address, req.Zone, l.env.Now())
 	l.identity.hearStore(req, l.env.Now())
 	newFoundings := l.hearFoundings(req)
 	resp := peek(l, func(s *state.State) *nodev1.AnnounceResponse {

@@ -28,7 +28,7 @@ func (s *Scheduler) GetFleet(ctx context.Context, req *apiv1.GetFleetRequest) (*
 		if _, err := budget.Take(ctx, len(workers)*workerBytes); err != nil {
 			return nil, err
 		}
-		cell.Ledgers, cell.Witnesses, cell.Epoch, cell.FastPath = s.cfg.Ledgers[number], panel.SeatNames(), panel.GetEpoch(), panel.GetFast()
+		cell.Ledgers, cell.Witnesses, cell.Epoch, cell.FastPath = s.cfg.Ledgers[number], panel.SeatNames(), panel.GetEpoch(), panel.GetFast() && cell.Reachable
 		if why, ok := s.watchErrors.Load(number); ok && !cell.Reachable {
 			cell.WhyUnreachable = why.(string)
 		}

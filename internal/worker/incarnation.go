@@ -203,6 +203,7 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	w.mu.Unlock()
 
 	spoolBytesMetric.Set(float64(w.spool.Bytes()))
+	req.SpoolAgeS = uint32(w.spool.Age() / time.Second)
 	req.StartsLate = shortOfCPU || w.pauses.JustWoke()
 	req.Stalled = req.StartsLate || stalled
 	w.keeper.Report(req)

@@ -53,6 +53,7 @@ type Config struct {
 	Listener  net.Listener
 	Advertise string // the default is the listener's address
 	Host      string // workers of one host fail together, so witnesses are spread over hosts
+	Zone      string // likewise
 	Ledgers   topology.Ledgers
 	Cell      int
 	Dir       string
@@ -138,6 +139,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	w.info = kind.Info()
 	w.info.Name, w.info.Address, w.info.Host = cfg.Name, cmp.Or(cfg.Advertise, cfg.Listener.Addr().String()), cfg.Host
+	w.info.Zone = cfg.Zone
 	w.info.Boot, w.info.Pid, w.info.PreferredWitness = rand.Uint64(), uint32(os.Getpid()), cfg.PreferredWitness
 	w.desk = admission.New(admission.Config{
 		Cell: uint32(cfg.Cell), Kind: kind, SpoolBytes: cfg.SpoolBytes, ScratchMiB: cfg.ScratchMiB, Needs: w.runtime.Needs, Host: w.runtime.Host(),

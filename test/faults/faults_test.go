@@ -120,7 +120,7 @@ func waveOf(w *workload.Workload) string {
 		return "heavy"
 	case w.Does(workload.Restart): // a worker that stops gives way to its neighbours as it removes its cgroups
 		return "heavy"
-	case w.Expect.ServingWithinS != nil || w.Does(workload.Rebuild, workload.AcceptLoss, workload.RollBack, workload.AcceptKeyLoss):
+	case w.Expect.ServingWithinS != nil || w.Expect.RecoversWithinS != nil || w.Does(workload.Rebuild, workload.AcceptLoss, workload.RollBack, workload.AcceptKeyLoss):
 		return "outage"
 	}
 	return "steady"

@@ -30,6 +30,7 @@ func newPod(t *testing.T, g group, index int, ip string, secrets map[string]stri
 	fields := map[string]string{
 		"metadata.name": p.name, "status.podIP": ip, "spec.nodeName": "machine-" + ip,
 		"metadata.labels['apps.kubernetes.io/pod-index']": fmt.Sprint(index),
+		"metadata.labels['topology.kubernetes.io/zone']":  fmt.Sprint("zone-", index%3),
 	}
 	volumes := map[string]string{}
 	for _, claim := range g.claims {

@@ -15,6 +15,10 @@ store:
   # A Secret with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. Without one, collectors use the machine's IAM role.
   secret: ""
 
+# Every role's pods are spread over zones where they can be. With DoNotSchedule, a ledger's wait until they can.
+# Set it to "" if your nodes have no label topology.kubernetes.io/zone.
+zoneSpread: ScheduleAnyway
+
 # Each role's `args` are added to its command. See `swarmbox ROLE --help`.
 ledger:
   replicas: 5 # for each cell. With 3, a reboot of one while another is down stops the cell.

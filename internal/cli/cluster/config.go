@@ -49,6 +49,8 @@ type Plan struct {
 	Schedulers int `json:"schedulers"`
 	// LedgersPerCell is 3 or 5. Zero means the default.
 	LedgersPerCell int `json:"ledgers_per_cell,omitempty"`
+	// Zones, if set, is how many each cell's nodes of a role are dealt over.
+	Zones int `json:"zones,omitempty"`
 	// Workers are striped over the cells.
 	Workers []Workers `json:"workers"`
 	// ScratchMiB is each worker's --scratch-mib. Zero means the default.
@@ -103,6 +105,15 @@ func (p Plan) WorkerCount() (count int) {
 		count += kind.Count
 	}
 	return count
+}
+
+// ZoneOf returns a node's zone, from 0.
+func (p Plan) ZoneOf(n *Node) int {
+	turn := n.Index
+	if n.Role == Worker {
+		turn = n.Index/p.Cells + n.Cell
+	}
+	return turn % max(p.Zones, 1)
 }
 
 func (p Plan) replicas() int { return cmp.Or(p.LedgersPerCell, DefaultLedgersPerCell) }

@@ -125,6 +125,7 @@ func (c *Cluster) planFlags(n *Node) (flags []string) {
 			flags = append(flags, name, fmt.Sprint(value))
 		}
 	}
+	add(c.Zones > 0, "--zone", c.ZoneOf(n))
 	switch n.Role {
 	case Scheduler:
 		for _, rule := range c.PermitNetwork {

@@ -12,6 +12,9 @@ import (
 // Cells shows each cell's health and totals.
 func (c Console) Cells(cells []*apiv1.Fleet_Cell) {
 	table(c, cells, "CELL HEALTH WORKERS FREE-SLOTS RUNNING EXITED LOST BACKLOG", func(cell *apiv1.Fleet_Cell) []any {
+		if !cell.Reachable {
+			return []any{cell.Cell, health(cell), "?", "?", "?", "?", "?", "?"}
+		}
 		n := cell.Counts
 		return []any{
 			cell.Cell, health(cell), cell.Workers, outOf(cell.Free.GetSlots(), cell.Capacity.GetSlots()),
@@ -23,6 +26,9 @@ func (c Console) Cells(cells []*apiv1.Fleet_Cell) {
 			fmt.Fprintf(c.Out, "cell %d: %s\n", cell.Cell, cell.WhyUnreachable)
 		} else if cell.KeyTrouble != "" && !c.JSON {
 			fmt.Fprintf(c.Out, "cell %d may take no new keys: %s\n", cell.Cell, cell.KeyTrouble)
+		}
+		if cell.ZoneRisk != "" && !c.JSON {
+			fmt.Fprintf(c.Out, "cell %d would not outlast the loss of a zone: %s\n", cell.Cell, cell.ZoneRisk)
 		}
 	}
 }
@@ -56,7 +62,7 @@ func (c Console) Nodes(fleet *apiv1.Fleet) {
 	workers := slices.SortedFunc(slices.Values(fleet.Workers), func(a, b *apiv1.Fleet_Worker) int {
 		return cmp.Or(len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name)) // worker-9 before worker-10
 	})
-	table(c, workers, "WORKER CELL ADDRESS FREE-SLOTS FREE-CPU-MILLIS FREE-MIB RUNTIME WITNESS ROOTS", func(w *apiv1.Fleet_Worker) []any {
+	table(c, workers, "WORKER CELL ADDRESS FREE-SLOTS FREE-CPU-MILLIS FREE-MIB RUNTIME WITNESS ROOTS ZONE", func(w *apiv1.Fleet_Worker) []any {
 		witness := ""
 		if w.Witness {
 			witness = "yes"
@@ -66,7 +72,7 @@ func (c Console) Nodes(fleet *apiv1.Fleet) {
 			outOf(w.Free.GetSlots(), w.Capacity.GetSlots()),
 			outOf(w.Free.GetCpuMillis(), w.Capacity.GetCpuMillis()),
 			outOf(w.Free.GetMemoryMib(), w.Capacity.GetMemoryMib()),
-			w.Runtime, witness, strings.Join(w.Roots, ","),
+			w.Runtime, witness, strings.Join(w.Roots, ","), w.Zone,
 		}
 	})
 }

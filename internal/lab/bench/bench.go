@@ -166,6 +166,7 @@ func (r *run) record(ctx context.Context) (err error) {
 func (r *run) clusterConfig(registry string) cluster.Config {
 	config := r.Cluster
 	config.Dir, config.Cells, config.Schedulers = r.dir.nodes(), r.Workload.Cells(), r.Workload.Fleet.Schedulers
+	config.Zones = r.Workload.Fleet.Zones
 	config.LedgersPerCell, config.TLS = r.Workload.Fleet.LedgersPerCell, config.TLS || r.Workload.Does(workload.TakeOver)
 	for _, group := range r.Workload.Fleet.Workers {
 		// Its sandboxes use little of their memory, so this machine's must not decide how many may run.

@@ -25,6 +25,7 @@ func (s *State) Digest() *nodev1.Digest {
 	d.MemoryMib = column(free, (*apiv1.Resources).GetMemoryMib)
 	d.Wanted, d.LingerMs = s.wanted(), s.lingerMs()
 	d.SteadyMs, d.NextIncarnation = s.steadyMs(), s.head.NextIncarnation
+	s.addHealth(d, serving)
 	return d
 }
 

@@ -204,6 +204,7 @@ func (s *State) publish(c *ledgerv1.Command, now time.Time) {
 		return
 	}
 	if int64(p.LateMs) < timing.Lease.Milliseconds() && req.Number > inc.Renewed && !s.holdsKillsUp(inc, req) && !c.Retires {
+		s.noteRenewalGap(inc, now)
 		inc.renew(p, now)
 		s.noteRenewal(inc.renewedAt)
 	}

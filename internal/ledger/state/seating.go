@@ -127,9 +127,12 @@ func (s *State) best(candidates, beside []*incarnation) (best *incarnation) {
 	return best
 }
 
-// rank puts health first, then a host of its own, then the operator's preference.
+// rank puts health first, then a zone of its own, then a host of its own, then the operator's preference.
 func (s *State) rank(inc *incarnation, beside []*incarnation) (rank int) {
 	if s.healthy(inc) {
+		rank += 8
+	}
+	if !slices.ContainsFunc(beside, func(other *incarnation) bool { return other.Worker.Zone == inc.Worker.Zone }) {
 		rank += 4
 	}
 	if !slices.ContainsFunc(beside, func(other *incarnation) bool { return other.Worker.Host == inc.Worker.Host }) {

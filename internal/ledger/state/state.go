@@ -26,6 +26,7 @@ type Config struct {
 	Cell, Cells       int
 	Replica, Replicas int
 	Boot              uint64 // random for each run of the process
+	Zone              string
 	// These are this replica's flags, and only decide what it proposes. The cell's own are in its log: see retention.go.
 	Retention, ResultRetention time.Duration
 }
@@ -68,6 +69,7 @@ type State struct {
 	pausedAtMs, resumedAtMs int64
 	// The latest renewal of any worker, and the end of the last silence that they all shared.
 	lastRenewedAt, heardAgainAt time.Time
+	renewalGaps                 renewalGaps
 }
 
 // New returns the state of a cell whose log is empty.
@@ -139,6 +141,8 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.setMap(c.Map)
 		case c.Retain != nil:
 			s.retain(c.Retain)
+		case c.ReplicaZone != nil:
+			s.noteZone(c.ReplicaZone)
 		case c.Join != nil:
 			s.join(c, now)
 			s.notePrevious(c.Join)
@@ -214,6 +218,9 @@ func (s *State) Chores(now time.Time, leader bool, random uint64) []*ledgerv1.Co
 	commands := append(s.verdicts(now, leader), s.silences(now, leader)...)
 	if !s.HasHeardFlags() {
 		commands = append(commands, &ledgerv1.Command{Retain: s.flags()})
+	}
+	if c := s.zoneChore(); c != nil {
+		commands = append(commands, c)
 	}
 	if !leader {
 		return commands

@@ -69,8 +69,12 @@ func (c *testCell) join(host string) *testWorker {
 }
 
 func (c *testCell) joinAs(name, host string) *testWorker {
+	return c.joinIn("", name, host)
+}
+
+func (c *testCell) joinIn(zone, name, host string) *testWorker {
 	n := len(c.workers) + 1
-	w := &testWorker{cell: c, info: &nodev1.WorkerInfo{Name: name, Host: host, Boot: uint64(n)}}
+	w := &testWorker{cell: c, info: &nodev1.WorkerInfo{Name: name, Host: host, Zone: zone, Boot: uint64(n)}}
 	req := &nodev1.JoinRequest{Worker: w.info, Nonce: uint64(n)}
 	c.apply(&ledgerv1.Command{Join: req}, &ledgerv1.Command{Join: req})
 	w.next.Incarnation, w.next.Name = c.Joined(req).Incarnation, w.info.Name

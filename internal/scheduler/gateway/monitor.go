@@ -74,7 +74,7 @@ type cellMetric struct {
 	value func(*apiv1.Fleet_Cell) float64
 }
 
-func perCell[N int | int64 | uint32 | uint64](name, help string, kind prometheus.ValueType, value func(*apiv1.Fleet_Cell) N) cellMetric {
+func perCell[N int | int64 | uint32 | uint64 | float64](name, help string, kind prometheus.ValueType, value func(*apiv1.Fleet_Cell) N) cellMetric {
 	desc := prometheus.NewDesc("swarmbox_cell_"+name, help, []string{"cell"}, nil)
 	return cellMetric{desc, kind, func(c *apiv1.Fleet_Cell) float64 { return float64(value(c)) }}
 }
@@ -95,6 +95,13 @@ var (
 	cellMetrics   = []cellMetric{
 		perCell("fast_path", "1 if creates do not need the ledger.", gauge, func(c cell) int { return oneIf(c.FastPath) }),
 		perCell("workers", "Workers.", gauge, func(c cell) uint32 { return c.Workers }),
+		perCell("draining_workers", "Workers that are draining, whose slots are not on offer.", gauge, func(c cell) uint32 { return c.Draining }),
+		perCell("deciding_keys", "0 if it has no witnesses, or its ledger knows that they can decide no keys.", gauge, func(c cell) int {
+			return oneIf(c.KeyTrouble == "" && len(c.Witnesses) > 0)
+		}),
+		perCell("zone_risk", "1 if the loss of one zone would stop it.", gauge, func(c cell) int { return oneIf(c.ZoneRisk != "") }),
+		perCell("least_lease_seconds", "The least that a worker has lately had left of its lease at a renewal.", gauge, func(c cell) float64 { return c.LeastLeaseS }),
+		perCell("result_backlog_age_seconds", "How long the oldest result of a live worker has waited to be stored.", gauge, func(c cell) float64 { return c.BacklogAgeS }),
 		perCell("witnesses", "Witnesses.", gauge, func(c cell) int { return len(c.Witnesses) }),
 		perCell("collectors", "Collectors.", gauge, func(c cell) int { return len(c.Collectors) }),
 		perCell("epoch", "The epoch, which rises when the witnesses change.", gauge, func(c cell) uint32 { return c.Epoch }),

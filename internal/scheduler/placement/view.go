@@ -216,16 +216,20 @@ func (v *View) Describe(now time.Time, number uint32, withWorkers bool, seats []
 		if withWorkers {
 			workers = append(workers, &apiv1.Fleet_Worker{
 				Name: w.name, Cell: number, Address: w.address, Roots: w.Roots, Runtime: w.Runtime,
-				Capacity: w.Capacity.Proto(), Free: c.published(w).Proto(), Pid: w.pid,
+				Capacity: w.Capacity.Proto(), Free: c.published(w).Proto(), Pid: w.pid, Zone: w.zone,
 				Witness: slices.ContainsFunc(seats, func(seat *nodev1.Seat) bool { return seat.Boot == w.boot && seat.Name == w.name }),
 			})
 		}
 	}
-	return &apiv1.Fleet_Cell{
+	cell := &apiv1.Fleet_Cell{
 		Cell: number, Reachable: now.Sub(c.heardAt) < SilentAfter, Leader: c.digest.GetLeader(), Collectors: c.digest.GetCollectors(),
-		Workers: uint32(len(c.workers)), Capacity: capacity.Proto(), Free: free.Proto(), Counts: c.digest.GetCounts(), Backlog: c.digest.GetBacklog(),
-		KeyTrouble: c.digest.GetKeyTrouble(),
-	}, workers
+		Workers: uint32(len(c.workers)), Capacity: capacity.Proto(), Free: free.Proto(),
+	}
+	if d := c.digest; cell.Reachable {
+		cell.Counts, cell.Backlog, cell.KeyTrouble, cell.ZoneRisk, cell.Draining = d.Counts, d.Backlog, d.KeyTrouble, d.ZoneRisk, d.Draining
+		cell.LeastLeaseS, cell.BacklogAgeS = float64(d.LeastLeaseMs)/1000, float64(d.BacklogAgeS)
+	}
+	return cell, workers
 }
 
 // Close closes every connection.

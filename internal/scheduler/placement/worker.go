@@ -60,6 +60,7 @@ type worker struct {
 	name, address    string
 	boot             uint64
 	point            uint64 // on the ring; 0 until that is needed
+	zone             string
 	incarnation, pid uint32
 
 	ringIndex int
@@ -83,7 +84,7 @@ func (v *View) newWorker(info *nodev1.WorkerInfo) *worker {
 	k.workers++
 	return &worker{
 		kind: k, host: v.hosts[name],
-		name: info.Name, address: info.Address, boot: info.Boot, incarnation: info.Incarnation, pid: info.Pid,
+		name: info.Name, address: info.Address, boot: info.Boot, incarnation: info.Incarnation, pid: info.Pid, zone: info.Zone,
 	}
 }
 

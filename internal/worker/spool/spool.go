@@ -53,6 +53,7 @@ type Spool struct {
 	// report any that it cannot read back. An earlier process's need no report: their incarnations have ended.
 	unshipped     []exit
 	postponed     []postponed // in the order of their turns
+	ends          []endMark
 	freeCheckedAt time.Time
 	checkingFree  bool
 	// The worker's present incarnation, and the position before which the results of its earlier ones are.

@@ -4273,6 +4273,7 @@ type Fleet_Worker struct {
 	Runtime string     `protobuf:"bytes,8,opt,name=runtime,proto3" json:"runtime,omitempty"`
 	// Its process, on its own machine. Just after a restart, this may still be the one before.
 	Pid           uint32 `protobuf:"varint,9,opt,name=pid,proto3" json:"pid,omitempty"`
+	Zone          string `protobuf:"bytes,640,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4370,10 +4371,17 @@ func (x *Fleet_Worker) GetPid() uint32 {
 	return 0
 }
 
+func (x *Fleet_Worker) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type Fleet_Cell struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	// Its ledger has been heard from in the last few seconds.
+	// Its ledger has been heard from in the last few seconds. If not, it has no counts, backlog or fast_path, and the rest is as last heard.
 	Reachable  bool     `protobuf:"varint,2,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	Ledgers    []string `protobuf:"bytes,3,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
 	Leader     string   `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -4392,7 +4400,15 @@ type Fleet_Cell struct {
 	// If it is not reachable: what one of its ledger's replicas last said, or why none could be asked.
 	WhyUnreachable string `protobuf:"bytes,14,opt,name=why_unreachable,json=whyUnreachable,proto3" json:"why_unreachable,omitempty"`
 	// Why its witnesses may be unable to decide keys, if its ledger knows of a reason.
-	KeyTrouble    string `protobuf:"bytes,20,opt,name=key_trouble,json=keyTrouble,proto3" json:"key_trouble,omitempty"`
+	KeyTrouble string `protobuf:"bytes,20,opt,name=key_trouble,json=keyTrouble,proto3" json:"key_trouble,omitempty"`
+	// What the loss of one zone would stop, if anything.
+	ZoneRisk string `protobuf:"bytes,640,opt,name=zone_risk,json=zoneRisk,proto3" json:"zone_risk,omitempty"`
+	// The least that any worker had left of its lease when that was renewed, in the last minute or two. It leaves out extensions.
+	LeastLeaseS float64 `protobuf:"fixed64,641,opt,name=least_lease_s,json=leastLeaseS,proto3" json:"least_lease_s,omitempty"`
+	// How long the oldest result of a live worker has waited to be stored.
+	BacklogAgeS float64 `protobuf:"fixed64,642,opt,name=backlog_age_s,json=backlogAgeS,proto3" json:"backlog_age_s,omitempty"`
+	// How many of its workers are draining.
+	Draining      uint32 `protobuf:"varint,643,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4530,6 +4546,34 @@ func (x *Fleet_Cell) GetKeyTrouble() string {
 		return x.KeyTrouble
 	}
 	return ""
+}
+
+func (x *Fleet_Cell) GetZoneRisk() string {
+	if x != nil {
+		return x.ZoneRisk
+	}
+	return ""
+}
+
+func (x *Fleet_Cell) GetLeastLeaseS() float64 {
+	if x != nil {
+		return x.LeastLeaseS
+	}
+	return 0
+}
+
+func (x *Fleet_Cell) GetBacklogAgeS() float64 {
+	if x != nil {
+		return x.BacklogAgeS
+	}
+	return 0
+}
+
+func (x *Fleet_Cell) GetDraining() uint32 {
+	if x != nil {
+		return x.Draining
+	}
+	return 0
 }
 
 var File_api_v1_api_proto protoreflect.FileDescriptor
@@ -4906,10 +4950,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"memory_mib\x18\x03 \x01(\x03R\tmemoryMib\"0\n" +
 	"\x0fGetFleetRequest\x12\x1d\n" +
 	"\n" +
-	"cells_only\x18\x01 \x01(\bR\tcellsOnly\"\xdd\x06\n" +
+	"cells_only\x18\x01 \x01(\bR\tcellsOnly\"\xf7\a\n" +
 	"\x05Fleet\x12-\n" +
 	"\x05cells\x18\x01 \x03(\v2\x17.swarmbox.v1.Fleet.CellR\x05cells\x123\n" +
-	"\aworkers\x18\x02 \x03(\v2\x19.swarmbox.v1.Fleet.WorkerR\aworkers\x1a\x86\x02\n" +
+	"\aworkers\x18\x02 \x03(\v2\x19.swarmbox.v1.Fleet.WorkerR\aworkers\x1a\x9b\x02\n" +
 	"\x06Worker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x18\n" +
@@ -4919,7 +4963,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x05roots\x18\x06 \x03(\tR\x05roots\x12\x18\n" +
 	"\awitness\x18\a \x01(\bR\awitness\x12\x18\n" +
 	"\aruntime\x18\b \x01(\tR\aruntime\x12\x10\n" +
-	"\x03pid\x18\t \x01(\rR\x03pid\x1a\xe6\x03\n" +
+	"\x03pid\x18\t \x01(\rR\x03pid\x12\x13\n" +
+	"\x04zone\x18\x80\x05 \x01(\tR\x04zone\x1a\xeb\x04\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x18\n" +
@@ -4939,7 +4984,11 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\abacklog\x18\r \x01(\x04R\abacklog\x12'\n" +
 	"\x0fwhy_unreachable\x18\x0e \x01(\tR\x0ewhyUnreachable\x12\x1f\n" +
 	"\vkey_trouble\x18\x14 \x01(\tR\n" +
-	"keyTrouble\"&\n" +
+	"keyTrouble\x12\x1c\n" +
+	"\tzone_risk\x18\x80\x05 \x01(\tR\bzoneRisk\x12#\n" +
+	"\rleast_lease_s\x18\x81\x05 \x01(\x01R\vleastLeaseS\x12#\n" +
+	"\rbacklog_age_s\x18\x82\x05 \x01(\x01R\vbacklogAgeS\x12\x1b\n" +
+	"\bdraining\x18\x83\x05 \x01(\rR\bdraining\"&\n" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\"*\n" +
 	"\x14AcceptKeyLossRequest\x12\x12\n" +

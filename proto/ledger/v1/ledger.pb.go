@@ -108,8 +108,9 @@ type Command struct {
 	// Gives the state its cell ID, and begins its first life. No other command counts before it.
 	Founding *Founding `protobuf:"bytes,50,opt,name=founding,proto3" json:"founding,omitempty"`
 	// Counts if it lists this cell, and is a later version of the cell's map.
-	Map    *v1.ClusterMap `protobuf:"bytes,441,opt,name=map,proto3" json:"map,omitempty"`
-	Retain *Retain        `protobuf:"bytes,51,opt,name=retain,proto3" json:"retain,omitempty"`
+	Map         *v1.ClusterMap `protobuf:"bytes,441,opt,name=map,proto3" json:"map,omitempty"`
+	Retain      *Retain        `protobuf:"bytes,51,opt,name=retain,proto3" json:"retain,omitempty"`
+	ReplicaZone *ReplicaZone   `protobuf:"bytes,640,opt,name=replica_zone,json=replicaZone,proto3" json:"replica_zone,omitempty"`
 	// A collector's receipt. Like one in a join or a publish, it stops the cell if this log lacks what it vouches for.
 	Receipt        []byte          `protobuf:"bytes,52,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	AcceptRollback *AcceptRollback `protobuf:"bytes,53,opt,name=accept_rollback,json=acceptRollback,proto3" json:"accept_rollback,omitempty"`
@@ -210,6 +211,13 @@ func (x *Command) GetMap() *v1.ClusterMap {
 func (x *Command) GetRetain() *Retain {
 	if x != nil {
 		return x.Retain
+	}
+	return nil
+}
+
+func (x *Command) GetReplicaZone() *ReplicaZone {
+	if x != nil {
+		return x.ReplicaZone
 	}
 	return nil
 }
@@ -539,6 +547,58 @@ func (x *AcceptRollback) GetUnproven() bool {
 	return false
 }
 
+type ReplicaZone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaZone) Reset() {
+	*x = ReplicaZone{}
+	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaZone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaZone) ProtoMessage() {}
+
+func (x *ReplicaZone) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaZone.ProtoReflect.Descriptor instead.
+func (*ReplicaZone) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReplicaZone) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *ReplicaZone) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type Retentions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For a finished sandbox and its key.
@@ -550,7 +610,7 @@ type Retentions struct {
 
 func (x *Retentions) Reset() {
 	*x = Retentions{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +622,7 @@ func (x *Retentions) String() string {
 func (*Retentions) ProtoMessage() {}
 
 func (x *Retentions) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +635,7 @@ func (x *Retentions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retentions.ProtoReflect.Descriptor instead.
 func (*Retentions) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Retentions) GetSandboxMs() int64 {
@@ -605,7 +665,7 @@ type Retain struct {
 
 func (x *Retain) Reset() {
 	*x = Retain{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +677,7 @@ func (x *Retain) String() string {
 func (*Retain) ProtoMessage() {}
 
 func (x *Retain) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +690,7 @@ func (x *Retain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retain.ProtoReflect.Descriptor instead.
 func (*Retain) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Retain) GetReplica() uint32 {
@@ -669,7 +729,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +741,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +754,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Publish) GetRequest() *v1.PublishRequest {
@@ -736,7 +796,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +808,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +821,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Verdict) GetIncarnation() uint32 {
@@ -796,7 +856,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +868,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +881,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Silence) GetIncarnation() uint32 {
@@ -877,7 +937,7 @@ type Unasked struct {
 
 func (x *Unasked) Reset() {
 	*x = Unasked{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +949,7 @@ func (x *Unasked) String() string {
 func (*Unasked) ProtoMessage() {}
 
 func (x *Unasked) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +962,7 @@ func (x *Unasked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unasked.ProtoReflect.Descriptor instead.
 func (*Unasked) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Unasked) GetReplica() uint32 {
@@ -931,7 +991,7 @@ type Reseat struct {
 
 func (x *Reseat) Reset() {
 	*x = Reseat{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1003,7 @@ func (x *Reseat) String() string {
 func (*Reseat) ProtoMessage() {}
 
 func (x *Reseat) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1016,7 @@ func (x *Reseat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reseat.ProtoReflect.Descriptor instead.
 func (*Reseat) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reseat) GetEpoch() uint32 {
@@ -990,7 +1050,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1062,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1075,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Expire) GetUpgraded() bool {
@@ -1039,7 +1099,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1111,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1124,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Checkpoint) GetHeader() *Header {
@@ -1107,6 +1167,8 @@ type Header struct {
 	Map   *v1.ClusterMap         `protobuf:"bytes,440,opt,name=map,proto3" json:"map,omitempty"`
 	// As in its founding, until it has a map.
 	AwaitsMap bool `protobuf:"varint,441,opt,name=awaits_map,json=awaitsMap,proto3" json:"awaits_map,omitempty"`
+	// By replica, as each last said.
+	ReplicaZones []string `protobuf:"bytes,640,rep,name=replica_zones,json=replicaZones,proto3" json:"replica_zones,omitempty"`
 	// The incarnations that have ended, and whose workers may still be shipping their results.
 	AwaitedSpools []uint32    `protobuf:"varint,320,rep,packed,name=awaited_spools,json=awaitedSpools,proto3" json:"awaited_spools,omitempty"`
 	CellId        string      `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
@@ -1188,7 +1250,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1262,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1275,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Header) GetMap() *v1.ClusterMap {
@@ -1228,6 +1290,13 @@ func (x *Header) GetAwaitsMap() bool {
 		return x.AwaitsMap
 	}
 	return false
+}
+
+func (x *Header) GetReplicaZones() []string {
+	if x != nil {
+		return x.ReplicaZones
+	}
+	return nil
 }
 
 func (x *Header) GetAwaitedSpools() []uint32 {
@@ -1595,7 +1664,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1676,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1689,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Recovery) GetSuspects() []uint32 {
@@ -1740,7 +1809,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1821,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1834,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Expiry) GetAtMs() int64 {
@@ -1793,7 +1862,7 @@ type FirstEntry struct {
 
 func (x *FirstEntry) Reset() {
 	*x = FirstEntry{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1874,7 @@ func (x *FirstEntry) String() string {
 func (*FirstEntry) ProtoMessage() {}
 
 func (x *FirstEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1887,7 @@ func (x *FirstEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstEntry.ProtoReflect.Descriptor instead.
 func (*FirstEntry) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FirstEntry) GetBoot() uint64 {
@@ -1848,7 +1917,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1929,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1942,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Era) GetName() uint32 {
@@ -1902,7 +1971,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1983,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +1996,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Mark) GetAtMs() int64 {
@@ -1963,7 +2032,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2044,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2057,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Cancel) GetRequest() *v1.CancelRunRequest {
@@ -2024,7 +2093,7 @@ type StoredSegment struct {
 
 func (x *StoredSegment) Reset() {
 	*x = StoredSegment{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2105,7 @@ func (x *StoredSegment) String() string {
 func (*StoredSegment) ProtoMessage() {}
 
 func (x *StoredSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2118,7 @@ func (x *StoredSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSegment.ProtoReflect.Descriptor instead.
 func (*StoredSegment) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoredSegment) GetName() *v1.Segment {
@@ -2146,7 +2215,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2227,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2240,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Incarnation) GetWorker() *v1.WorkerInfo {
@@ -2457,7 +2526,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2538,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2551,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Arrival) GetNumber() uint64 {
@@ -2508,7 +2577,7 @@ type Labels struct {
 
 func (x *Labels) Reset() {
 	*x = Labels{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2589,7 @@ func (x *Labels) String() string {
 func (*Labels) ProtoMessage() {}
 
 func (x *Labels) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2602,7 @@ func (x *Labels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Labels.ProtoReflect.Descriptor instead.
 func (*Labels) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Labels) GetLabels() map[string]string {
@@ -2559,7 +2628,7 @@ type IncarnationCheckpoint struct {
 
 func (x *IncarnationCheckpoint) Reset() {
 	*x = IncarnationCheckpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2640,7 @@ func (x *IncarnationCheckpoint) String() string {
 func (*IncarnationCheckpoint) ProtoMessage() {}
 
 func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2653,7 @@ func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationCheckpoint.ProtoReflect.Descriptor instead.
 func (*IncarnationCheckpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IncarnationCheckpoint) GetIncarnation() *Incarnation {
@@ -2633,7 +2702,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2714,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2727,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Adoption) GetSeq() uint64 {
@@ -2696,7 +2765,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +2777,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2790,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Run) GetNumber() uint32 {
@@ -2789,14 +2858,14 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\xda\n" +
-	"\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\x9f\v\n" +
 	"\aCommand\x12\x19\n" +
 	"\avouches\x18\x8c\x01 \x01(\bR\avouches\x12\x19\n" +
 	"\aretires\x18\xc0\x02 \x01(\bR\aretires\x128\n" +
 	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x12/\n" +
 	"\x03map\x18\xb9\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x122\n" +
-	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12\x18\n" +
+	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12C\n" +
+	"\freplica_zone\x18\x80\x05 \x01(\v2\x1f.swarmbox.ledger.v1.ReplicaZoneR\vreplicaZone\x12\x18\n" +
 	"\areceipt\x184 \x01(\fR\areceipt\x12K\n" +
 	"\x0faccept_rollback\x185 \x01(\v2\".swarmbox.ledger.v1.AcceptRollbackR\x0eacceptRollback\x12)\n" +
 	"\x10stored_foundings\x186 \x03(\x06R\x0fstoredFoundings\x12\x14\n" +
@@ -2841,7 +2910,10 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eAcceptRollback\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x1b\n" +
 	"\tnext_life\x18\x02 \x01(\x06R\bnextLife\x12\x1b\n" +
-	"\bunproven\x18\xb8\x03 \x01(\bR\bunproven\"H\n" +
+	"\bunproven\x18\xb8\x03 \x01(\bR\bunproven\";\n" +
+	"\vReplicaZone\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\"H\n" +
 	"\n" +
 	"Retentions\x12\x1d\n" +
 	"\n" +
@@ -2883,11 +2955,12 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\x88\x10\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xae\x10\n" +
 	"\x06Header\x12/\n" +
 	"\x03map\x18\xb8\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x1e\n" +
 	"\n" +
-	"awaits_map\x18\xb9\x03 \x01(\bR\tawaitsMap\x12&\n" +
+	"awaits_map\x18\xb9\x03 \x01(\bR\tawaitsMap\x12$\n" +
+	"\rreplica_zones\x18\x80\x05 \x03(\tR\freplicaZones\x12&\n" +
 	"\x0eawaited_spools\x18\xc0\x02 \x03(\rR\rawaitedSpools\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12>\n" +
 	"\n" +
@@ -3078,127 +3151,129 @@ func file_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_v1_ledger_proto_rawDescData
 }
 
-var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: swarmbox.ledger.v1.Batch
 	(*Command)(nil),               // 1: swarmbox.ledger.v1.Command
 	(*Founding)(nil),              // 2: swarmbox.ledger.v1.Founding
 	(*AcceptRollback)(nil),        // 3: swarmbox.ledger.v1.AcceptRollback
-	(*Retentions)(nil),            // 4: swarmbox.ledger.v1.Retentions
-	(*Retain)(nil),                // 5: swarmbox.ledger.v1.Retain
-	(*Publish)(nil),               // 6: swarmbox.ledger.v1.Publish
-	(*Verdict)(nil),               // 7: swarmbox.ledger.v1.Verdict
-	(*Silence)(nil),               // 8: swarmbox.ledger.v1.Silence
-	(*Unasked)(nil),               // 9: swarmbox.ledger.v1.Unasked
-	(*Reseat)(nil),                // 10: swarmbox.ledger.v1.Reseat
-	(*Expire)(nil),                // 11: swarmbox.ledger.v1.Expire
-	(*Checkpoint)(nil),            // 12: swarmbox.ledger.v1.Checkpoint
-	(*Header)(nil),                // 13: swarmbox.ledger.v1.Header
-	(*Recovery)(nil),              // 14: swarmbox.ledger.v1.Recovery
-	(*Expiry)(nil),                // 15: swarmbox.ledger.v1.Expiry
-	(*FirstEntry)(nil),            // 16: swarmbox.ledger.v1.FirstEntry
-	(*Era)(nil),                   // 17: swarmbox.ledger.v1.Era
-	(*Mark)(nil),                  // 18: swarmbox.ledger.v1.Mark
-	(*Cancel)(nil),                // 19: swarmbox.ledger.v1.Cancel
-	(*StoredSegment)(nil),         // 20: swarmbox.ledger.v1.StoredSegment
-	(*Incarnation)(nil),           // 21: swarmbox.ledger.v1.Incarnation
-	(*Arrival)(nil),               // 22: swarmbox.ledger.v1.Arrival
-	(*Labels)(nil),                // 23: swarmbox.ledger.v1.Labels
-	(*IncarnationCheckpoint)(nil), // 24: swarmbox.ledger.v1.IncarnationCheckpoint
-	(*Adoption)(nil),              // 25: swarmbox.ledger.v1.Adoption
-	(*Run)(nil),                   // 26: swarmbox.ledger.v1.Run
-	nil,                           // 27: swarmbox.ledger.v1.Labels.LabelsEntry
-	nil,                           // 28: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	(*v1.ClusterMap)(nil),         // 29: swarmbox.node.v1.ClusterMap
-	(*v1.JoinRequest)(nil),        // 30: swarmbox.node.v1.JoinRequest
-	(*v1.DecideRequest)(nil),      // 31: swarmbox.node.v1.DecideRequest
-	(*v1.AdoptRequest)(nil),       // 32: swarmbox.node.v1.AdoptRequest
-	(*v1.CommitRequest)(nil),      // 33: swarmbox.node.v1.CommitRequest
-	(*v1.CancelRunRequest)(nil),   // 34: swarmbox.node.v1.CancelRunRequest
-	(*v1.Binding)(nil),            // 35: swarmbox.node.v1.Binding
-	(*v1.IndexFile)(nil),          // 36: swarmbox.node.v1.IndexFile
-	(*v1.Damage)(nil),             // 37: swarmbox.node.v1.Damage
-	(*v1.ReindexRequest)(nil),     // 38: swarmbox.node.v1.ReindexRequest
-	(*v1.PublishRequest)(nil),     // 39: swarmbox.node.v1.PublishRequest
-	(*v1.Seat)(nil),               // 40: swarmbox.node.v1.Seat
-	(*v11.Counts)(nil),            // 41: swarmbox.v1.Counts
-	(*v1.Panel)(nil),              // 42: swarmbox.node.v1.Panel
-	(*v1.Segment)(nil),            // 43: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),         // 44: swarmbox.node.v1.WorkerInfo
-	(*v1.SeqSet)(nil),             // 45: swarmbox.node.v1.SeqSet
+	(*ReplicaZone)(nil),           // 4: swarmbox.ledger.v1.ReplicaZone
+	(*Retentions)(nil),            // 5: swarmbox.ledger.v1.Retentions
+	(*Retain)(nil),                // 6: swarmbox.ledger.v1.Retain
+	(*Publish)(nil),               // 7: swarmbox.ledger.v1.Publish
+	(*Verdict)(nil),               // 8: swarmbox.ledger.v1.Verdict
+	(*Silence)(nil),               // 9: swarmbox.ledger.v1.Silence
+	(*Unasked)(nil),               // 10: swarmbox.ledger.v1.Unasked
+	(*Reseat)(nil),                // 11: swarmbox.ledger.v1.Reseat
+	(*Expire)(nil),                // 12: swarmbox.ledger.v1.Expire
+	(*Checkpoint)(nil),            // 13: swarmbox.ledger.v1.Checkpoint
+	(*Header)(nil),                // 14: swarmbox.ledger.v1.Header
+	(*Recovery)(nil),              // 15: swarmbox.ledger.v1.Recovery
+	(*Expiry)(nil),                // 16: swarmbox.ledger.v1.Expiry
+	(*FirstEntry)(nil),            // 17: swarmbox.ledger.v1.FirstEntry
+	(*Era)(nil),                   // 18: swarmbox.ledger.v1.Era
+	(*Mark)(nil),                  // 19: swarmbox.ledger.v1.Mark
+	(*Cancel)(nil),                // 20: swarmbox.ledger.v1.Cancel
+	(*StoredSegment)(nil),         // 21: swarmbox.ledger.v1.StoredSegment
+	(*Incarnation)(nil),           // 22: swarmbox.ledger.v1.Incarnation
+	(*Arrival)(nil),               // 23: swarmbox.ledger.v1.Arrival
+	(*Labels)(nil),                // 24: swarmbox.ledger.v1.Labels
+	(*IncarnationCheckpoint)(nil), // 25: swarmbox.ledger.v1.IncarnationCheckpoint
+	(*Adoption)(nil),              // 26: swarmbox.ledger.v1.Adoption
+	(*Run)(nil),                   // 27: swarmbox.ledger.v1.Run
+	nil,                           // 28: swarmbox.ledger.v1.Labels.LabelsEntry
+	nil,                           // 29: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	(*v1.ClusterMap)(nil),         // 30: swarmbox.node.v1.ClusterMap
+	(*v1.JoinRequest)(nil),        // 31: swarmbox.node.v1.JoinRequest
+	(*v1.DecideRequest)(nil),      // 32: swarmbox.node.v1.DecideRequest
+	(*v1.AdoptRequest)(nil),       // 33: swarmbox.node.v1.AdoptRequest
+	(*v1.CommitRequest)(nil),      // 34: swarmbox.node.v1.CommitRequest
+	(*v1.CancelRunRequest)(nil),   // 35: swarmbox.node.v1.CancelRunRequest
+	(*v1.Binding)(nil),            // 36: swarmbox.node.v1.Binding
+	(*v1.IndexFile)(nil),          // 37: swarmbox.node.v1.IndexFile
+	(*v1.Damage)(nil),             // 38: swarmbox.node.v1.Damage
+	(*v1.ReindexRequest)(nil),     // 39: swarmbox.node.v1.ReindexRequest
+	(*v1.PublishRequest)(nil),     // 40: swarmbox.node.v1.PublishRequest
+	(*v1.Seat)(nil),               // 41: swarmbox.node.v1.Seat
+	(*v11.Counts)(nil),            // 42: swarmbox.v1.Counts
+	(*v1.Panel)(nil),              // 43: swarmbox.node.v1.Panel
+	(*v1.Segment)(nil),            // 44: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),         // 45: swarmbox.node.v1.WorkerInfo
+	(*v1.SeqSet)(nil),             // 46: swarmbox.node.v1.SeqSet
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
 	2,  // 1: swarmbox.ledger.v1.Command.founding:type_name -> swarmbox.ledger.v1.Founding
-	29, // 2: swarmbox.ledger.v1.Command.map:type_name -> swarmbox.node.v1.ClusterMap
-	5,  // 3: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
-	3,  // 4: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
-	30, // 5: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
-	6,  // 6: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
-	7,  // 7: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
-	10, // 8: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
-	31, // 9: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
-	32, // 10: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
-	33, // 11: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
-	34, // 12: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
-	35, // 13: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
-	11, // 14: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
-	36, // 15: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
-	37, // 16: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
-	8,  // 17: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
-	38, // 18: swarmbox.ledger.v1.Command.partly_reindexed:type_name -> swarmbox.node.v1.ReindexRequest
-	5,  // 19: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
-	4,  // 20: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
-	4,  // 21: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
-	39, // 22: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	9,  // 23: swarmbox.ledger.v1.Silence.unasked:type_name -> swarmbox.ledger.v1.Unasked
-	40, // 24: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
-	13, // 25: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
-	24, // 26: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
-	26, // 27: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	35, // 28: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
-	29, // 29: swarmbox.ledger.v1.Header.map:type_name -> swarmbox.node.v1.ClusterMap
-	4,  // 30: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
-	16, // 31: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
-	17, // 32: swarmbox.ledger.v1.Header.eras:type_name -> swarmbox.ledger.v1.Era
-	41, // 33: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	42, // 34: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
-	42, // 35: swarmbox.ledger.v1.Header.noted_panel:type_name -> swarmbox.node.v1.Panel
-	19, // 36: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
-	20, // 37: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	43, // 38: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
-	36, // 39: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	18, // 40: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	15, // 41: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
-	14, // 42: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
-	43, // 43: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
-	42, // 44: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
-	34, // 45: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	43, // 46: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	44, // 47: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	39, // 48: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	22, // 49: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	45, // 50: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
-	45, // 51: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	45, // 52: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
-	45, // 53: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	45, // 54: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
-	45, // 55: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
-	45, // 56: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
-	45, // 57: swarmbox.ledger.v1.Incarnation.unstored:type_name -> swarmbox.node.v1.SeqSet
-	45, // 58: swarmbox.ledger.v1.Incarnation.losses_read:type_name -> swarmbox.node.v1.SeqSet
-	45, // 59: swarmbox.ledger.v1.Incarnation.withheld:type_name -> swarmbox.node.v1.SeqSet
-	42, // 60: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
-	27, // 61: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	21, // 62: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	28, // 63: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	25, // 64: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	41, // 65: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	30, // 2: swarmbox.ledger.v1.Command.map:type_name -> swarmbox.node.v1.ClusterMap
+	6,  // 3: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
+	4,  // 4: swarmbox.ledger.v1.Command.replica_zone:type_name -> swarmbox.ledger.v1.ReplicaZone
+	3,  // 5: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
+	31, // 6: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
+	7,  // 7: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
+	8,  // 8: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
+	11, // 9: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
+	32, // 10: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
+	33, // 11: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
+	34, // 12: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
+	35, // 13: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
+	36, // 14: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
+	12, // 15: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
+	37, // 16: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
+	38, // 17: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
+	9,  // 18: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
+	39, // 19: swarmbox.ledger.v1.Command.partly_reindexed:type_name -> swarmbox.node.v1.ReindexRequest
+	6,  // 20: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
+	5,  // 21: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
+	5,  // 22: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
+	40, // 23: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	10, // 24: swarmbox.ledger.v1.Silence.unasked:type_name -> swarmbox.ledger.v1.Unasked
+	41, // 25: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	14, // 26: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
+	25, // 27: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
+	27, // 28: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
+	36, // 29: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	30, // 30: swarmbox.ledger.v1.Header.map:type_name -> swarmbox.node.v1.ClusterMap
+	5,  // 31: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
+	17, // 32: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
+	18, // 33: swarmbox.ledger.v1.Header.eras:type_name -> swarmbox.ledger.v1.Era
+	42, // 34: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	43, // 35: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	43, // 36: swarmbox.ledger.v1.Header.noted_panel:type_name -> swarmbox.node.v1.Panel
+	20, // 37: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
+	21, // 38: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	44, // 39: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
+	37, // 40: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	19, // 41: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	16, // 42: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
+	15, // 43: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
+	44, // 44: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
+	43, // 45: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
+	35, // 46: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	44, // 47: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	45, // 48: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	40, // 49: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	23, // 50: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	46, // 51: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
+	46, // 52: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	46, // 53: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
+	46, // 54: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	46, // 55: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
+	46, // 56: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
+	46, // 57: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
+	46, // 58: swarmbox.ledger.v1.Incarnation.unstored:type_name -> swarmbox.node.v1.SeqSet
+	46, // 59: swarmbox.ledger.v1.Incarnation.losses_read:type_name -> swarmbox.node.v1.SeqSet
+	46, // 60: swarmbox.ledger.v1.Incarnation.withheld:type_name -> swarmbox.node.v1.SeqSet
+	43, // 61: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
+	28, // 62: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	22, // 63: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	29, // 64: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	26, // 65: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	42, // 66: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
@@ -3206,15 +3281,15 @@ func file_ledger_v1_ledger_proto_init() {
 	if File_ledger_v1_ledger_proto != nil {
 		return
 	}
-	file_ledger_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
-	file_ledger_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
+	file_ledger_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
+	file_ledger_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_v1_ledger_proto_rawDesc), len(file_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

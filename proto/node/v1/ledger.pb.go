@@ -90,6 +90,7 @@ type WorkerInfo struct {
 	// Random for each run of the process.
 	Boot             uint64        `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`
 	Host             string        `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
+	Zone             string        `protobuf:"bytes,640,opt,name=zone,proto3" json:"zone,omitempty"`
 	Capacity         *v1.Resources `protobuf:"bytes,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	Roots            []string      `protobuf:"bytes,6,rep,name=roots,proto3" json:"roots,omitempty"`
 	PreferredWitness bool          `protobuf:"varint,7,opt,name=preferred_witness,json=preferredWitness,proto3" json:"preferred_witness,omitempty"`
@@ -165,6 +166,13 @@ func (x *WorkerInfo) GetBoot() uint64 {
 func (x *WorkerInfo) GetHost() string {
 	if x != nil {
 		return x.Host
+	}
+	return ""
+}
+
+func (x *WorkerInfo) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -536,7 +544,9 @@ type PublishRequest struct {
 	// The large shapes that it has lately been offered, whether or not they fitted.
 	Wanted []*v1.Resources `protobuf:"bytes,16,rep,name=wanted,proto3" json:"wanted,omitempty"`
 	// It has yet to hand in some results or losses of its earlier incarnations.
-	EarlierNews   bool `protobuf:"varint,60,opt,name=earlier_news,json=earlierNews,proto3" json:"earlier_news,omitempty"`
+	EarlierNews bool `protobuf:"varint,60,opt,name=earlier_news,json=earlierNews,proto3" json:"earlier_news,omitempty"`
+	// How long its oldest result has waited to be stored, rounded down.
+	SpoolAgeS     uint32 `protobuf:"varint,640,opt,name=spool_age_s,json=spoolAgeS,proto3" json:"spool_age_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +775,13 @@ func (x *PublishRequest) GetEarlierNews() bool {
 		return x.EarlierNews
 	}
 	return false
+}
+
+func (x *PublishRequest) GetSpoolAgeS() uint32 {
+	if x != nil {
+		return x.SpoolAgeS
+	}
+	return 0
 }
 
 type PublishResponse struct {
@@ -1016,8 +1033,13 @@ type Digest struct {
 	SteadyMs int64 `protobuf:"varint,180,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
 	// The number that the next worker to join will get.
 	NextIncarnation uint32 `protobuf:"varint,181,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in Fleet.Cell.
+	ZoneRisk      string `protobuf:"bytes,640,opt,name=zone_risk,json=zoneRisk,proto3" json:"zone_risk,omitempty"`
+	LeastLeaseMs  int64  `protobuf:"varint,641,opt,name=least_lease_ms,json=leastLeaseMs,proto3" json:"least_lease_ms,omitempty"`
+	BacklogAgeS   int64  `protobuf:"varint,642,opt,name=backlog_age_s,json=backlogAgeS,proto3" json:"backlog_age_s,omitempty"`
+	Draining      uint32 `protobuf:"varint,643,opt,name=draining,proto3" json:"draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Digest) Reset() {
@@ -1165,6 +1187,34 @@ func (x *Digest) GetSteadyMs() int64 {
 func (x *Digest) GetNextIncarnation() uint32 {
 	if x != nil {
 		return x.NextIncarnation
+	}
+	return 0
+}
+
+func (x *Digest) GetZoneRisk() string {
+	if x != nil {
+		return x.ZoneRisk
+	}
+	return ""
+}
+
+func (x *Digest) GetLeastLeaseMs() int64 {
+	if x != nil {
+		return x.LeastLeaseMs
+	}
+	return 0
+}
+
+func (x *Digest) GetBacklogAgeS() int64 {
+	if x != nil {
+		return x.BacklogAgeS
+	}
+	return 0
+}
+
+func (x *Digest) GetDraining() uint32 {
+	if x != nil {
+		return x.Draining
 	}
 	return 0
 }
@@ -2124,6 +2174,7 @@ func (x *Damage) GetSound() []*ID {
 
 type AnnounceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
+	Zone    string                 `protobuf:"bytes,640,opt,name=zone,proto3" json:"zone,omitempty"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// While the ledger has no cell ID: those that the collector's store has for this cell.
 	StoredCellIds []string `protobuf:"bytes,50,rep,name=stored_cell_ids,json=storedCellIds,proto3" json:"stored_cell_ids,omitempty"`
@@ -2172,6 +2223,13 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
 	return file_node_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *AnnounceRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 func (x *AnnounceRequest) GetAddress() string {
@@ -3264,13 +3322,14 @@ var File_node_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_node_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x14node/v1/ledger.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x17node/v1/collector.proto\x1a\x14node/v1/common.proto\x1a\x11node/v1/map.proto\x1a\x15node/v1/witness.proto\"\xea\x03\n" +
+	"\x14node/v1/ledger.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x17node/v1/collector.proto\x1a\x14node/v1/common.proto\x1a\x11node/v1/map.proto\x1a\x15node/v1/witness.proto\"\xff\x03\n" +
 	"\n" +
 	"WorkerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04boot\x18\x03 \x01(\x06R\x04boot\x12\x12\n" +
-	"\x04host\x18\x04 \x01(\tR\x04host\x122\n" +
+	"\x04host\x18\x04 \x01(\tR\x04host\x12\x13\n" +
+	"\x04zone\x18\x80\x05 \x01(\tR\x04zone\x122\n" +
 	"\bcapacity\x18\x05 \x01(\v2\x16.swarmbox.v1.ResourcesR\bcapacity\x12\x14\n" +
 	"\x05roots\x18\x06 \x03(\tR\x05roots\x12+\n" +
 	"\x11preferred_witness\x18\a \x01(\bR\x10preferredWitness\x12\x18\n" +
@@ -3305,7 +3364,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x18\n" +
 	"\acancels\x18\x02 \x01(\x04R\acancels\x12-\n" +
 	"\x05panel\x18\x03 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1b\n" +
-	"\tfirst_seq\x18\x04 \x01(\x04R\bfirstSeq\"\xac\a\n" +
+	"\tfirst_seq\x18\x04 \x01(\x04R\bfirstSeq\"\xcd\a\n" +
 	"\x0ePublishRequest\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
@@ -3338,7 +3397,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\acancels\x18\x0e \x01(\x04R\acancels\x12!\n" +
 	"\fkilling_runs\x18\x16 \x03(\aR\vkillingRuns\x12.\n" +
 	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wanted\x12!\n" +
-	"\fearlier_news\x18< \x01(\bR\vearlierNewsJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\x9f\x04\n" +
+	"\fearlier_news\x18< \x01(\bR\vearlierNews\x12\x1f\n" +
+	"\vspool_age_s\x18\x80\x05 \x01(\rR\tspoolAgeSJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\x9f\x04\n" +
 	"\x0fPublishResponse\x12$\n" +
 	"\rfeature_level\x18\xb8\x03 \x01(\rR\ffeatureLevel\x12\x1b\n" +
 	"\bsuspects\x18\xb9\x03 \x03(\rR\bsuspects\x12\x18\n" +
@@ -3360,7 +3420,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x10changes_deferred\x18\x10 \x01(\bR\x0fchangesDeferred\x12!\n" +
 	"\fmore_cancels\x18F \x01(\bR\vmoreCancels\x12\x1c\n" +
 	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\"\x1a\n" +
-	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xe5\x06\n" +
+	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xec\a\n" +
 	"\x06Digest\x124\n" +
 	"\x06joined\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06joined\x12\x12\n" +
 	"\x04left\x18\x02 \x03(\rR\x04left\x125\n" +
@@ -3384,7 +3444,11 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\vkey_trouble\x18P \x01(\tR\n" +
 	"keyTrouble\x12\x1c\n" +
 	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\x12*\n" +
-	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\x1a6\n" +
+	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\x12\x1c\n" +
+	"\tzone_risk\x18\x80\x05 \x01(\tR\bzoneRisk\x12%\n" +
+	"\x0eleast_lease_ms\x18\x81\x05 \x01(\x03R\fleastLeaseMs\x12#\n" +
+	"\rbacklog_age_s\x18\x82\x05 \x01(\x03R\vbacklogAgeS\x12\x1b\n" +
+	"\bdraining\x18\x83\x05 \x01(\rR\bdraining\x1a6\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04unit\x18\x01 \x01(\x03R\x04unit\x12\x18\n" +
 	"\aamounts\x18\x02 \x03(\rR\aamounts\x1aN\n" +
@@ -3464,8 +3528,9 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"doneInPart\"\\\n" +
 	"\x06Damage\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\x12*\n" +
-	"\x05sound\x18F \x03(\v2\x14.swarmbox.node.v1.IDR\x05sound\"\x97\x03\n" +
-	"\x0fAnnounceRequest\x12\x18\n" +
+	"\x05sound\x18F \x03(\v2\x14.swarmbox.node.v1.IDR\x05sound\"\xac\x03\n" +
+	"\x0fAnnounceRequest\x12\x13\n" +
+	"\x04zone\x18\x80\x05 \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12&\n" +
 	"\x0fstored_cell_ids\x182 \x03(\tR\rstoredCellIds\x12\x1a\n" +
 	"\breceipts\x183 \x03(\fR\breceipts\x12)\n" +

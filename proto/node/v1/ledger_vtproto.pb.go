@@ -32,6 +32,7 @@ func (m *WorkerInfo) CloneVT() *WorkerInfo {
 	r.Address = m.Address
 	r.Boot = m.Boot
 	r.Host = m.Host
+	r.Zone = m.Zone
 	r.PreferredWitness = m.PreferredWitness
 	r.Runtime = m.Runtime
 	r.Incarnation = m.Incarnation
@@ -161,6 +162,7 @@ func (m *PublishRequest) CloneVT() *PublishRequest {
 	r.HandedOverEpoch = m.HandedOverEpoch
 	r.Cancels = m.Cancels
 	r.EarlierNews = m.EarlierNews
+	r.SpoolAgeS = m.SpoolAgeS
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -339,6 +341,10 @@ func (m *Digest) CloneVT() *Digest {
 	r.KeyTrouble = m.KeyTrouble
 	r.SteadyMs = m.SteadyMs
 	r.NextIncarnation = m.NextIncarnation
+	r.ZoneRisk = m.ZoneRisk
+	r.LeastLeaseMs = m.LeastLeaseMs
+	r.BacklogAgeS = m.BacklogAgeS
+	r.Draining = m.Draining
 	if rhs := m.Joined; rhs != nil {
 		tmpContainer := make([]*WorkerInfo, len(rhs))
 		for k, v := range rhs {
@@ -769,6 +775,7 @@ func (m *AnnounceRequest) CloneVT() *AnnounceRequest {
 		return (*AnnounceRequest)(nil)
 	}
 	r := new(AnnounceRequest)
+	r.Zone = m.Zone
 	r.Address = m.Address
 	r.ListedUnder = m.ListedUnder
 	r.StoreReceiptRead = m.StoreReceiptRead
@@ -1122,6 +1129,15 @@ func (m *WorkerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Zone) > 0 {
+		i -= len(m.Zone)
+		copy(dAtA[i:], m.Zone)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Zone)))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x82
 	}
 	if len(m.Certificate) > 0 {
 		i -= len(m.Certificate)
@@ -1536,6 +1552,13 @@ func (m *PublishRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SpoolAgeS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpoolAgeS))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.SentNs) > 0 {
 		for iNdEx := len(m.SentNs) - 1; iNdEx >= 0; iNdEx-- {
@@ -2177,6 +2200,36 @@ func (m *Digest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Draining != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Draining))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.BacklogAgeS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogAgeS))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.LeastLeaseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastLeaseMs))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.ZoneRisk) > 0 {
+		i -= len(m.ZoneRisk)
+		copy(dAtA[i:], m.ZoneRisk)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ZoneRisk)))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.Map != nil {
 		size, err := m.Map.MarshalToSizedBufferVT(dAtA[:i])
@@ -3389,6 +3442,15 @@ func (m *AnnounceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Zone) > 0 {
+		i -= len(m.Zone)
+		copy(dAtA[i:], m.Zone)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Zone)))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.FormerCellId) > 0 {
 		i -= len(m.FormerCellId)
 		copy(dAtA[i:], m.FormerCellId)
@@ -4436,6 +4498,10 @@ func (m *WorkerInfo) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.Zone)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4638,6 +4704,9 @@ func (m *PublishRequest) SizeVT() (n int) {
 	}
 	if len(m.SentNs) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SentNs)*4)) + len(m.SentNs)*4
+	}
+	if m.SpoolAgeS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpoolAgeS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4856,6 +4925,19 @@ func (m *Digest) SizeVT() (n int) {
 	if m.Map != nil {
 		l = m.Map.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ZoneRisk)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LeastLeaseMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeastLeaseMs))
+	}
+	if m.BacklogAgeS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BacklogAgeS))
+	}
+	if m.Draining != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Draining))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5266,6 +5348,10 @@ func (m *AnnounceRequest) SizeVT() (n int) {
 		n += 3
 	}
 	l = len(m.FormerCellId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Zone)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -6034,6 +6120,38 @@ func (m *WorkerInfo) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Certificate = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 640:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Zone = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -7434,6 +7552,25 @@ func (m *PublishRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SentNs", wireType)
+			}
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpoolAgeS", wireType)
+			}
+			m.SpoolAgeS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpoolAgeS |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -8877,6 +9014,95 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 640:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZoneRisk", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ZoneRisk = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 641:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastLeaseMs", wireType)
+			}
+			m.LeastLeaseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastLeaseMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 642:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogAgeS", wireType)
+			}
+			m.BacklogAgeS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogAgeS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 643:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Draining", wireType)
+			}
+			m.Draining = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Draining |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11293,6 +11519,38 @@ func (m *AnnounceRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FormerCellId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 640:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Zone = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -13952,6 +14210,42 @@ func (m *WorkerInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Certificate = stringValue
 			iNdEx = postIndex
+		case 640:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Zone = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15351,6 +15645,25 @@ func (m *PublishRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SentNs", wireType)
+			}
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpoolAgeS", wireType)
+			}
+			m.SpoolAgeS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpoolAgeS |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -16815,6 +17128,99 @@ func (m *Digest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 640:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZoneRisk", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ZoneRisk = stringValue
+			iNdEx = postIndex
+		case 641:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastLeaseMs", wireType)
+			}
+			m.LeastLeaseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastLeaseMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 642:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogAgeS", wireType)
+			}
+			m.BacklogAgeS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogAgeS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 643:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Draining", wireType)
+			}
+			m.Draining = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Draining |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19266,6 +19672,42 @@ func (m *AnnounceRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.FormerCellId = stringValue
+			iNdEx = postIndex
+		case 640:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Zone = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -59,6 +59,8 @@ image: {{ required "set image to where you pushed the image of `make image`" .ro
 env:
   - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
   - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+  # Kubernetes 1.35 copies this label from the node. Without it, the zone is empty.
+  - {name: SWARMBOX_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
   {{- if eq .role "ledger" }}
   - {name: POD_INDEX, valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}}
   {{- else if eq .role "worker" }}
@@ -100,9 +102,16 @@ args:
 {{- end }}
 {{- end }}
 
-{{/* Puts a group's pods on different machines, where there are enough. */}}
+{{/* Puts a group's pods in different zones and on different machines, where there are enough. */}}
 {{- define "swarmbox.spread" -}}
 topologySpreadConstraints:
+  {{- with .root.Values.zoneSpread }}
+  - maxSkew: 1
+    topologyKey: topology.kubernetes.io/zone
+    whenUnsatisfiable: {{ if eq $.role "ledger" }}{{ . }}{{ else }}ScheduleAnyway{{ end }}
+    labelSelector:
+      matchLabels: {swarmbox/group: {{ $.name }}}
+  {{- end }}
   - maxSkew: 1
     topologyKey: kubernetes.io/hostname
     whenUnsatisfiable: ScheduleAnyway

@@ -19,6 +19,7 @@ spec:
       labels: {{- include "swarmbox.labels" $group | nindent 8 }}
     spec:
       {{- include "swarmbox.pod" $group | nindent 6 }}
+      {{- include "swarmbox.spread" $group | nindent 6 }}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:

@@ -20,6 +20,7 @@ spec:
     spec:
       {{- include "swarmbox.pod" $group | nindent 6 }}
       terminationGracePeriodSeconds: {{ add $worker.drainSeconds 30 }}
+      {{- include "swarmbox.spread" $group | nindent 6 }}
       # Workers in two containers of one machine would give their sandboxes the same uids.
       affinity:
         podAntiAffinity:

@@ -80,7 +80,7 @@ func (r *Rig) enterHost(n *cluster.Node, cmd *exec.Cmd) error {
 
 func (r *Rig) listTargets() {
 	for _, n := range r.Nodes {
-		t := &target{name: n.Name, role: string(n.Role), cell: n.Cell, address: n.Address, process: n, host: r.hosts[n.Name]}
+		t := &target{name: n.Name, role: string(n.Role), cell: n.Cell, zone: r.ZoneOf(n), address: n.Address, process: n, host: r.hosts[n.Name]}
 		if n.Role == cluster.Ledger {
 			t.role = workload.State
 		}

@@ -30,7 +30,7 @@ type process interface {
 // A target is a node or the store, which may be a directory with no process.
 type target struct {
 	name, role, address string
-	cell                int
+	cell, zone          int
 	process             process
 	host                netip.Addr
 	// dir is empty for a node that keeps nothing on disk.

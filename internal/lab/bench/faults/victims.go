@@ -38,7 +38,8 @@ func (r *Rig) candidates(f workload.Fault) (fit []*target) {
 	for _, t := range r.targets {
 		hasRole := t.role == f.Role || f.Role == workload.All && t.role != workload.Store
 		inCell := f.Cell == nil || *f.Cell == t.cell && t.role != workload.Scheduler
-		if hasRole && inCell && (len(f.Names) == 0 || slices.Contains(f.Names, t.name)) {
+		inZone := f.Zone == nil || *f.Zone == t.zone
+		if hasRole && inCell && inZone && (len(f.Names) == 0 || slices.Contains(f.Names, t.name)) {
 			fit = append(fit, t)
 		}
 	}

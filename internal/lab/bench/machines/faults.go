@@ -37,7 +37,8 @@ func (m *machine) victims(i int) (names []string, nodes []*cluster.Node) {
 	f := m.Workload.Faults[i]
 	candidates := m.where(func(n place) bool {
 		hasRole := f.Role == string(n.role) || f.Role == workload.All || f.Role == workload.State && n.role == cluster.Ledger
-		return hasRole && (f.Among == "" || n.witness()) && (f.Cell == nil || *f.Cell == n.cell && n.role != cluster.Scheduler)
+		inZone := f.Zone == nil || *f.Zone == n.machine%m.Workload.Fleet.Zones
+		return hasRole && inZone && (f.Among == "" || n.witness()) && (f.Cell == nil || *f.Cell == n.cell && n.role != cluster.Scheduler)
 	})
 	for _, n := range workload.Draw(m.Workload.Seed, i, f, candidates) {
 		if n.machine == m.Number {

@@ -54,6 +54,9 @@ func newPlan(l *Layout, w *workload.Workload, hosts []string) (*plan, error) {
 	counts := map[kind]int{}
 	add := func(role cluster.Role, machine, cell int, flags ...string) place {
 		n := place{role, machine, counts[kind{role, machine}], cell, slices.Concat(flags, l.Flags[role])}
+		if w.Fleet.Zones > 0 {
+			n.flags = append(n.flags, fmt.Sprint("--zone=", machine%w.Fleet.Zones))
+		}
 		counts[kind{role, machine}]++
 		p.nodes = append(p.nodes, n)
 		return n

@@ -11,6 +11,8 @@ const (
 	servingFraction = 0.95
 	// An offer has this long to start, so a fault that comes sooner can make it miss.
 	inFlightS = 1
+	// Faults that begin within this long leave no whole second between them, and have one recovery.
+	togetherS = inFlightS + 2
 )
 
 // holdToExpectations applies the workload's limits that the checker does not.
@@ -28,6 +30,9 @@ func (r *Report) holdToExpectations() {
 		if limit := expect.ServingWithinS; limit != nil && !r.outlasted(f) && (f.ServingAfterS == nil || *f.ServingAfterS > *limit) {
 			r.fail(runnerRule, fmt.Sprintf("the cluster was not serving within %g s of the end of %s at %.1f s", *limit, f.Do, *f.UntilS))
 		}
+		if limit := expect.RecoversWithinS; limit != nil && (f.RecoveredAfterS == nil || *f.RecoveredAfterS > *limit) {
+			r.fail(runnerRule, fmt.Sprintf("the cluster was not serving within %g s of the start of %s at %.1f s", *limit, f.Do, f.FromS))
+		}
 	}
 }
 
@@ -38,23 +43,29 @@ func (r *Report) outlasted(f Fault) bool {
 	})
 }
 
-// addRecoveries sets each fault's ServingAfterS.
+// addRecoveries sets each fault's ServingAfterS and RecoveredAfterS.
 func (r *Report) addRecoveries() {
 	for i, f := range r.Faults {
-		if r.outlasted(f) {
-			continue
-		}
-		calmUntil := min(r.Workload.Length().Seconds(), float64(len(r.Seconds)))
-		for _, next := range r.Faults {
-			if next.FromS > *f.UntilS {
-				calmUntil = min(calmUntil, next.FromS-inFlightS)
-			}
-		}
-		// Walk back from the end of the calm, so that a relapse counts too.
-		for second := int(calmUntil) - 1; second >= int(math.Floor(*f.UntilS)) && r.serving(second); second-- {
-			r.Faults[i].ServingAfterS = new(rounded(max(0, float64(second)-*f.UntilS)))
+		r.Faults[i].RecoveredAfterS = r.servingAfter(f.FromS, f.FromS+togetherS)
+		if !r.outlasted(f) {
+			r.Faults[i].ServingAfterS = r.servingAfter(*f.UntilS, *f.UntilS)
 		}
 	}
+}
+
+// servingAfter returns how long after fromS the cluster began to serve in every second, up to the first fault after calmFromS.
+func (r *Report) servingAfter(fromS, calmFromS float64) (afterS *float64) {
+	calmUntil := min(r.Workload.Length().Seconds(), float64(len(r.Seconds)))
+	for _, next := range r.Faults {
+		if next.FromS > calmFromS {
+			calmUntil = min(calmUntil, next.FromS-inFlightS)
+		}
+	}
+	// Walk back from the end of the calm, so that a relapse counts too.
+	for second := int(calmUntil) - 1; second >= int(math.Floor(fromS)) && r.serving(second); second-- {
+		afterS = new(rounded(max(0, float64(second)-fromS)))
+	}
+	return afterS
 }
 
 func (r *Report) serving(second int) bool {

@@ -41,3 +41,11 @@ func TestARuleWithNoCasesFails(t *testing.T) {
 	require.Empty(t, judged("++", workload.Expect{Exercises: []string{"P8.fence"}}).Violations)
 	require.Len(t, judged("++", workload.Expect{Exercises: []string{"P9.lost-in-time"}}).Violations, 1)
 }
+
+func TestRecoveryIsCountedFromAFaultsStartThoughItNeverEnds(t *testing.T) {
+	for seconds, want := range map[string]*float64{"++++++--++": new(2.0), "++++++-+-+": new(3.0), "++++++-++-": nil} {
+		r := judged(seconds, workload.Expect{RecoversWithinS: new(2.0)}, Fault{FromS: 6})
+		require.Equal(t, want, r.Faults[1].RecoveredAfterS, seconds)
+		require.Equal(t, want == nil || *want > 2, len(r.Violations) > 0, seconds)
+	}
+}

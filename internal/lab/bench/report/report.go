@@ -76,6 +76,8 @@ type Fault struct {
 	// ServingAfterS is how long after its end the cluster served again. It is nil if it did not
 	// before the next fault or the end of the load, or if another fault outlasted this one.
 	ServingAfterS *float64 `json:"serving_after_s"`
+	// RecoveredAfterS is the same from its start, whether or not it ended.
+	RecoveredAfterS *float64 `json:"recovered_after_s"`
 }
 
 // New needs the findings of every shard of the check, and the notes of every process of the run.

@@ -25,6 +25,8 @@ type Fault struct {
 	// Among and Cell, if set, narrow the nodes that victims are drawn from.
 	Among string `json:"among,omitempty"`
 	Cell  *int   `json:"cell,omitempty"`
+	// Zone does too, and by itself means all that are in it.
+	Zone *int `json:"zone,omitempty"`
 }
 
 // What a fault does.
@@ -124,6 +126,9 @@ func Draw[T any](seed uint64, i int, f Fault, candidates []T) []T {
 	rand.New(rand.NewPCG(seed, ^uint64(i))).Shuffle(len(candidates), func(a, b int) {
 		candidates[a], candidates[b] = candidates[b], candidates[a]
 	})
+	if f.Zone != nil && f.Count == 0 && f.Fraction == 0 {
+		return candidates
+	}
 	count := max(1, f.Count, len(f.Names), int(math.Round(f.Fraction*float64(len(candidates)))))
 	return candidates[:min(count, len(candidates))]
 }

@@ -53,6 +53,8 @@ func (w *Workload) Validate() error {
 	for i, fault := range w.Faults {
 		p.fault(fmt.Sprintf("faults[%d]", i), fault)
 		p.need(fault.AtS.Duration() <= w.Length(), "faults[%d].at_s is after the last phase", i)
+		p.need(fault.Zone == nil || *fault.Zone >= 0 && *fault.Zone < w.Fleet.Zones && fault.Role != Store,
+			"faults[%d].zone must be from 0 and below fleet.zones, and the store has none", i)
 	}
 	p.expect(w.Expect)
 	return errors.Join(p...)
@@ -61,6 +63,7 @@ func (w *Workload) Validate() error {
 func (p *problems) fleet(f Fleet) {
 	p.need(f.Schedulers > 0, "fleet.schedulers must be at least 1")
 	p.need(f.Cells >= 0, "fleet.cells must not be negative")
+	p.need(f.Zones >= 0, "fleet.zones must not be negative")
 	p.need(f.LedgersPerCell == 0 || f.LedgersPerCell == 3 || f.LedgersPerCell == 5, "fleet.ledgers_per_cell must be 3 or 5")
 	for _, kept := range []Seconds{f.RetentionS, f.ResultRetentionS} {
 		p.need(kept == 0 || kept >= 1 && kept <= maxSeconds, "fleet: a retention must be from a second to a week")
@@ -169,7 +172,7 @@ func (p *problems) fault(field string, f Fault) {
 }
 
 func (p *problems) expect(e Expect) {
-	for _, limit := range []*float64{e.AcceptP99Ms, e.RunningP99Ms, e.RefuseP99Ms, e.ResultP99Ms, e.ExecP99Ms, e.MaxAttempts, e.MaxLost, e.ServingWithinS} {
+	for _, limit := range []*float64{e.AcceptP99Ms, e.RunningP99Ms, e.RefuseP99Ms, e.ResultP99Ms, e.ExecP99Ms, e.MaxAttempts, e.MaxLost, e.ServingWithinS, e.RecoversWithinS} {
 		p.need(limit == nil || *limit >= 0, "expect: a limit must not be negative")
 	}
 	for _, limit := range []*float64{e.MinAcceptedFraction, e.MinShapeFraction, e.WorstSecondFraction} {

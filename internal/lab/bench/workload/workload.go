@@ -62,6 +62,8 @@ type Fleet struct {
 	Workers    []Workers `json:"workers"`
 	// Cells, if zero, follows from the workers and the rate.
 	Cells int `json:"cells,omitempty"`
+	// Zones, if set, is how many the nodes of each role are dealt over.
+	Zones int `json:"zones,omitempty"`
 	// LedgersPerCell is 3, the default, or 5.
 	LedgersPerCell int `json:"ledgers_per_cell,omitempty"`
 	// RetentionS and ResultRetentionS are the ledgers' flags of those names. Zero is their default.
@@ -184,6 +186,8 @@ type Expect struct {
 	MaxLost             *float64 `json:"max_lost,omitempty"`
 	// ServingWithinS limits the time from the end of each fault until the cluster serves again.
 	ServingWithinS *float64 `json:"serving_within_s,omitempty"`
+	// RecoversWithinS limits the time from the start of each fault until it does.
+	RecoversWithinS *float64 `json:"recovers_within_s,omitempty"`
 	// Exercises names rules of the checker that must have had cases, so that a run cannot pass
 	// because nothing happened.
 	Exercises []string `json:"exercises,omitempty"`

@@ -771,7 +771,7 @@ class GetFleetRequest(_message.Message):
 class Fleet(_message.Message):
     __slots__ = ("cells", "workers")
     class Worker(_message.Message):
-        __slots__ = ("name", "cell", "address", "capacity", "free", "roots", "witness", "runtime", "pid")
+        __slots__ = ("name", "cell", "address", "capacity", "free", "roots", "witness", "runtime", "pid", "zone")
         NAME_FIELD_NUMBER: _ClassVar[int]
         CELL_FIELD_NUMBER: _ClassVar[int]
         ADDRESS_FIELD_NUMBER: _ClassVar[int]
@@ -781,6 +781,7 @@ class Fleet(_message.Message):
         WITNESS_FIELD_NUMBER: _ClassVar[int]
         RUNTIME_FIELD_NUMBER: _ClassVar[int]
         PID_FIELD_NUMBER: _ClassVar[int]
+        ZONE_FIELD_NUMBER: _ClassVar[int]
         name: str
         cell: int
         address: str
@@ -790,9 +791,10 @@ class Fleet(_message.Message):
         witness: bool
         runtime: str
         pid: int
-        def __init__(self, name: _Optional[str] = ..., cell: _Optional[int] = ..., address: _Optional[str] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., roots: _Optional[_Iterable[str]] = ..., witness: bool = ..., runtime: _Optional[str] = ..., pid: _Optional[int] = ...) -> None: ...
+        zone: str
+        def __init__(self, name: _Optional[str] = ..., cell: _Optional[int] = ..., address: _Optional[str] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., roots: _Optional[_Iterable[str]] = ..., witness: bool = ..., runtime: _Optional[str] = ..., pid: _Optional[int] = ..., zone: _Optional[str] = ...) -> None: ...
     class Cell(_message.Message):
-        __slots__ = ("cell", "reachable", "ledgers", "leader", "collectors", "witnesses", "epoch", "fast_path", "workers", "capacity", "free", "counts", "backlog", "why_unreachable", "key_trouble")
+        __slots__ = ("cell", "reachable", "ledgers", "leader", "collectors", "witnesses", "epoch", "fast_path", "workers", "capacity", "free", "counts", "backlog", "why_unreachable", "key_trouble", "zone_risk", "least_lease_s", "backlog_age_s", "draining")
         CELL_FIELD_NUMBER: _ClassVar[int]
         REACHABLE_FIELD_NUMBER: _ClassVar[int]
         LEDGERS_FIELD_NUMBER: _ClassVar[int]
@@ -808,6 +810,10 @@ class Fleet(_message.Message):
         BACKLOG_FIELD_NUMBER: _ClassVar[int]
         WHY_UNREACHABLE_FIELD_NUMBER: _ClassVar[int]
         KEY_TROUBLE_FIELD_NUMBER: _ClassVar[int]
+        ZONE_RISK_FIELD_NUMBER: _ClassVar[int]
+        LEAST_LEASE_S_FIELD_NUMBER: _ClassVar[int]
+        BACKLOG_AGE_S_FIELD_NUMBER: _ClassVar[int]
+        DRAINING_FIELD_NUMBER: _ClassVar[int]
         cell: int
         reachable: bool
         ledgers: _containers.RepeatedScalarFieldContainer[str]
@@ -823,7 +829,11 @@ class Fleet(_message.Message):
         backlog: int
         why_unreachable: str
         key_trouble: str
-        def __init__(self, cell: _Optional[int] = ..., reachable: bool = ..., ledgers: _Optional[_Iterable[str]] = ..., leader: _Optional[str] = ..., collectors: _Optional[_Iterable[str]] = ..., witnesses: _Optional[_Iterable[str]] = ..., epoch: _Optional[int] = ..., fast_path: bool = ..., workers: _Optional[int] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ..., backlog: _Optional[int] = ..., why_unreachable: _Optional[str] = ..., key_trouble: _Optional[str] = ...) -> None: ...
+        zone_risk: str
+        least_lease_s: float
+        backlog_age_s: float
+        draining: int
+        def __init__(self, cell: _Optional[int] = ..., reachable: bool = ..., ledgers: _Optional[_Iterable[str]] = ..., leader: _Optional[str] = ..., collectors: _Optional[_Iterable[str]] = ..., witnesses: _Optional[_Iterable[str]] = ..., epoch: _Optional[int] = ..., fast_path: bool = ..., workers: _Optional[int] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ..., backlog: _Optional[int] = ..., why_unreachable: _Optional[str] = ..., key_trouble: _Optional[str] = ..., zone_risk: _Optional[str] = ..., least_lease_s: _Optional[float] = ..., backlog_age_s: _Optional[float] = ..., draining: _Optional[int] = ...) -> None: ...
     CELLS_FIELD_NUMBER: _ClassVar[int]
     WORKERS_FIELD_NUMBER: _ClassVar[int]
     cells: _containers.RepeatedCompositeFieldContainer[Fleet.Cell]
