@@ -18,10 +18,19 @@ A used disk could not simply give its room back: punching holes races with the w
 wants as much, and is then closed. Under steady load a start therefore allocates nothing. On a busy machine, five creates of 2,000 MiB in a row were accepted in 10 to 15 ms each
 once the image was there, and 2 s after the last the disk was as empty as before. A create that needs a new scratch disk now makes it before its answer, and not after: 27 ms alone, and 60 ms for three at once.
 
-## What is left
+## A request below the limit
 
-A request below the limit allocates the start of the file, and the filesystem inside may write anywhere. So it keeps that much from other promises, but a full disk can still lose the sandbox below its request.
-Memory and processes cannot be allocated ahead, and are still promised for each cluster.
+At first the start of the file was allocated, but ext4 writes anywhere, so a full disk lost a sandbox below its request. Now ext4 is made to fill its disk in order, and the blocks that come first are allocated.
+This is how far into the data a tree of 179 MiB reached, with a file of 12 MiB written and removed twenty times:
+
+| | MiB |
+|---|---|
+| one flexible group, and `mb_optimize_scan=0` | 192 to 217 |
+| and no stream allocation, which moves on through the disk | 194 to 196 |
+| **and 256 KiB set aside for each CPU, in place of 2 MiB** | 178 |
+| the same with `mb_order2_req` raised, which I had guessed would help | 210 to 268 |
+
+The tuning is done only for such requests. As in a limit, a sixteenth of a request goes to inode tables.
 
 ## Inodes
 

@@ -125,7 +125,11 @@ func (v *volume) mount() (*os.File, error) {
 	defer unix.Close(context)
 	err = unix.FsconfigSetString(context, "source", v.device)
 	for _, option := range v.options {
-		err = errors.Join(err, unix.FsconfigSetFlag(context, option))
+		if name, value, hasValue := strings.Cut(option, "="); hasValue {
+			err = errors.Join(err, unix.FsconfigSetString(context, name, value))
+		} else {
+			err = errors.Join(err, unix.FsconfigSetFlag(context, option))
+		}
 	}
 	if err == nil {
 		err = unix.FsconfigCreate(context)

@@ -3,7 +3,9 @@ package linux
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -83,7 +85,6 @@ func (p *scratchPool) takeReserved(spec *sandbox.Spec) (*scratchDisk, error) {
 
 var errNoRoom = errors.New("the disk has too little free room")
 
-// reserve allocates the start of a disk's file, which is all of it unless the request is below the limit.
 func (p *scratchPool) reserve(d *scratchDisk, requestMiB uint32) error {
 	more := int64(requestMiB) - int64(d.reservedMiB)
 	if more <= 0 {
@@ -98,12 +99,44 @@ func (p *scratchPool) reserve(d *scratchDisk, requestMiB uint32) error {
 	if int64(disk.Bavail)*int64(disk.Bsize)>>20-more < keptFreeMiB(&disk) {
 		return errNoRoom
 	}
-	if err := ignoreInterrupts(func() error { return unix.Fallocate(int(d.file.Fd()), 0, 0, int64(requestMiB)<<20) }); err != nil {
+	if err := d.allocate(requestMiB); err != nil {
 		return err
 	}
 	d.reservedMiB = requestMiB
 	p.reservedMiB.Add(more)
 	return nil
+}
+
+// allocate takes the blocks of a disk's file that its filesystem will use first: the start of its tables, and the start of its data.
+func (d *scratchDisk) allocate(requestMiB uint32) error {
+	const tablesFraction, bitmapsFraction = 16, 16 << 10 // by mkfsOptions
+	size, request := int64(d.sizeMiB)<<20, int64(requestMiB)<<20
+	take := func(from, bytes int64) error {
+		return ignoreInterrupts(func() error { return unix.Fallocate(int(d.file.Fd()), 0, from, min(bytes, size-from)) })
+	}
+	if request == size {
+		return take(0, size)
+	}
+	d.fillInOrder()
+	bitmaps := size / bitmapsFraction
+	return errors.Join(take(0, bitmaps+request/tablesFraction), take(size/tablesFraction, bitmaps+request-request/tablesFraction),
+		d.withRoot(unix.Syncfs)) // the directories that it has already may be anywhere
+}
+
+// withRoot opens the root of its filesystem, since a mount's own descriptor allows few calls.
+func (d *scratchDisk) withRoot(use func(fd int) error) error {
+	fd, err := unix.Openat(int(d.root.Fd()), ".", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	return use(fd)
+}
+
+// fillInOrder has ext4 give each file the first free blocks. By default large files move on through the disk, and each CPU keeps 2 MiB.
+func (d *scratchDisk) fillInOrder() {
+	_ = apply("/sys/fs/ext4/"+filepath.Base(d.device), // under a read-only /sys it is only roughly in order
+		setting{file: "mb_stream_req", value: math.MaxInt32}, setting{file: "mb_group_prealloc", value: 64})
 }
 
 // expire closes a disk that has been kept with its room, unless it has been used since. Giving the room back and keeping

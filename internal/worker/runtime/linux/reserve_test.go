@@ -12,6 +12,14 @@ import (
 )
 
 func TestReservedDiskCannotBeTakenByAnotherWorkerOrAnythingElse(t *testing.T) {
+	testReservedDisk(t, 100)
+}
+
+func TestAFullDiskLeavesASandboxARequestThatIsBelowItsLimit(t *testing.T) {
+	testReservedDisk(t, sandbox.MaxDiskMiB)
+}
+
+func testReservedDisk(t *testing.T, limitMiB uint32) {
 	needRoot(t)
 	t.Parallel()
 	disk := smallDisk(t)
@@ -26,7 +34,7 @@ func TestReservedDiskCannotBeTakenByAnotherWorkerOrAnythingElse(t *testing.T) {
 		spec.PinnedImage = pinned
 		return spec
 	}
-	spec := specOf(100, 0)
+	spec := specOf(limitMiB, 100)
 	release, err := one.ReserveDisk(spec)
 	require.NoError(t, err)
 	_, err = other.ReserveDisk(specOf(100, 0))
@@ -38,6 +46,7 @@ func TestReservedDiskCannotBeTakenByAnotherWorkerOrAnythingElse(t *testing.T) {
 	s, err := h.TryNormalized(spec)
 	require.NoError(t, err)
 	free := fill(t, disk)
+	s.Output("for n in 1 2 3; do dd if=/dev/zero of=old bs=1M count=40 conv=fsync; rm old; done; for n in $(seq 100); do mkdir /d$n; echo >/d$n/f; done")
 	s.Output("dd if=/dev/zero of=log bs=1M count=80 && cmp -n 83886080 log /dev/zero")
 	free()
 	s.Kill()

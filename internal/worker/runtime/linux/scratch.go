@@ -35,8 +35,9 @@ const (
 
 // mkfsOptions leave out all that would be written up front. Nothing on a scratch disk outlives a crash.
 // There is an inode for each block, so only empty files can run out of those first.
+// All the groups are one flexible group, which puts the tables first and the data in order after them.
 var mkfsOptions = []string{
-	"-q", "-F", "-b", "4096", "-i", "4096", "-I", "256", "-m", "0",
+	"-q", "-F", "-b", "4096", "-i", "4096", "-I", "256", "-m", "0", "-G", "512",
 	"-O", "sparse_super2,^has_journal,^resize_inode", "-E", "lazy_itable_init=1,nodiscard,num_backup_sb=0",
 }
 
@@ -261,7 +262,7 @@ func (p *scratchPool) make(sizeMiB uint32) (*scratchDisk, error) {
 	d := &scratchDisk{file: file, sizeMiB: sizeMiB, pool: p}
 	err = errors.Join(os.Remove(file.Name()), file.Truncate(int64(sizeMiB)<<20), p.format(file, sizeMiB))
 	if err == nil {
-		d.volume, err = openVolume(file, "ext4", "nobarrier", "noinit_itable")
+		d.volume, err = openVolume(file, "ext4", "nobarrier", "noinit_itable", "mb_optimize_scan=0")
 	}
 	if err != nil {
 		file.Close()
