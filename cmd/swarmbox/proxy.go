@@ -52,7 +52,7 @@ reason, the command and all its descendants are killed first.`,
 		if err != nil {
 			return err
 		}
-		link, err := keeper.Start(command, proxy.Environment(listener.Addr()))
+		link, err := keeper.Start(command, proxy.Environment(listener.Addr()), proxy.WhenStalled())
 		if err != nil {
 			return err
 		}
@@ -84,7 +84,7 @@ func keeperCommand() *cobra.Command {
 			if err := cmp.Or(linkErr, groupErr); err != nil {
 				return err
 			}
-			code, err := keeper.Keep(link, group, args[2:])
+			code, err := keeper.Keep(link, group, args[2:], proxy.WhenStalled())
 			return exitError{code, err}
 		},
 	}

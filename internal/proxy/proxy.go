@@ -17,6 +17,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/proxy/e2b"
+	"github.com/swarmbox/swarmbox/internal/proxy/keeper"
 	"github.com/swarmbox/swarmbox/internal/proxy/runcode"
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
@@ -55,7 +56,8 @@ func Serve(ctx context.Context, config Config) error {
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
-		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+		ConnState: keeper.NoteState,
+		ErrorLog:  slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
 	if config.Relay != nil {
 		config.Relay.serveBehind(server, routes)

@@ -55,7 +55,7 @@ const (
 	// ShortDeathWait is the longest wait where no cgroup shows whether the program causes it.
 	ShortDeathWait = 6400 * time.Millisecond
 	// RunCodeGrace is how long /run_code stays silent beyond a request's timeouts.
-	RunCodeGrace = 8 * time.Second
+	RunCodeGrace = 2 * time.Second
 	// VerlGrace is how long its caller, verl, waits beyond them. Verl scores its own timeout as a failed test.
 	VerlGrace = 10 * time.Second
 )

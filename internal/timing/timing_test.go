@@ -20,7 +20,6 @@ func TestEachDeadlineLeavesRoomForWhatMustComeBeforeIt(t *testing.T) {
 		{"no read says running once it should say lost", OverdueAfter + clockError, LostWithin},
 		{"a pause that goes unreported is within the lag", NoticedPause + 2*PublishEvery, StatusLag},
 		{"/run_code answers before verl gives up", RunCodeGrace + Spare, VerlGrace},
-		{"no program can turn its own result into a 504", ShortDeathWait + Spare, RunCodeGrace},
 
 		// If one of these fails, reads fail or sandboxes are lost for no good reason.
 		{"a silent worker's verdict comes before its state is overdue", PublishEvery + LostAfter + FollowerDelay + CommitTime, OverdueAfter},

@@ -7,10 +7,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,6 +54,37 @@ func TestProxy(t *testing.T) {
 		for _, signal := range []string{"HUP", "QUIT", "TERM"} {
 			proxy(t, "--", "bash", "-c", `trap 'sleep 0.2; exit 3' $0; kill -$0 $PPID $$`, signal).exits(3)
 		}
+	})
+
+	t.Run("while it is stopped, calls fail before their timeouts, or wait", func(t *testing.T) {
+		trainer := proxy(t, "--", "sh", "-c", "echo $E2B_API_URL; sleep 3600").begin()
+		trainer.waitToPrint("\n")
+		post := func(path, body string, header ...string) *http.Response {
+			request, _ := http.NewRequestWithContext(t.Context(), "POST", strings.TrimSpace(trainer.stdout.String())+path, strings.NewReader(body))
+			for pair := range slices.Chunk(header, 2) {
+				request.Header.Set(pair[0], pair[1])
+			}
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			return response
+		}
+		text := func(response *http.Response) string {
+			defer response.Body.Close()
+			body, _ := io.ReadAll(response.Body) // a late failure cuts it short
+			return string(body)
+		}
+		id := regexp.MustCompile(`"sandboxID":"(.*?)"`).FindStringSubmatch(text(post("/sandboxes", `{"templateID": "base"}`)))[1]
+		sleep := func(timeoutMs string) *http.Response {
+			const start = `{"process": {"cmd": "sleep", "args": ["3600"]}}`
+			return post("/process.Process/Start", "\x00\x00\x00\x00"+string(rune(len(start)))+start,
+				"Content-Type", "application/connect+json", "E2b-Sandbox-Id", id, "Connect-Timeout-Ms", timeoutMs)
+		}
+		underWay := sleep("3000")
+		defer trainer.signal(syscall.SIGSTOP).signal(syscall.SIGCONT)
+		require.Contains(t, text(underWay), "aborted")
+		require.Contains(t, text(sleep("200")), "aborted")
+		time.AfterFunc(300*time.Millisecond, func() { _ = trainer.Process.Signal(syscall.SIGCONT) })
+		require.Contains(t, text(post("/run_code", `{"language": "bash", "code": "echo served"}`)), `"stdout":"served\n"`)
 	})
 
 	for _, victim := range []string{"proxy", "keeper", "group", "trainer"} {

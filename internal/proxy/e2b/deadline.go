@@ -20,7 +20,10 @@ const (
 	// A command may be short of a hundredth of its time, within these bounds. The worker counts at most 0.3 s of a freeze, so
 	// one that is longer than sandbox.MaxFrozen always leaves a command shorter than that.
 	leastShortfall, mostShortfall = 300 * time.Millisecond, 500 * time.Millisecond
-	askEvery                      = 20 * time.Millisecond
+	// After that word the worker must go on answering, or the command's end may be on its way. That is checked lastMargin
+	// before the deadline.
+	maxSilence, lastMargin = 120 * time.Millisecond, 25 * time.Millisecond
+	askEvery               = 20 * time.Millisecond
 )
 
 var errOutOfTime = sandbox.Unavailable("the call's time is nearly up, and the platform has delayed it or cannot say how it is going")
@@ -54,7 +57,7 @@ func unlessOverrun(call context.Context, attached <-chan struct{}, ask stopwatch
 		case <-attached:
 		case <-asking.Done():
 		}
-		if !ask.await(asking, owed) {
+		if !ask.overruns(call, asking, owed, deadline.Add(-min(lastMargin, timeout/10))) {
 			end(errOutOfTime)
 			return
 		}
@@ -83,20 +86,22 @@ func (s server) stopwatchOf(id string, before *apiv1.Details_Command) stopwatch 
 	}
 }
 
-// await reports whether the worker says, before ctx ends, that the command is running and has had so much time.
-func (ask stopwatch) await(ctx context.Context, owed time.Duration) bool {
+// overruns reports whether the worker says, before proving ends, that the command has had so much time, and is still saying so at last.
+func (ask stopwatch) overruns(ctx, proving context.Context, owed time.Duration, last time.Time) bool {
+	var asking sync.WaitGroup
+	defer asking.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	var asking sync.WaitGroup
-	var had atomic.Bool
-	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, askEvery) {
-		asking.Go(func() { // no question waits for the last, which may be with a scheduler that has hung
-			if elapsed, running := ask(ctx); running && elapsed >= owed {
-				had.Store(true)
-				stop()
-			}
-		})
-	}
-	asking.Wait()
-	return had.Load()
+	var heard atomic.Pointer[time.Time]
+	asking.Go(func() {
+		for ; ctx.Err() == nil; ctxtime.Sleep(ctx, askEvery) {
+			asking.Go(func() { // no question waits for the last, which may be with a scheduler that has hung
+				if elapsed, running := ask(ctx); running && elapsed >= owed {
+					heard.Store(new(time.Now()))
+				}
+			})
+		}
+	})
+	<-proving.Done()
+	return heard.Load() != nil && (!ctxtime.Sleep(ctx, time.Until(last)) || last.Sub(*heard.Load()) <= maxSilence)
 }

@@ -128,6 +128,8 @@ func TestOnlyACommandThatIsSeenToOverrunTimesOut(t *testing.T) {
 		{timeout: time.Second, cutAfter: 200 * ms},
 		{timeout: time.Second, cutAfter: never, blamed: true},
 		{timeout: 6 * time.Second, cutAfter: 5650 * ms},
+		{timeout: 6 * time.Second, cutAfter: 5840 * ms},
+		{timeout: time.Minute, cutAfter: 59840 * ms},
 		{timeout: 6 * time.Second, cutAfter: never, withheld: 300 * ms},
 		{timeout: 6 * time.Second, cutAfter: never, trip: 80 * ms, blamed: true},
 		{timeout: time.Minute, cutAfter: 0},

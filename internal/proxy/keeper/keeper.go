@@ -5,11 +5,10 @@
 // even by SIGKILL, the other kills the command and all its descendants. The keeper also holds a copy of each of the
 // server's sockets, so that none breaks before the last descendant is dead.
 //
-// keeper.go is the second process, and link.go is the server's side.
+// keeper.go is the second process, and standin.go what it does while the server is stalled. link.go and held.go are the server's side.
 package keeper
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,26 +21,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A message goes from the server to the keeper.
-type message struct {
-	Kind kind
-	// Number is a signal, or names a socket.
-	Number uint64
-}
-
-type kind uint8
-
-const (
-	holdSocket kind = iota // which comes with the message
-	dropSocket
-	passSignal
-)
-
 // The shell's exit codes, for a command that cannot be run or found, and for one that a signal ended.
 const exitCannotRun, exitNotFound, exitSignalled = 126, 127, 128
 
 // Keep is the keeper's process. link is its socket to the server, and group is the server's process group.
-func Keep(link, group int, command []string) (exitCode int, _ error) {
+func Keep(link, group int, command []string, protocol Protocol) (exitCode int, _ error) {
 	syscall.CloseOnExec(link)
 	catchSignals() // a service manager may signal every process, and the command must have time to act on it
 	if err := adoptOrphans(); err != nil {
@@ -57,7 +41,8 @@ func Keep(link, group int, command []string) (exitCode int, _ error) {
 		return exitCannotRun, err
 	}
 	go func() {
-		obey(link, cmd.Process)
+		s := &standIn{Protocol: protocol, link: link, listener: -1, command: cmd.Process, held: map[uint64]*heldSocket{}}
+		s.obey()
 		_ = cmd.Process.Kill() // it fails only if the command has ended
 	}()
 	exitCode = reapUntil(cmd.Process.Pid)
@@ -65,35 +50,29 @@ func Keep(link, group int, command []string) (exitCode int, _ error) {
 }
 
 // obey returns when the server has gone. The sockets stay open until this process exits.
-func obey(link int, command *os.Process) {
-	held := map[uint64]int{}
-	data, rights := make([]byte, binary.Size(message{})), make([]byte, unix.CmsgSpace(4))
-	for {
-		n, rightsBytes, _, _, err := unix.Recvmsg(link, data, rights, unix.MSG_CMSG_CLOEXEC)
-		if err == unix.EINTR {
-			continue
-		}
-		var m message
-		if err != nil || n != len(data) {
+func (s *standIn) obey() {
+	for s.awaitServer() {
+		m, fd, ok := receive(s.link)
+		if !ok {
 			return
 		}
-		_, _ = binary.Decode(data, binary.NativeEndian, &m) // its size has been checked
-		switch m.Kind {
-		case holdSocket:
-			controls, _ := unix.ParseSocketControlMessage(rights[:rightsBytes]) // the kernel wrote them
-			for _, control := range controls {
-				sockets, _ := unix.ParseUnixRights(&control)
-				for _, socket := range sockets {
-					held[m.Number] = socket
-				}
-			}
-		case dropSocket:
-			if socket, ok := held[m.Number]; ok {
-				_ = unix.Close(socket)
-				delete(held, m.Number)
-			}
-		case passSignal:
-			_ = command.Signal(syscall.Signal(m.Number)) // it fails only if the command has ended
+		switch socket := s.held[m.Number]; {
+		case m.Kind == passSignal:
+			_ = s.command.Signal(syscall.Signal(m.Number)) // it fails only if the command has ended
+		case m.Kind == holdListener:
+			s.listener = fd
+		case m.Kind == holdSocket:
+			s.held[m.Number] = &heldSocket{fd: fd}
+		case socket == nil:
+		case m.Kind == callBegan:
+			socket.inCall, socket.deadline = true, m.Deadline
+		case m.Kind == answerBegan:
+			socket.answering = true
+		case m.Kind == callEnded:
+			socket.inCall, socket.answering = false, false
+		case m.Kind == dropSocket:
+			_ = unix.Close(socket.fd)
+			delete(s.held, m.Number)
 		}
 	}
 }

@@ -1,16 +1,14 @@
 package keeper
 
 import (
-	"encoding/binary"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"os/signal"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,14 +30,15 @@ func catchSignals() <-chan os.Signal {
 
 // A Link is the server's side of a keeper.
 type Link struct {
-	socket  int
-	keeper  int
-	sockets atomic.Uint64
-	signals <-chan os.Signal
+	socket   int
+	keeper   int
+	sockets  atomic.Uint64
+	signals  <-chan os.Signal
+	protocol Protocol
 }
 
 // Start starts a command under a keeper. This process must have no other children.
-func Start(command, env []string) (*Link, error) {
+func Start(command, env []string, protocol Protocol) (*Link, error) {
 	if err := adoptOrphans(); err != nil {
 		return nil, err
 	}
@@ -50,7 +49,7 @@ func Start(command, env []string) (*Link, error) {
 	}
 	defer unix.Close(ends[1])
 	unix.CloseOnExec(ends[0])
-	l := &Link{socket: ends[0], signals: catchSignals()}
+	l := &Link{socket: ends[0], signals: catchSignals(), protocol: protocol}
 	// With a name and a process group of its own, the keeper survives what is aimed at the server's.
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", Args: append([]string{Subcommand, Subcommand, strconv.Itoa(ends[1]), strconv.Itoa(unix.Getpgrp())}, command...),
@@ -61,6 +60,7 @@ func Start(command, env []string) (*Link, error) {
 		return nil, fmt.Errorf("starting the command's keeper: %w", err)
 	}
 	l.keeper = cmd.Process.Pid
+	go l.beat()
 	return l, nil
 }
 
@@ -69,7 +69,7 @@ func (l *Link) Wait() (exitCode int, _ error) {
 	go func() {
 		for s := range l.signals {
 			if fromKeyboard := (s == unix.SIGINT || s == unix.SIGQUIT) && inForeground(); !fromKeyboard {
-				l.send(message{passSignal, uint64(s.(syscall.Signal))}, nil)
+				send(l.socket, message{Kind: passSignal, Number: uint64(s.(syscall.Signal))})
 			}
 		}
 	}()
@@ -91,48 +91,11 @@ func inForeground() bool {
 	return err == nil && int(group) == unix.Getpgrp()
 }
 
-// send fails only if the keeper has gone, and Wait then ends everything.
-func (l *Link) send(m message, rights []byte) {
-	data, _ := binary.Append(nil, binary.NativeEndian, m) // its size is fixed
-	for unix.Sendmsg(l.socket, data, rights, nil, unix.MSG_NOSIGNAL) == unix.EINTR {
+// beat shows the keeper that this process is running.
+func (l *Link) beat() {
+	for range time.Tick(beatEvery) {
+		if unread, _ := unix.IoctlGetInt(l.socket, unix.SIOCOUTQ); unread == 0 { // or a stopped keeper's socket would fill
+			send(l.socket, message{Kind: beat})
+		}
 	}
-}
-
-// hold gives the keeper a copy of a socket, until drop is called.
-func (l *Link) hold(socket syscall.Conn) (drop func()) {
-	number := l.sockets.Add(1)
-	if raw, err := socket.SyscallConn(); err == nil { // or else it is closed
-		_ = raw.Control(func(fd uintptr) { l.send(message{holdSocket, number}, unix.UnixRights(int(fd))) })
-	}
-	return sync.OnceFunc(func() { l.send(message{dropSocket, number}, nil) })
-}
-
-// Hold keeps a TCP listener, and each connection that it accepts, from breaking when this process dies.
-func (l *Link) Hold(listener net.Listener) net.Listener {
-	l.hold(listener.(syscall.Conn))
-	return heldListener{listener, l}
-}
-
-type heldListener struct {
-	net.Listener
-	link *Link
-}
-
-func (l heldListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	socket := conn.(*net.TCPConn)
-	return heldConn{socket, l.link.hold(socket)}, nil
-}
-
-type heldConn struct {
-	*net.TCPConn
-	drop func()
-}
-
-func (c heldConn) Close() error {
-	defer c.drop()
-	return c.TCPConn.Close()
 }

@@ -36,21 +36,30 @@ type ownersListener struct {
 func (l *ownersListener) Accept() (net.Conn, error) {
 	for {
 		conn, err := l.TCPListener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		peer, err := peerOf(conn)
-		switch {
-		case errors.Is(err, errPeerGone):
-			_ = conn.Close()
-		case err != nil:
-			l.refuse(conn, "503 Service Unavailable", "unavailable", err)
-		case peer.UID != 0 && int(peer.UID) != os.Geteuid():
-			l.refuse(conn, "403 Forbidden", "forbidden", fmt.Errorf("without credentials this port serves only uid %d and root, and the caller is uid %d", os.Geteuid(), peer.UID))
-		default:
-			return conn, nil
+		if err != nil || Admits(l, conn) {
+			return conn, err
 		}
 	}
+}
+
+// Admits reports whether a listener would have returned a connection to its port. If not, it closes it.
+func Admits(listener net.Listener, conn net.Conn) bool {
+	l, checks := listener.(*ownersListener)
+	if !checks {
+		return true
+	}
+	peer, err := peerOf(conn)
+	switch {
+	case errors.Is(err, errPeerGone):
+		_ = conn.Close()
+	case err != nil:
+		l.refuse(conn, "503 Service Unavailable", "unavailable", err)
+	case peer.UID != 0 && int(peer.UID) != os.Geteuid():
+		l.refuse(conn, "403 Forbidden", "forbidden", fmt.Errorf("without credentials this port serves only uid %d and root, and the caller is uid %d", os.Geteuid(), peer.UID))
+	default:
+		return true
+	}
+	return false
 }
 
 // refuse answers in HTTP, which is what a person is likeliest to be speaking. Callers of other kinds find the reason in the log.

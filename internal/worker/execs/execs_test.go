@@ -348,3 +348,20 @@ func TestARefusalThatComesAfterTheStartIsKeptForOtherCalls(t *testing.T) {
 		require.EqualValues(t, 1, b.starts.Load(), "a kill keeps it from starting")
 	})
 }
+
+func TestATimeoutIsScoredOnlyIfTheLinkKeptUp(t *testing.T) {
+	for bytesPerS, scorable := range map[time.Duration]bool{outputBytesPerS / 200: false, outputBytesPerS / 2: false, outputBytesPerS: true} {
+		run(t, func(t *testing.T, b *bench) {
+			f := b.launch("k")
+			f.reason = apiv1.Reason_timeout
+			f.flood(2 * outputBytesPerS / pieceBytes)
+			var exit *apiv1.ExecEvent_Exit
+			require.NoError(t, b.Exec(t.Context(), request("k"), func(event *apiv1.ExecEvent) error {
+				time.Sleep(pieceBytes * time.Second / bytesPerS)
+				exit = event.Exit
+				return nil
+			}))
+			require.Equal(t, scorable, sandbox.Scorable(exit.Usage), int(bytesPerS))
+		})
+	}
+}

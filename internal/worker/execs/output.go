@@ -1,11 +1,9 @@
 package execs
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
@@ -42,18 +40,7 @@ type output struct {
 	// dropUnread lets the command go on while it has no reader.
 	dropUnread bool
 	changed    signal
-	// waitingSince is zero unless the command is waiting for room. longestWait is of the waits that have ended.
-	waitingSince time.Time
-	longestWait  time.Duration
-}
-
-// heldUp is the longest that the command has had to wait for a reader. A stalled scheduler or link looks just the same, so a
-// timeout after a long wait is not the command's doing.
-func (o *output) heldUp() time.Duration {
-	if o.waitingSince.IsZero() {
-		return o.longestWait
-	}
-	return max(o.longestWait, time.Since(o.waitingSince))
+	waits      readerWaits
 }
 
 // An outputLog bounds the output of a sandbox's commands together.
@@ -165,10 +152,7 @@ func (t *Table) record(e *exec, command runtime.Command) {
 	})
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if exit.GetReason() == apiv1.Reason_timeout {
-		exit.Usage = cmp.Or(exit.Usage, &apiv1.Usage{})
-		exit.Usage.FrozenS = max(exit.Usage.FrozenS, e.output.heldUp().Seconds())
-	}
+	e.output.waits.excuse(exit)
 	e.running, e.exit, e.err = nil, exit, err
 	e.output.changed.raise()
 	t.log.settle(e)
@@ -186,15 +170,13 @@ func (t *Table) keep(o *output, data []byte, isStderr bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for t.log.mustWait(o) && !o.droppable() {
-		if o.waitingSince.IsZero() {
-			o.waitingSince = time.Now()
-		}
+		o.waits.begin()
 		room := t.log.room.wait()
 		t.mu.Unlock()
 		<-room
 		t.mu.Lock()
 	}
-	o.longestWait, o.waitingSince = o.heldUp(), time.Time{}
+	o.waits.end(len(data))
 	t.log.append(o, data, isStderr)
 	if o.droppable() && t.log.keptBytes > t.log.limitBytes {
 		t.log.markSent(o, len(o.chunks))

@@ -343,7 +343,7 @@ func (t *Table) Running() (list []*apiv1.Details_Command) {
 		if e.running != nil {
 			c := e.running.listed.CloneVT()
 			c.Pid = e.pid
-			if e.output.heldUp() <= sandbox.MaxFrozen {
+			if e.output.waits.heldUp() <= sandbox.MaxFrozen {
 				c.ElapsedS = e.running.command.Elapsed().Seconds()
 			}
 			list = append(list, c)

@@ -1,7 +1,7 @@
-# Known issue (Verdicts): E2B's SDKs raise `TimeoutException` for a command that would have ended in the last 0.3 s of its timeout
-# (0.5 s of a long one), if a fault begins in that time. They keep the deadline by their own clock, and a cut can follow any last message.
+# Known issue (Verdicts): E2B's SDKs raise `TimeoutException` for a command that would have ended in the last 0.15 s of its timeout,
+# if a fault begins in that time. They keep the deadline by their own clock, and a cut can follow any last message.
 
-"""E2B's SDK runs a command that needs 5.85 s of its 6. After 5.8 s, the scheduler's link to the
+"""E2B's SDK runs a command that needs 5.93 s of its 6. After 5.88 s, the scheduler's link to the
 worker is cut with no error.
 
 Promise (README.md): "A failure of the platform never looks like a program's." --control cuts
@@ -17,6 +17,6 @@ from rig import CONTROL, Cluster, network, verdict
 cluster = Cluster(collectors=2, gomaxprocs=4).up()
 box, _ = sandbox_behind_proxy(cluster)
 if not CONTROL:
-    threading.Timer(5.8, network.cut_port, [cluster.worker.port]).start()
-end = outcome_of(box, "sleep 5.85", 6)
+    threading.Timer(5.88, network.cut_port, [cluster.worker.port]).start()
+end = outcome_of(box, "sleep 5.93", 6)
 verdict(isinstance(end, e2b.TimeoutException), f"the command gave {type(end).__name__}")

@@ -219,7 +219,7 @@ func forwardLastOutput(last []frame, emit func(*apiv1.ExecEvent) error) error {
 }
 
 func (c *command) parseExit(ending frame) (*apiv1.ExecEvent_Exit, error) {
-	result, err := parseEnding(ending.body)
+	result, err := c.process.parseEnding(ending.body)
 	if err != nil {
 		return nil, err
 	}

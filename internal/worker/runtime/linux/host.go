@@ -49,6 +49,7 @@ func openHost() (string, error) {
 	// Each connection that a sandbox closes would keep one of the host's ports for a minute, and one sandbox could take them all.
 	if os.Geteuid() == 0 {
 		_ = writeValue("/proc/sys/net/ipv4/tcp_tw_reuse", 1)
+		liftTCPLimit()
 	}
 	return dir, nil
 }

@@ -504,7 +504,7 @@ func (p *process) readResult() (*apiv1.Result, error) {
 		case f.kind == frameSlowToDie:
 			p.noteSlowDeath(&death, f.file)
 		case f.kind == frameEnded:
-			result, err := parseEnding(f.body)
+			result, err := p.parseEnding(f.body)
 			if err != nil {
 				return nil, err
 			}
@@ -522,16 +522,20 @@ func (p *process) readResult() (*apiv1.Result, error) {
 var errBadFrame = errors.New("a helper sent a frame that makes no sense")
 
 // parseEnding reads what send_ending writes, in helper/src/program.c.
-func parseEnding(body []byte) (*apiv1.Result, error) {
+func (p *process) parseEnding(body []byte) (*apiv1.Result, error) {
 	field := func(i int) int32 { return int32(binary.NativeEndian.Uint32(body[4*i:])) }
 	const headerBytes = 36
 	if len(body) < headerBytes || field(3) < 0 || int(field(3)) > len(body)-headerBytes {
 		return nil, errBadFrame
 	}
+	const truncated, failedWithNetwork = 1, 2
+	if field(2)&failedWithNetwork != 0 {
+		p.standing.sentPackets.Store(true)
+	}
 	output, stdoutBytes := body[headerBytes:], field(3)
 	cpuUs, peakKiB := int64(binary.NativeEndian.Uint64(body[20:])), int64(binary.NativeEndian.Uint64(body[28:]))
 	return &apiv1.Result{
-		ExitCode: field(0), Reason: apiv1.Reason(field(1)), Truncated: field(2) != 0,
+		ExitCode: field(0), Reason: apiv1.Reason(field(1)), Truncated: field(2)&truncated != 0,
 		Stdout: output[:stdoutBytes:stdoutBytes], Stderr: output[stdoutBytes:],
 		Usage: &apiv1.Usage{CpuS: float64(cpuUs) / 1e6, PeakMemoryMib: mib(peakKiB << 10), FrozenS: float64(field(4)) / 1000},
 	}, nil

@@ -22,6 +22,7 @@ type standing struct {
 	refusedForks int64       // the enclosure's count at the start
 	delays       delays      // likewise
 	heldTooMuch  atomic.Bool // the guard has killed it
+	sentPackets  atomic.Bool // by the time that something in it failed
 
 	mu          sync.Mutex // held while looking, so that the berth cannot pass to another sandbox meanwhile
 	settled     bool       // there is nothing more to find out
@@ -115,7 +116,7 @@ type delays struct {
 	pauses      int64         // of the worker, through which all its traffic passes
 	stalls      int64         // of its disks
 	overdue     time.Duration // of their requests
-	exhaustions int64         // of the host's totals
+	exhaustions exhaustions   // of the host's totals
 	at          time.Duration // on the awake clock
 	stopped     time.Duration // by a program of the host; it is 0 at the sandbox's start
 }
@@ -139,7 +140,7 @@ func (p *process) hostFailedStart(failed *failure) bool {
 
 func (p *process) delays() (d delays) {
 	d.pauses, d.at = p.enclosure.awake.longPauses(), p.enclosure.awake.now()
-	d.exhaustions = p.enclosure.totals.exhaustions.Load()
+	d.exhaustions = p.enclosure.totals.exhaustions()
 	for _, v := range p.storage().volumes() {
 		d.stalls += v.stalls.Load()
 		d.overdue += time.Duration(v.overdue.Load())
@@ -161,7 +162,7 @@ func (p *process) doubtLocked(result *apiv1.Result, before delays) {
 	var why error
 	switch {
 	case p.standing.settled:
-	case result.ExitCode != 0 && result.Reason != apiv1.Reason_killed && p.enclosure.totals.exhaustedSince(before.exhaustions):
+	case result.ExitCode != 0 && result.Reason != apiv1.Reason_killed && p.enclosure.totals.exhaustedSince(before.exhaustions, p.standing.sentPackets.Load()):
 		why = errors.New("its host ran out of open files, or of memory for TCP")
 	case result.Reason == apiv1.Reason_timeout:
 		why = p.excuse(stopsCounted, before)

@@ -5,24 +5,32 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 )
 
 // The kernel has one limit on open files and one on the memory of TCP's buffers, for the whole host. Neither can be promised,
-// since any sandbox's memory could hold more than its share. So a worker takes no sandbox while its host is near either.
+// since any sandbox's memory could hold more than its share. A worker lifts both if it may, and takes no sandbox while its host is near either.
 
 // A host is near a limit when it has less than the first fraction left, and is taken to have met it within the second.
 const nearFraction, exhaustedFraction = 8, 32
 
 // hostTotals watches those limits.
 type hostTotals struct {
-	proc        string                 // where /proc is
-	near        atomic.Pointer[string] // the refusal, or nil
-	exhausted   atomic.Bool
-	exhaustions atomic.Int64 // how many measures have found it so
+	proc      string                 // where /proc is
+	near      atomic.Pointer[string] // the refusal, or nil
+	shortages [2]shortage            // in the order of read
 }
 
+type shortage struct {
+	now      atomic.Bool
+	measures atomic.Int64 // how many have found the total exhausted
+}
+
+func (s *shortage) since(measures int64) bool { return s.now.Load() || s.measures.Load() > measures }
+
 type hostTotal struct {
-	used, limit int64 // 0 if they cannot be read, as in a container's network namespace
+	used, limit int64 // 0 if they cannot be read
 	refusal     string
 }
 
@@ -31,6 +39,7 @@ func (h *hostTotals) read() [2]hostTotal {
 	var unused int64
 	text, _ := readStart(h.proc + "/sys/fs/file-nr")
 	_, _ = fmt.Sscan(text, &files.used, &unused, &files.limit)
+	tcp.limit = defaultTCPPages() // a container with its own network cannot see the real one
 	text, _ = readStart(h.proc + "/sys/net/ipv4/tcp_mem")
 	_, _ = fmt.Sscan(text, &unused, &unused, &tcp.limit)
 	sockets, _ := os.ReadFile(h.proc + "/net/sockstat")
@@ -39,19 +48,39 @@ func (h *hostTotals) read() [2]hostTotal {
 	return [...]hostTotal{files, tcp}
 }
 
+// defaultTCPPages is a little under what the kernel chooses as it boots.
+func defaultTCPPages() int64 { return hostPages() / 12 }
+
+func hostPages() int64 {
+	var host unix.Sysinfo_t
+	_ = unix.Sysinfo(&host) // it cannot fail
+	return int64(host.Totalram) * int64(host.Unit) / int64(os.Getpagesize())
+}
+
+// liftTCPLimit leaves each sandbox's own limit of memory as the bound on its buffers, so that none can use up the others'.
+func liftTCPLimit() {
+	const setting = "/proc/sys/net/ipv4/tcp_mem"
+	var unlimited int64 // up to this, the kernel holds no connection back
+	text, _ := readStart(setting)
+	if _, err := fmt.Sscan(text, &unlimited); err == nil && unlimited < hostPages() {
+		_ = os.WriteFile(setting, fmt.Append(nil, hostPages(), hostPages(), hostPages()), 0) // if this is refused, the limit is watched
+	}
+}
+
 func (h *hostTotals) measure() {
 	var near *string
-	exhausted := false
-	for _, total := range h.read() {
-		if left := total.limit - total.used; total.limit > 0 && left < total.limit/nearFraction {
-			near, exhausted = &total.refusal, exhausted || left <= total.limit/exhaustedFraction
+	for i, total := range h.read() {
+		left := total.limit - total.used
+		if total.limit > 0 && left < total.limit/nearFraction {
+			near = &total.refusal
+		}
+		exhausted := total.limit > 0 && left <= total.limit/exhaustedFraction
+		h.shortages[i].now.Store(exhausted)
+		if exhausted {
+			h.shortages[i].measures.Add(1)
 		}
 	}
 	h.near.Store(near)
-	h.exhausted.Store(exhausted)
-	if exhausted {
-		h.exhaustions.Add(1)
-	}
 }
 
 func (h *hostTotals) refusal() string {
@@ -61,7 +90,14 @@ func (h *hostTotals) refusal() string {
 	return ""
 }
 
-// exhaustedSince takes an earlier count of exhaustions.
-func (h *hostTotals) exhaustedSince(before int64) bool {
-	return h.exhausted.Load() || h.exhaustions.Load() > before
+// exhaustions count the measures that have found each total used up.
+type exhaustions struct{ files, tcp int64 }
+
+func (h *hostTotals) exhaustions() exhaustions {
+	return exhaustions{h.shortages[0].measures.Load(), h.shortages[1].measures.Load()}
+}
+
+// exhaustedSince reports whether the host has lacked something that a sandbox may have needed.
+func (h *hostTotals) exhaustedSince(before exhaustions, sentPackets bool) bool {
+	return h.shortages[0].since(before.files) || sentPackets && h.shortages[1].since(before.tcp)
 }

@@ -25,11 +25,18 @@ func TestAHostNearItsTotalsIsClosedAndOneAtThemIsDoubted(t *testing.T) {
 	require.Contains(t, totals.refusal(), "file-max")
 	use(0, 900)
 	require.Contains(t, totals.refusal(), "tcp_mem")
-	require.False(t, totals.exhaustedSince(0))
+	require.False(t, totals.exhaustedSince(exhaustions{}, true))
+	use(0, 1000)
+	require.True(t, totals.exhaustedSince(exhaustions{}, true))
+	require.False(t, totals.exhaustedSince(exhaustions{}, false), "a sandbox that has sent nothing needs no memory for TCP")
 	use(1000, 0)
 	use(0, 0)
-	require.True(t, totals.exhaustedSince(0))
-	require.False(t, totals.exhaustedSince(totals.exhaustions.Load()))
+	require.True(t, totals.exhaustedSince(exhaustions{}, false))
+	require.False(t, totals.exhaustedSince(totals.exhaustions(), true))
+
+	h.write("sys/net/ipv4/tcp_mem", "")
+	use(0, int(hostPages()*3/32))
+	require.True(t, totals.exhaustedSince(totals.exhaustions(), true), "a limit that is hidden is taken to be the kernel's default")
 }
 
 func TestACgroupIsUsedAgainOnlyIfWhatIsLeftCanBeReclaimed(t *testing.T) {

@@ -260,6 +260,7 @@ int enter_network(int pooled);
 int send_listeners(struct request *);
 int connect_to_port(int port);
 void open_network_counters(void); // before /proc/1 is covered
+bool has_sent_packets(void);
 bool network_is_unused(void);
 
 // ---- output.c: reading a program's stdout and stderr ----

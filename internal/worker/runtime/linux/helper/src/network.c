@@ -124,12 +124,13 @@ static bool counter_is_zero(int fd, const char *label) {
     return *at == '0';
 }
 
-static bool has_sent_packets(void) { return !counter_is_zero(devices, " lo:"); }
+bool has_sent_packets(void) {
+    open_network_counters();
+    return !counter_is_zero(devices, " lo:");
+}
+
 static bool has_sockets(void) { return !counter_is_zero(sockets, "sockets: used"); }
 
 // A connection can outlive its process, but not without having sent a packet. A Unix socket can
 // too, by being sent through itself.
-bool network_is_unused(void) {
-    open_network_counters();
-    return !has_sent_packets() && !has_sockets();
-}
+bool network_is_unused(void) { return !has_sent_packets() && !has_sockets(); }

@@ -169,7 +169,8 @@ enum reason watch_program(struct program *program) {
 void send_ending(struct program *program, enum reason reason, bool truncated,
                  const struct iovec output[2]) {
     int32_t exit_code = reason == COMPLETED ? program->children.exit_code : KILLED_CODE;
-    int32_t ending[] = {exit_code, reason, truncated, output[0].iov_len, program->frozen_us / 1000};
+    bool failed_with_network = exit_code != 0 && has_sent_packets();
+    int32_t ending[] = {exit_code, reason, truncated | failed_with_network << 1, output[0].iov_len, program->frozen_us / 1000};
     struct iovec parts[] = {{ending, sizeof ending}, {&program->usage, sizeof program->usage}, output[0], output[1]};
     send_parts(FRAME_ENDED, program->ended_us, parts, COUNT(parts), -1);
 }

@@ -1,0 +1,61 @@
+package execs
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// outputBytesPerS is how fast a command may expect its output to be taken. Were every wait excused, a command could escape
+// its timeout's verdict by printing for ever.
+const outputBytesPerS = 32 << 20
+
+// readerWaits adds up how long a command has waited for its output to be read.
+type readerWaits struct {
+	since   time.Time // zero unless it is waiting
+	printed int
+	// These are of the waits that have ended.
+	total, longest time.Duration
+}
+
+func (w *readerWaits) begin() {
+	if w.since.IsZero() {
+		w.since = time.Now()
+	}
+}
+
+func (w *readerWaits) end(printed int) {
+	w.printed += printed
+	if !w.since.IsZero() {
+		wait := time.Since(w.since)
+		w.total, w.longest, w.since = w.total+wait, max(w.longest, wait), time.Time{}
+	}
+}
+
+// heldUp is how much time a stalled or slow reader has cost the command. That reader may be a scheduler or a link.
+func (w readerWaits) heldUp() time.Duration {
+	w.end(0)
+	return max(w.longest, w.total-sandbox.Seconds(float64(w.printed)/outputBytesPerS))
+}
+
+// excuse keeps a timeout that the waits may have caused from being scored.
+func (w readerWaits) excuse(exit *apiv1.ExecEvent_Exit) {
+	if exit.GetReason() == apiv1.Reason_timeout {
+		exit.Usage = cmp.Or(exit.Usage, &apiv1.Usage{})
+		exit.Usage.FrozenS = max(exit.Usage.FrozenS, w.heldUp().Seconds())
+	}
+}
+
+// FollowUnkeyed passes on the output and exit of a command that has no key.
+func FollowUnkeyed(command runtime.Command, emit func(*apiv1.ExecEvent) error) error {
+	var waits readerWaits
+	return command.Follow(func(event *apiv1.ExecEvent) error {
+		waits.excuse(event.Exit)
+		waits.begin()
+		defer waits.end(len(event.Stdout) + len(event.Stderr))
+		return emit(event)
+	})
+}
