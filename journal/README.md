@@ -23,6 +23,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [placement.md](placement.md) | Workers are drawn by their room, offers sized by the view's error, and room kept for large shapes |
 | [images.md](images.md) | One collector converts an image once, and workers pass it to each other |
 | [checked-reads.md](checked-reads.md) | An image is chunks with hashes, served by FUSE, and its inodes need no empty layers |
+| [shared-layers.md](shared-layers.md) | An image is a list of shared layers, composed on the worker and read on demand |
 | [private-roots.md](private-roots.md) | Overlays give each sandbox its own locks, and its opens show whether a change of its root reached it |
 | [image-placement.md](image-placement.md) | An image's creates go to an arc of a hash ring, so nobody has to say who has what |
 | [state-streams.md](state-streams.md) | Digests against every update, and why cells should be few and large |

@@ -702,3 +702,16 @@ The check's runner, who wrote none of the system, made these changes. The 29 old
 | test | change | a non-author's verdict |
 |---|---|---|
 | `TestAGuessedLossIsStillAGuessAfterASecondRepair`, `TestANewLifeCallsNothingLostUntilItHasAskedEveryone`, `TestANewLifeCallsNothingLostWhileItsWorkerStaysAway` | Their cells had one worker, whose late result read `exited`. That [could be wrong](bugs/repair-changes-statuses.md), and is now 503. So a second witness joins first. No assertion changed. | Yet to be checked. |
+## Images are read on demand
+
+A damaged copy used to lose its reader. Now the read is mended, so these tests in `test/images` ask for the right bytes, where they asked for `lost`. No scenario, plan or rule has changed. Nobody but their author has checked these yet.
+
+| test | change |
+|---|---|
+| `TestSilentDamageLosesItsReaderAndIsFetchedAgain`, `TestASandboxWhoseImageChangesUnderItIsLost` | Replaced by `TestSilentDamageIsMendedBeforeItsReaderSeesIt`, which also checks that the file is mended. |
+| `TestDeletingAnImageThatHasChangedHidesNothing` | The reader gets the right bytes. |
+| `TestDamagedCopiesAreNeverUsed` | It compared workers' files, which are now partial. Each sandbox now hashes the whole file. The damage is now done in place, under the mount. The repair takes 3 downloads and not 4, since only one layer is converted again. |
+| `TestTheCacheIsBoundedAndKeepsWhatIsInUse` | It counts blocks, since the files are sparse, and each sandbox reads all of its image. |
+| `TestBadImagesGetClearErrorsAndHarmNothing` | It counts images' records and not chunks, since a bad image's sound layers are stored until a sweep. The tampered layer is no longer in another image too, which would supply it. |
+| `library`: the sweep, the busy store, the slow registry | Rewritten for the new objects. `names` no longer checks that a tag and its digest have one cell. |
+| `test/independent/PROMISES.md` I2, I7 | Reworded. Neither has a rule. |

@@ -127,6 +127,7 @@ and some of its output is missing. Ctrl-C kills the sandbox.`,
 	flags.StringVar(&r.request.Image, "image", "", "an OCI image to run in; with no COMMAND, its own is run")
 	r.registry.add(flags)
 	flags.StringVarP(&r.request.User, "user", "u", "", "whom to run as, in place of the image's user")
+	flags.BoolVar(&r.request.WholeImage, "whole-image", false, "start only once the worker has all of the image")
 	flags.Uint32Var(&r.request.DiskMib, "disk-mib", 0, "the quota for what is written to the image (default 4096)")
 	flags.Uint32Var(&r.request.DiskRequestMib, "disk-request-mib", 0, "the disk that is reserved for it (default: --disk-mib)")
 	flags.StringSliceVar(&r.request.AllowNetwork, "allow-network", nil, "let it connect to HOST:PORT, if the operator permits (repeatable)")

@@ -2,31 +2,86 @@ package collector
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/images/library"
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
+
+// imagesFolder is shared by all the cells that have one store, so that each layer is there once.
+const imagesFolder = "images"
+
+// An imageStore makes that folder when it is first written to, but only in the cell's own store.
+type imageStore struct{ *guardedStore }
+
+func (s imageStore) Put(ctx context.Context, folder, name string, data []byte) error {
+	err := s.guardedStore.Put(ctx, folder, name, data)
+	if errors.Is(err, fs.ErrNotExist) && s.check(ctx) == nil && s.MakeFolder(ctx, folder) == nil {
+		return s.guardedStore.Put(ctx, folder, name, data)
+	}
+	return err
+}
+
+// deleteOldImages deletes those that 0.4.0 kept in the cell's folder. It waits, in case the upgrade is undone.
+func (c *collector) deleteOldImages() {
+	if ctxtime.Sleep(c.ctx, time.Hour) {
+		names, _ := c.store.Find(c.ctx, c.folder(), "image-") // or else the next run does
+		for _, name := range names {
+			_ = c.store.Delete(c.ctx, c.folder(), name) // likewise
+		}
+	}
+}
 
 func (c *collector) newLibrary() *library.Library {
 	folder := func() (string, error) {
 		_, _, err := c.folderAndClock()
-		return c.folder(), err
+		return imagesFolder, err
 	}
 	config := c.Images
 	config.CloseLoopback = c.Network.Node != nil // without credentials, the network is trusted
-	return library.New(c.ctx, config, c.store, folder, c.Logger)
+	peers := rpc.NewPeers(c.Network)
+	context.AfterFunc(c.ctx, peers.Close)
+	config.Self, config.Dial = c.Advertise, func(p *nodev1.Peer) nodev1.CollectorClient {
+		return nodev1.NewCollectorClient(peers.Conn(rpc.Target{Address: p.Address, Cell: p.Cell}))
+	}
+	go c.deleteOldImages()
+	return library.New(c.ctx, config, imageStore{c.store}, folder, c.Logger)
 }
 
 func (c *collector) PrepareImage(_ context.Context, req *nodev1.PrepareImageRequest) (*nodev1.PrepareImageResponse, error) {
 	return c.library.Prepare(req), nil
 }
 
-func (c *collector) FindImage(_ context.Context, req *nodev1.FindImageRequest) (*nodev1.FindImageResponse, error) {
-	return c.library.Find(req), nil
+func (c *collector) ConvertLayer(req *nodev1.ConvertLayerRequest, stream grpc.ServerStreamingServer[nodev1.ConvertLayerProgress]) error {
+	return c.library.ConvertLayer(stream.Context(), req, stream.Send)
 }
 
-func (c *collector) ReadImage(req *nodev1.ReadImageRequest, stream grpc.ServerStreamingServer[nodev1.ReadResponse]) error {
-	return c.library.Send(stream.Context(), req, stream.Send)
+func (c *collector) FindLayer(_ context.Context, req *nodev1.FindLayerRequest) (*nodev1.FindLayerResponse, error) {
+	return c.library.FindLayer(req)
+}
+
+func (c *collector) ReadLayer(ctx context.Context, req *nodev1.ReadLayerRequest) (*nodev1.ReadLayerResponse, error) {
+	return c.library.ReadLayer(ctx, req)
+}
+
+func (c *collector) UseImage(ctx context.Context, req *nodev1.UseImageRequest) (*nodev1.UseImageResponse, error) {
+	return c.library.UseImage(ctx, req)
+}
+
+func (c *collector) KeepImage(ctx context.Context, req *nodev1.KeepImageRequest) (*nodev1.KeepImageResponse, error) {
+	return c.library.KeepImage(ctx, req)
+}
+
+func (c *collector) StoreLayer(stream grpc.ClientStreamingServer[nodev1.StoreLayerRequest, apiv1.Empty]) error {
+	if err := c.library.StoreLayer(stream.Context(), stream.Recv); err != nil {
+		return err
+	}
+	return stream.SendAndClose(&apiv1.Empty{})
 }

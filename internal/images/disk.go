@@ -2,66 +2,70 @@ package images
 
 import (
 	"io"
-	"math"
 	"sort"
 	"sync"
-
-	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// recentChunks are enough for the small reads of a few directories' walks. The kernel caches what it has been given.
-const recentChunks = 64
+const (
+	// recentChunks are enough for the small reads of a few directories' walks. The kernel caches what it has been given.
+	recentChunks = 128
+	// maxFetches is how often one read has a chunk fetched, before the disk that keeps losing it is taken to be broken.
+	maxFetches = 8
+	// decoderSlack lets the decoder use its fastest copies, which write past their end.
+	decoderSlack = 64
+)
 
-// Recent keeps some chunks that have been checked, for any number of disks. It is ready as it is.
-type Recent [recentChunks]struct {
+// recent keeps some chunks that have been checked and unpacked.
+var recent [recentChunks]struct {
 	sync.Mutex
 	sum  Sum
-	data []byte // empty unless it has that sum
+	data []byte // empty unless it is that chunk's
 }
 
-// A Disk is the disk of a pack. It is safe for concurrent use.
+// A Blob is a part of a disk: a layer's files, or some of the filesystem's tables.
+type Blob struct {
+	Chunks Chunks
+	File   io.ReaderAt
+	// Bytes is how much of the disk it takes.
+	Bytes int64
+	// If these are set, the disk has SlotBytes of the blob at the start of every StrideBytes, and zeros between.
+	SlotBytes, StrideBytes int64
+	// Fetch, if it is set, is called when File lacks the chunk first. It returns once File has those before end too.
+	Fetch func(first, end int) error
+	// NoteRead, if it is set, is told of each chunk that is read.
+	NoteRead func(chunk int)
+}
+
+// A Disk is a row of blobs. It is safe for concurrent use.
 type Disk struct {
-	pack   io.ReaderAt
-	recent *Recent
-	blobs  []placedBlob
-	bytes  int64
+	blobs []Blob
+	ends  []int64
+	bytes int64
 }
 
-type placedBlob struct {
-	*nodev1.ImageBlob
-	inPack, onDisk, end int64 // offsets; end is on the disk too
-}
-
-// OpenDisk reads only the manifest.
-func OpenDisk(pack io.ReaderAt, name Sum, recent *Recent) (*Disk, error) {
-	manifest, inPack, err := readManifest(io.NewSectionReader(pack, 0, math.MaxInt64), name)
-	if err != nil {
-		return nil, err
+// NewDisk lays blobs end to end.
+func NewDisk(blobs ...Blob) *Disk {
+	d := &Disk{blobs: blobs}
+	for _, blob := range blobs {
+		d.bytes += blob.Bytes
+		d.ends = append(d.ends, d.bytes)
 	}
-	d := &Disk{pack: pack, recent: recent}
-	for _, blob := range manifest.Blobs {
-		span := int64(blob.Bytes)
-		if blob.StrideBytes > 0 {
-			span = span / int64(blob.SlotBytes) * int64(blob.StrideBytes)
-		}
-		d.blobs = append(d.blobs, placedBlob{blob, inPack, d.bytes, d.bytes + span})
-		inPack, d.bytes = inPack+int64(blob.Bytes), d.bytes+span
-	}
-	return d, nil
+	return d
 }
 
 // Bytes is the disk's size.
 func (d *Disk) Bytes() int64 { return d.bytes }
 
-// ReadAt returns io.EOF only at the disk's end. A pack that is too short is damaged.
+// ReadAt returns io.EOF only at the disk's end.
 func (d *Disk) ReadAt(into []byte, offset int64) (done int, err error) {
 	for done < len(into) {
 		at := offset + int64(done)
 		if at >= d.bytes {
 			return done, io.EOF
 		}
-		blob := &d.blobs[sort.Search(len(d.blobs), func(i int) bool { return d.blobs[i].end > at })]
-		n, err := d.readSome(blob, into[done:], at-blob.onDisk)
+		i := sort.Search(len(d.ends), func(i int) bool { return d.ends[i] > at })
+		blob, left := &d.blobs[i], d.ends[i]-at
+		n, err := blob.readSome(atMost(into[done:], left), blob.Bytes-left)
 		if err != nil {
 			return done, err
 		}
@@ -70,35 +74,63 @@ func (d *Disk) ReadAt(into []byte, offset int64) (done int, err error) {
 	return done, nil
 }
 
+func atMost(b []byte, bytes int64) []byte { return b[:min(int64(len(b)), bytes)] }
+
+func readZeros(into []byte) (int, error) {
+	clear(into)
+	return len(into), nil
+}
+
 // readSome reads at least one byte, and stops at the end of a chunk, a slot or a gap.
-func (d *Disk) readSome(blob *placedBlob, into []byte, at int64) (int, error) {
-	if slot, stride := int64(blob.SlotBytes), int64(blob.StrideBytes); stride > 0 {
-		within := at % stride
-		if within >= slot {
-			gap := into[:min(int64(len(into)), stride-within)]
-			clear(gap)
-			return len(gap), nil
+func (b *Blob) readSome(into []byte, at int64) (int, error) {
+	if b.StrideBytes > 0 {
+		within := at % b.StrideBytes
+		if within >= b.SlotBytes {
+			return readZeros(atMost(into, b.StrideBytes-within))
 		}
-		at, into = at/stride*slot+within, into[:min(int64(len(into)), slot-within)]
+		at, into = at/b.StrideBytes*b.SlotBytes+within, atMost(into, b.SlotBytes-within)
 	}
-	index := at / ChunkBytes
-	sum, size := chunkOf(blob.ImageBlob, index)
-	kept := &d.recent[sum[0]%recentChunks]
-	kept.Lock()
-	defer kept.Unlock()
-	if kept.sum != sum || len(kept.data) != size {
-		if kept.data == nil {
-			kept.data = make([]byte, 0, ChunkBytes)
+	i := b.Chunks.From(at)
+	if i == len(b.Chunks) {
+		return readZeros(into)
+	}
+	c := &b.Chunks[i]
+	if c.At > at {
+		return readZeros(atMost(into, c.At-at))
+	}
+	if b.NoteRead != nil {
+		b.NoteRead(i)
+	}
+	n, err := c.read(b.File, into, at-c.At)
+	for fetches := 0; err != nil && b.Fetch != nil && fetches < maxFetches; fetches++ {
+		end := i + 1
+		for end < len(b.Chunks) && b.Chunks[end].At < at+int64(len(into)) {
+			end++
 		}
-		kept.data = kept.data[:0]
-		err := readChunk(io.NewSectionReader(d.pack, blob.inPack+index*ChunkBytes, int64(size)), kept.data[:size], sum)
-		if err == io.EOF || err == io.ErrUnexpectedEOF {
-			err = ErrDamaged
-		}
-		if err != nil {
+		if err := b.Fetch(i, end); err != nil {
 			return 0, err
 		}
-		kept.sum, kept.data = sum, kept.data[:size]
+		n, err = c.read(b.File, into, at-c.At)
 	}
-	return copy(into, kept.data[at%ChunkBytes:]), nil
+	return n, err
+}
+
+func (c *Chunk) read(file io.ReaderAt, into []byte, within int64) (int, error) {
+	if within == 0 && len(into) >= int(c.Bytes) && c.StoredBytes == c.Bytes {
+		return int(c.Bytes), c.unpack(file, into)
+	}
+	kept := &recent[c.Sum[0]%recentChunks]
+	kept.Lock()
+	defer kept.Unlock()
+	if kept.sum != c.Sum || len(kept.data) != int(c.Bytes) {
+		if kept.data == nil {
+			kept.data = make([]byte, 0, ChunkBytes+decoderSlack)
+		}
+		kept.data = kept.data[:0]
+		if err := c.unpack(file, kept.data); err != nil {
+			return 0, err
+		}
+		kept.sum, kept.data = c.Sum, kept.data[:c.Bytes]
+	}
+	return copy(into, kept.data[within:]), nil
 }

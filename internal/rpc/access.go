@@ -40,7 +40,7 @@ var callers = map[string][]credentials.Role{
 	nodev1.Worker_WriteFile_FullMethodName:      {scheduler},
 	nodev1.Worker_Dial_FullMethodName:           {scheduler},
 	nodev1.Worker_Drain_FullMethodName:          {scheduler},
-	nodev1.Worker_ReadImage_FullMethodName:      {worker},
+	nodev1.Worker_ReadLayer_FullMethodName:      {worker},
 
 	nodev1.Witness_Relay_FullMethodName: {worker, scheduler},
 	nodev1.Witness_Claim_FullMethodName: {worker},
@@ -80,8 +80,12 @@ var callers = map[string][]credentials.Role{
 	nodev1.Collector_Read_FullMethodName:   {scheduler},
 
 	nodev1.Collector_PrepareImage_FullMethodName: {scheduler},
-	nodev1.Collector_FindImage_FullMethodName:    {worker},
-	nodev1.Collector_ReadImage_FullMethodName:    {worker},
+	nodev1.Collector_ConvertLayer_FullMethodName: {collector},
+	nodev1.Collector_FindLayer_FullMethodName:    {worker},
+	nodev1.Collector_ReadLayer_FullMethodName:    {worker},
+	nodev1.Collector_UseImage_FullMethodName:     {worker},
+	nodev1.Collector_StoreLayer_FullMethodName:   {worker},
+	nodev1.Collector_KeepImage_FullMethodName:    {worker},
 }
 
 // servers says which role may answer each service.

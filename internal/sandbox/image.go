@@ -79,8 +79,8 @@ func IsTooHighAnID(text string) bool {
 func normalizeImage(spec *Spec) error {
 	spec.PinnedImage = nil
 	if spec.Image == "" {
-		if spec.RegistryAuth != nil || spec.User != "" || spec.DiskMib != 0 {
-			return BadRequest("registry_auth, user and disk_mib need an image")
+		if spec.RegistryAuth != nil || spec.User != "" || spec.DiskMib != 0 || spec.WholeImage {
+			return BadRequest("whole_image, registry_auth, user and disk_mib need an image")
 		}
 		return nil
 	}

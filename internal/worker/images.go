@@ -2,6 +2,7 @@ package worker
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"path/filepath"
 
@@ -33,10 +34,10 @@ func (w *worker) useImage(b *box) (err error) {
 	if b.image == nil {
 		return fmt.Errorf("it was not told what %s stands for", b.spec.Image)
 	}
-	b.releaseImage, err = w.images.Use(b.spec.Image, b.image)
+	b.releaseImage, err = w.images.Use(b.spec, b.image)
 	return err
 }
 
-func (w *worker) ReadImage(req *nodev1.ReadImageRequest, stream grpc.ServerStreamingServer[nodev1.ReadResponse]) error {
-	return w.images.Send(req, stream.Send)
+func (w *worker) ReadLayer(_ context.Context, req *nodev1.ReadLayerRequest) (*nodev1.ReadLayerResponse, error) {
+	return w.images.ReadLayer(req)
 }

@@ -156,7 +156,9 @@ func Run(ctx context.Context, cfg Config) error {
 	ledgers, peers := ledgerclient.New(cfg.Network, cfg.Ledgers), rpc.NewPeers(cfg.Network)
 	defer ledgers.Close()
 	defer peers.Close()
-	w.images, err = w.openImages(peers)
+	bulk := rpc.NewPeers(cfg.Network.ForResults()) // so that no claim waits behind an image
+	defer bulk.Close()
+	w.images, err = w.openImages(bulk)
 	if err != nil {
 		return fmt.Errorf("opening the cache of images: %w", err)
 	}

@@ -28,19 +28,18 @@ func (s session) readingTheNoteLosesIt() {
 }
 
 // As when a disk gives wrong bytes, nothing about the file shows the damage.
-func TestSilentDamageLosesItsReaderAndIsFetchedAgain(t *testing.T) {
+func TestSilentDamageIsMendedBeforeItsReaderSeesIt(t *testing.T) {
 	l := start(t, workers(1, 1))
 	image := l.busybox(t, "damaged:v1", pushedNote)
 	s := l.open(t, &apiv1.CreateRequest{Image: image})
 	s.sh("true")
-	path := files(t, l.cluster.Dir, "*.erofs")[0]
+	path := l.cachedLayerWith(t, pushedNote)
 	before, err := os.Stat(path)
 	require.NoError(t, err)
 	l.changeCachedImage(t, pushedNote)
 	require.NoError(t, os.Chtimes(path, time.Time{}, before.ModTime()))
-	s.sh("true") // it has not been harmed yet
-	s.readingTheNoteLosesIt()
-	require.Equal(t, pushedNote, l.output(t, shell(image, "cat /note")))
+	require.Equal(t, pushedNote, s.sh("cat /note"))
+	require.Equal(t, path, l.cachedLayerWith(t, pushedNote))
 }
 
 func TestATouchOfACachedImageLosesNothing(t *testing.T) {
@@ -48,7 +47,7 @@ func TestATouchOfACachedImageLosesNothing(t *testing.T) {
 	image := l.busybox(t, "touched:v1", pushedNote)
 	s := l.open(t, &apiv1.CreateRequest{Image: image})
 	s.sh("true")
-	require.NoError(t, os.Chtimes(files(t, l.cluster.Dir, "*.erofs")[0], time.Now(), time.Now()))
+	require.NoError(t, os.Chtimes(l.cachedLayerWith(t, pushedNote), time.Now(), time.Now()))
 	require.Equal(t, pushedNote, s.sh("cat /note"))
 	require.Equal(t, pushedNote, l.output(t, shell(image, "cat /note")))
 }

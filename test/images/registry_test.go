@@ -262,15 +262,15 @@ func TestBadImagesGetClearErrorsAndHarmNothing(t *testing.T) {
 	})
 
 	for image, want := range map[string]string{
-		"UPPER case":                                             "image must be",
-		l.registry.Host + "/missing":                             "does not exist",
-		l.registry.Host + "/nonsense":                            "cannot be used",
-		pushed("windows", foreign):                               "it is for windows/amd64",
-		layers("incomplete", good):                               "a part of it is missing",
-		layers("altered", good):                                  "error verifying",
-		layers("cut", good[:len(good)/2]):                        "layer 1: ",
-		layers("not-tar", good, bytes.Repeat([]byte("x"), 2000)): "layer 2: archive/tar: invalid tar header",
-		layers("huge", make([]byte, 33<<20)):                     "too large",
+		"UPPER case":                      "image must be",
+		l.registry.Host + "/missing":      "does not exist",
+		l.registry.Host + "/nonsense":     "cannot be used",
+		pushed("windows", foreign):        "it is for windows/amd64",
+		layers("incomplete", good):        "a part of it is missing",
+		layers("altered", good):           "error verifying",
+		layers("cut", good[:len(good)/2]): "layer 1: ",
+		layers("not-tar", busybox(t), bytes.Repeat([]byte("x"), 2000)):                            "layer 2: archive/tar: invalid tar header",
+		layers("huge", make([]byte, 33<<20)):                                                      "too large",
 		layers("bomb", imagetest.Layer(imagetest.File("z", 0o644, string(make([]byte, 33<<20))))): "too large: the limit is 32 MiB",
 		layers("dot-dot", imagetest.Layer(imagetest.File("../../../.."+outside, 0o644, "x"))):     "leads out of the image",
 		layers("hard-link", imagetest.Layer(imagetest.HardLink("stolen", outside))):               "not a file of the image",
@@ -295,5 +295,5 @@ func TestBadImagesGetClearErrorsAndHarmNothing(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "the host's", string(content))
 	require.Len(t, files(t, filepath.Dir(outside), "*"), 1)
-	require.Len(t, files(t, l.cluster.DefaultStore(), "image-chunk-*"), 1, "only the valid image is stored")
+	require.Len(t, files(t, l.cluster.DefaultStore(), "record-digest-*"), 1, "only the valid image is stored")
 }

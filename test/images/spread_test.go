@@ -1,12 +1,15 @@
 package images
 
 import (
+	"bytes"
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -29,7 +32,7 @@ func (l lab) bulky(t *testing.T, tag string, mib int) string {
 }
 
 // occupy starts count sandboxes in an image, which stay until the test ends. On workers of one slot, that takes as many workers.
-func (l lab) occupy(t *testing.T, image, note string, count int) {
+func (l lab) occupy(t *testing.T, image, note string, count int) (lastID string) {
 	t.Helper()
 	requests := make([]*apiv1.CreateRequest, count)
 	for i := range requests {
@@ -38,7 +41,9 @@ func (l lab) occupy(t *testing.T, image, note string, count int) {
 	for _, answer := range l.CreateBatch(t.Context(), requests) {
 		require.NoError(t, answer.Err)
 		require.Equal(t, note, session{l, t, answer.Sandbox.Id}.sh("cat /note"))
+		lastID = answer.Sandbox.Id
 	}
+	return lastID
 }
 
 func (l lab) restart(t *testing.T, roles ...cluster.Role) {
@@ -57,8 +62,9 @@ func (l lab) onlyOnTheFirstWorker(t *testing.T, image, note string) {
 		require.NoError(t, os.WriteFile(inTheWay, nil, 0o600))
 		defer os.Remove(inTheWay)
 	}
-	l.occupy(t, image, note, 1)
-	require.Len(t, files(t, l.cluster.Dir, "*.erofs"), 1)
+	id := l.occupy(t, image, note, 1)
+	require.Len(t, files(t, l.cluster.Dir, "*.layer"), 2)
+	session{l, t, id}.sh("cat /filler > /dev/null")
 }
 
 func TestTheRegistryIsReadOnceForAllWorkers(t *testing.T) {
@@ -66,7 +72,7 @@ func TestTheRegistryIsReadOnceForAllWorkers(t *testing.T) {
 	config.Cells, config.Schedulers, config.TLS = 2, 3, true
 	l := start(t, config)
 	l.occupy(t, l.bulky(t, "hot:v1", 10), "hot:v1", 8)
-	require.Len(t, files(t, l.cluster.Dir, "*.erofs"), 8)
+	require.Len(t, l.cachedLayersWith(t, "hot:v1"), 8)
 	require.EqualValues(t, 4, l.registry.Downloads.Load(), "a manifest, a config and two layers")
 }
 
@@ -132,8 +138,7 @@ func spoil(t *testing.T, paths []string) {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		content[len(content)/2] ^= 1
-		require.NoError(t, os.WriteFile(path+".new", content, 0o600))
-		require.NoError(t, os.Rename(path+".new", path)) // what is mounted stays right
+		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
 }
 
@@ -141,32 +146,25 @@ func TestDamagedCopiesAreNeverUsed(t *testing.T) {
 	l := start(t, workers(5, 1))
 	image := l.bulky(t, "fragile:v1", 10)
 	l.onlyOnTheFirstWorker(t, image, "fragile:v1")
-	first := files(t, l.cluster.Dir, "*.erofs")
-	right, err := os.ReadFile(first[0])
+	right, err := os.ReadFile(l.cachedLayerWith(t, "fragile:v1"))
 	require.NoError(t, err)
-	allAreRight := func(except int) {
-		wrong := 0
-		for _, path := range files(t, l.cluster.Dir, "*.erofs") {
-			if content, _ := os.ReadFile(path); string(content) != string(right) {
-				wrong++
-			}
+	allReadRight := func(count int) {
+		for range count {
+			require.Equal(t, fmt.Sprintf("%x  -\n", sha256.Sum256(right[:10<<20])), l.open(t, &apiv1.CreateRequest{Image: image}).sh("sha256sum < /filler"))
 		}
-		require.Equal(t, except, wrong)
 	}
 
-	spoil(t, first) // which other workers are now sent
-	l.occupy(t, image, "fragile:v1", 4)
-	allAreRight(len(first))
+	spoil(t, l.cachedLayersWith(t, "fragile:v1")) // which other workers now ask for
+	allReadRight(4)
 
-	for _, path := range files(t, l.cluster.Dir, "*.erofs") {
+	for _, path := range files(t, l.cluster.Dir, "*.layer") {
 		require.NoError(t, os.Truncate(path, 4096))
 	}
-	spoil(t, files(t, l.cluster.DefaultStore(), "image-chunk-*-1"))
+	spoil(t, files(t, l.cluster.DefaultStore(), "layer-*-1"))
 	before := l.registry.Downloads.Load()
 	l.restart(t, cluster.Worker)
-	l.occupy(t, image, "fragile:v1", 5)
-	allAreRight(0)
-	require.Equal(t, before+4, l.registry.Downloads.Load(), "it is converted once more")
+	allReadRight(5)
+	require.Equal(t, before+3, l.registry.Downloads.Load(), "that layer is converted once more")
 }
 
 func TestTheCacheIsBoundedAndKeepsWhatIsInUse(t *testing.T) {
@@ -176,14 +174,8 @@ func TestTheCacheIsBoundedAndKeepsWhatIsInUse(t *testing.T) {
 	inUse := l.open(t, &apiv1.CreateRequest{Image: l.bulky(t, "in-use:v1", 4)})
 	for i := range 5 {
 		tag := fmt.Sprintf("passing:%d", i%4)
-		require.Equal(t, tag, l.output(t, shell(l.bulky(t, tag, 4), "cat /note")))
-		var bytes int64
-		for _, path := range files(t, l.cluster.Dir, "*.erofs") {
-			info, err := os.Stat(path)
-			require.NoError(t, err)
-			bytes += info.Size()
-		}
-		require.LessOrEqual(t, bytes, int64(20<<20))
+		require.Equal(t, tag, l.output(t, shell(l.bulky(t, tag, 4), "cat /filler > /dev/null; cat /note")))
+		require.LessOrEqual(t, bytesOnDisk(t, l.cluster.Dir, "*.layer"), int64(20<<20))
 	}
 	require.Equal(t, "4194304\n", inUse.sh("wc -c </filler"))
 
@@ -206,9 +198,32 @@ func TestWorkersThatCannotRunImagesSaySo(t *testing.T) {
 	require.ErrorContains(t, err, "can run images")
 }
 
+// cachedLayersWith returns the workers' files that have some text, which must be too short to compress.
+func (l lab) cachedLayersWith(t *testing.T, note string) []string {
+	return slices.DeleteFunc(files(t, l.cluster.Dir, "*.layer"), func(path string) bool {
+		content, _ := os.ReadFile(path)
+		return !bytes.Contains(content, []byte(note))
+	})
+}
+
+func (l lab) cachedLayerWith(t *testing.T, note string) string {
+	paths := l.cachedLayersWith(t, note)
+	require.Len(t, paths, 1)
+	return paths[0]
+}
+
+func bytesOnDisk(t *testing.T, dir, pattern string) (bytes int64) {
+	for _, path := range files(t, dir, pattern) {
+		if info, err := os.Stat(path); err == nil {
+			bytes += info.Sys().(*syscall.Stat_t).Blocks * 512
+		}
+	}
+	return bytes
+}
+
 // changeCachedImage changes a byte of some text in the only worker's only image.
 func (l lab) changeCachedImage(t *testing.T, note string) {
-	path := files(t, l.cluster.Dir, "*.erofs")[0]
+	path := l.cachedLayerWith(t, note)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
@@ -227,29 +242,13 @@ func TestACachedImageThatHasChangedIsFetchedAgain(t *testing.T) {
 	require.Equal(t, note, l.output(t, shell(image, "cat /note")))
 }
 
-func TestASandboxWhoseImageChangesUnderItIsLost(t *testing.T) {
-	l := start(t, workers(1, 1))
-	const note = "the note as it was pushed"
-	image := l.busybox(t, "changed:v1", note)
-	s := l.open(t, &apiv1.CreateRequest{Image: image})
-	s.sh("true")
-	l.changeCachedImage(t, note)
-	_, err := l.Exec(t.Context(), &apiv1.ExecRequest{Id: s.id, Command: []string{"cat", "/note"}}, io.Discard, io.Discard)
-	require.ErrorIs(t, err, client.ErrLost)
-
-	s = l.open(t, &apiv1.CreateRequest{Image: image})
-	s.sh("true")
-	require.NoError(t, os.Remove(files(t, l.cluster.Dir, "*.erofs")[0]))
-	require.Equal(t, note, s.sh("cat /note"), "a file that is deleted is still whole")
-}
-
 func TestAChmodOfACachedImageLosesNothingAndHidesNothing(t *testing.T) {
 	l := start(t, workers(1, 2))
 	const note = "the note as it was pushed"
 	image := l.busybox(t, "changed:v1", note)
 	s := l.open(t, &apiv1.CreateRequest{Image: image})
 	s.sh("true")
-	path := files(t, l.cluster.Dir, "*.erofs")[0]
+	path := l.cachedLayerWith(t, note)
 	before, err := os.Stat(path)
 	require.NoError(t, err)
 	require.NoError(t, os.Chmod(path, 0o640))
@@ -271,9 +270,8 @@ func TestDeletingAnImageThatHasChangedHidesNothing(t *testing.T) {
 	image := l.busybox(t, "changed:v1", note)
 	s := l.open(t, &apiv1.CreateRequest{Image: image})
 	s.sh("true")
+	path := l.cachedLayerWith(t, note)
 	l.changeCachedImage(t, note)
-	require.NoError(t, os.Remove(files(t, l.cluster.Dir, "*.erofs")[0]))
-	_, err := l.Exec(t.Context(), &apiv1.ExecRequest{Id: s.id, Command: []string{"cat", "/note"}}, io.Discard, io.Discard)
-	require.ErrorIs(t, err, client.ErrLost)
-	require.Equal(t, note, l.output(t, shell(image, "cat /note")))
+	require.NoError(t, os.Remove(path))
+	require.Equal(t, note, s.sh("cat /note"))
 }

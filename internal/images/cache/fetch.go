@@ -1,217 +1,254 @@
 package cache
 
 import (
-	"bufio"
-	"cmp"
 	"context"
-	"encoding/hex"
-	"errors"
-	"io"
+	"crypto/sha256"
 	"math/rand/v2"
-	"os"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
-	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/images"
-	"github.com/swarmbox/swarmbox/internal/sandbox"
-	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 const (
-	readBytes = 1 << 20
-	// silenceLimit is how long a source may send nothing before the next is tried.
-	silenceLimit, findTimeout = 5 * time.Second, time.Second
-	// While every source is busy they are tried again after about this long, which grows to the second figure.
-	firstPause, longestPause = 50 * time.Millisecond, 2 * time.Second
-	// giveUpAfter is how long a fetch goes on without getting a byte.
-	giveUpAfter = time.Minute
+	// fetchesAtOnce fill a fast link to a store that takes tens of milliseconds to answer.
+	fetchesAtOnce = 8
+	// When every source has failed they are tried again after about this long, which grows to the second figure.
+	firstPause, longestPause = 20 * time.Millisecond, time.Second
+	// diskPatience is how long a read waits for the worker's own disk to take its chunks, before it fails.
+	diskPatience = 10 * time.Second
 	// flushEveryBytes keeps an image from piling up in memory, where it would hold up the fsync of a result.
 	flushEveryBytes = 8 << 20
+	// A layer follows maxStreams readers. Once one has read minStreamBytes in order, a third as much is fetched ahead of it.
+	// So that adds at most a third to what is read.
+	maxStreams, minStreamBytes, maxAheadBytes = 8, 256 << 10, 8 << 20
 )
 
-// A source is the ReadImage call of a worker or a collector.
-type source func(context.Context, *nodev1.ReadImageRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[nodev1.ReadResponse], error)
-
-// A download is a file that is filled in order, by as many sources as it takes.
-type download struct {
-	wanted   *nodev1.ImageFile
-	file     *os.File
-	checker  *io.PipeWriter // a write to it fails soon after a chunk that is damaged
-	checked  chan error
-	bytes    uint64
-	progress *atomic.Uint64 // the same, for others to read
+// A flight fetches some chunks in one call, and goes on trying until it has them or the layer is closed.
+type flight struct {
+	chunks []uint32
+	bytes  int
+	// Each error is set before its channel is closed.
+	tried, landed chan struct{}
+	firstErr, err error
 }
 
-// fetch takes an image from other workers if it can. Should one of them send wrong bytes, it starts again
-// with collectors alone.
-func (c *Cache) fetch(image *nodev1.Image, e *entry) error {
-	err := c.download(image, e, true)
-	if errors.Is(err, images.ErrDamaged) {
-		c.Logger.Warn("an image arrived damaged", "digest", image.Digest)
-		return c.download(image, e, false)
+// launch makes one flight of the first wanted chunks that are neither present nor in a flight. It returns the flights to wait for.
+func (l *layer) launch(wanted []uint32) (flights []*flight, rest []uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f, ranges := &flight{tried: make(chan struct{}), landed: make(chan struct{})}, 0
+	for rest = wanted; len(rest) > 0 && f.bytes <= images.MaxReadBytes-images.ChunkBytes && ranges < images.MaxReadRanges; rest = rest[1:] {
+		chunk := rest[0]
+		if int(chunk) >= len(l.chunks) || l.present[chunk] {
+			continue
+		}
+		if l.flights[chunk] == nil {
+			if l.flights[chunk-1] != f || f.chunks[len(f.chunks)-1] != chunk-1 {
+				ranges++
+			}
+			l.flights[chunk], f.chunks, f.bytes = f, append(f.chunks, chunk), f.bytes+int(l.chunks[chunk].StoredBytes)
+		}
+		if !slices.Contains(flights, l.flights[chunk]) {
+			flights = append(flights, l.flights[chunk])
+		}
 	}
-	return err
+	if len(f.chunks) > 0 {
+		go l.fly(f)
+	}
+	return flights, rest
 }
 
-func (c *Cache) download(image *nodev1.Image, e *entry, fromWorkers bool) error {
-	file, err := os.OpenFile(c.path(e), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+func (l *layer) fly(f *flight) {
+	var diskFailedAt time.Time
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		var isOurs bool
+		isOurs, f.err = l.try(f)
+		if pause == firstPause {
+			f.firstErr = f.err
+			close(f.tried)
+		}
+		if !isOurs {
+			diskFailedAt = time.Time{}
+		} else if diskFailedAt.IsZero() {
+			diskFailedAt = time.Now()
+		}
+		if f.err == nil || isOurs && time.Since(diskFailedAt) > diskPatience || !ctxtime.Sleep(l.ctx, pause/2+rand.N(pause)) {
+			break
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, chunk := range f.chunks {
+		delete(l.flights, chunk)
+		l.setPresent(chunk, f.err == nil)
+	}
+	if l.missing.Load() == 0 && l.isPrepared.Load() {
+		go l.announce()
+	}
+	close(f.landed)
+}
+
+// try also says whether its error is the fault of this worker's disk.
+func (l *layer) try(f *flight) (isOurs bool, err error) {
+	if !slices.ContainsFunc(f.chunks, func(chunk uint32) bool { return l.chunks[chunk].Check(l.data) != nil }) {
+		return false, nil // an earlier run left them
+	}
+	var ranges []*nodev1.ByteRange
+	for i, chunk := range f.chunks {
+		if i == 0 || f.chunks[i-1] != chunk-1 {
+			ranges = append(ranges, &nodev1.ByteRange{Offset: uint64(l.chunks[chunk].StoredAt)})
+		}
+		ranges[len(ranges)-1].Bytes += uint32(l.chunks[chunk].StoredBytes)
+	}
+	data, err := l.read(l.ctx, [][]*nodev1.ByteRange{ranges}, func(data []byte) bool {
+		for _, chunk := range f.chunks {
+			c := &l.chunks[chunk]
+			if !c.Is(data[:c.StoredBytes]) {
+				return false
+			}
+			data = data[c.StoredBytes:]
+		}
+		return true
+	})
+	if err != nil {
+		return false, err
+	}
+	return true, l.write(ranges, data)
+}
+
+func (l *layer) fetchIndex(ctx context.Context) error {
+	var ranges []*nodev1.ByteRange
+	for at := uint64(0); at < l.name.IndexBytes; at += images.MaxReadBytes {
+		ranges = append(ranges, &nodev1.ByteRange{Offset: l.name.ChunkBytes + at, Bytes: uint32(min(images.MaxReadBytes, l.name.IndexBytes-at))})
+	}
+	data, err := l.read(ctx, slices.Collect(slices.Chunk(ranges, 1)), func(data []byte) bool { return sha256.Sum256(data) == images.Sum(l.name.Sha256) })
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	arriving, checker := io.Pipe()
-	defer checker.Close()
-	d := &download{wanted: image.File, file: file, checker: checker, checked: make(chan error, 1), progress: &e.fetched}
-	go func() {
-		err := check(arriving, image.File)
-		arriving.CloseWithError(images.ErrDamaged)
-		d.checked <- err
-	}()
-	for pause, progressAt := firstPause, time.Now(); ; pause = min(pause*3/2, longestPause) {
-		busy, before := false, d.bytes
-		var failure error
-		for _, read := range c.sources(image, fromWorkers) {
-			err := d.take(c.ctx, read)
-			if _, local := errors.AsType[*os.PathError](err); local || err == nil || err == images.ErrDamaged {
-				return err
-			}
-			busy, failure = busy || apiv1.ErrorOf(err).Code == apiv1.Error_refused, err
-		}
-		if d.bytes > before {
-			progressAt = time.Now()
-		} else if !busy || time.Since(progressAt) > giveUpAfter {
-			return cmp.Or(failure, errors.New("it has no source"))
-		}
-		if !ctxtime.Sleep(c.ctx, pause/2+rand.N(pause)) {
-			return c.ctx.Err()
-		}
-	}
+	return l.write(ranges, data)
 }
 
-// sources lists some workers that have lately had the image, and then the collectors.
-func (c *Cache) sources(image *nodev1.Image, withWorkers bool) (sources []source) {
-	if withWorkers {
-		for _, holder := range c.find(image, nil) {
-			if holder.Address != c.Self.Address {
-				sources = append(sources, c.Worker(holder).ReadImage)
-			}
-		}
-	}
-	for _, address := range image.Collectors {
-		sources = append(sources, c.Collector(&nodev1.Peer{Cell: image.Cell, Address: address}).ReadImage)
-	}
-	return sources
-}
-
-// find asks the first of the image's collectors that answers. Without an answer the collectors have more to send.
-func (c *Cache) find(image *nodev1.Image, holder *nodev1.Peer) []*nodev1.Peer {
-	for _, address := range image.Collectors {
-		ctx, cancel := context.WithTimeout(c.ctx, findTimeout)
-		resp, err := c.Collector(&nodev1.Peer{Cell: image.Cell, Address: address}).FindImage(ctx, &nodev1.FindImageRequest{Sha256: image.File.Sha256, Holder: holder})
-		cancel()
-		if err == nil {
-			return resp.Holders
-		}
-	}
-	return nil
-}
-
-func (c *Cache) announce(image *nodev1.Image) { c.find(image, c.Self) }
-
-// take returns nil once the file is whole and right.
-func (d *download) take(ctx context.Context, read source) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(silenceLimit, cancel)
-	defer silence.Stop()
-	stream, err := read(ctx, &nodev1.ReadImageRequest{File: d.wanted, Offset: d.bytes})
-	if err != nil {
+func (l *layer) write(ranges []*nodev1.ByteRange, data []byte) error {
+	room := int64(len(data) + 2*len(ranges)*images.BlockBytes)
+	if err := l.cache.reserve(room); err != nil {
 		return err
 	}
-	for d.bytes < d.wanted.Bytes {
-		part, err := stream.Recv()
-		if err != nil {
+	defer l.cache.account(-room)
+	defer l.measure()
+	l.fetched.Store(true)
+	l.mu.Lock()
+	l.unflushed += len(data)
+	flush := l.unflushed >= flushEveryBytes
+	l.unflushed, l.neededAt = l.unflushed%flushEveryBytes, time.Now()
+	l.mu.Unlock()
+	for _, r := range ranges {
+		if _, err := l.data.WriteAt(data[:r.Bytes], int64(r.Offset)); err != nil {
 			return err
 		}
-		if len(part.Data) == 0 {
-			return images.ErrDamaged
-		}
-		silence.Stop()
-		if err := d.write(part.Data); err != nil {
-			return err
-		}
-		silence.Reset(silenceLimit)
+		data = data[r.Bytes:]
 	}
-	d.checker.Close()
-	if <-d.checked != nil {
-		return images.ErrDamaged
+	if flush {
+		l.control(func(fd int) {
+			_ = unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE) // it only paces
+		})
 	}
 	return nil
 }
 
-func (d *download) write(data []byte) error {
-	if _, err := d.file.Write(data); err != nil {
-		return err
-	}
-	if _, err := d.checker.Write(data); err != nil {
-		return err
-	}
-	before := d.bytes
-	d.bytes += uint64(len(data))
-	d.progress.Store(d.bytes)
-	if d.bytes/flushEveryBytes > before/flushEveryBytes {
-		_ = unix.SyncFileRange(int(d.file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE) // it only paces
+// control does nothing once the layer is closed.
+func (l *layer) control(do func(fd int)) {
+	raw, _ := l.data.SyscallConn() // fails only for nil
+	_ = raw.Control(func(fd uintptr) { do(int(fd)) })
+}
+
+// fetchAll gives up as soon as every source has failed for some chunk.
+func (l *layer) fetchAll(ctx context.Context, wanted []uint32, atOnce int, progress *progress) error {
+	progress.total.Add(l.missingBytes(wanted))
+	var waiting []*flight
+	for len(wanted)+len(waiting) > 0 {
+		if len(wanted) > 0 && len(waiting) < atOnce {
+			var more []*flight
+			more, wanted = l.launch(wanted)
+			waiting = append(waiting, more...)
+			continue
+		}
+		f := waiting[0]
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-f.tried:
+		}
+		if f.firstErr != nil {
+			return f.firstErr
+		}
+		<-f.landed
+		progress.done.Add(int64(f.bytes))
+		waiting = waiting[1:]
 	}
 	return nil
 }
 
-func isIntact(path string, wanted *nodev1.ImageFile) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	// The page cache can be right while the disk is wrong.
-	dropCache := func() { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }
-	dropCache()
-	defer dropCache()
-	return check(bufio.NewReaderSize(file, readBytes), wanted) == nil
-}
-
-func check(pack io.Reader, wanted *nodev1.ImageFile) error {
-	if len(wanted.Sha256) != len(images.Sum{}) {
-		return images.ErrDamaged
-	}
-	return images.Check(pack, images.Sum(wanted.Sha256))
-}
-
-// Send passes an image to another worker, unless too many are being sent.
-func (c *Cache) Send(req *nodev1.ReadImageRequest, send func(*nodev1.ReadResponse) error) error {
-	c.mu.Lock()
-	e := c.entries[hex.EncodeToString(req.File.GetSha256())]
-	has := e != nil && e.state == ready
-	c.mu.Unlock()
-	if !has {
-		return sandbox.NotFound("the worker no longer has the image")
-	}
-	file, err := os.Open(c.path(e))
-	if err != nil {
-		return sandbox.NotFound("%v", err)
-	}
-	defer file.Close()
-	var buffer []byte
-	return c.sender.Send(req, func(offset uint64) ([]byte, error) {
-		buffer = slices.Grow(buffer[:0], readBytes)[:readBytes] // not before the receiver is let in
-		n, err := file.ReadAt(buffer, int64(offset))
-		if n == 0 {
-			return nil, err
+func (l *layer) missingBytes(wanted []uint32) (bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, chunk := range wanted {
+		if int(chunk) < len(l.chunks) && !l.present[chunk] {
+			bytes += int64(l.chunks[chunk].StoredBytes)
 		}
-		return buffer[:n], nil
-	}, send)
+	}
+	return bytes
+}
+
+// demand fetches a run of chunks for a read, which found the first missing or damaged. It waits for as long as the sources fail.
+func (l *layer) demand(ctx context.Context, run []uint32) error {
+	l.cache.noteNeed()
+	l.mu.Lock()
+	l.setPresent(run[0], false) // if it has only just arrived, its flight finds it on the disk
+	ahead := l.readAhead(run)
+	l.mu.Unlock()
+	flights, _ := l.launch(run) // a read is smaller than a flight
+	for len(ahead) > 0 {
+		_, ahead = l.launch(ahead)
+	}
+	for _, f := range flights {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-f.landed:
+		}
+		if f.err != nil {
+			return f.err
+		}
+	}
+	return nil
+}
+
+// A stream is a reader that goes through a layer in order. It has asked for the bytes from start to end, or had them fetched ahead.
+type stream struct{ start, end int64 }
+
+// readAhead is called with mu held. The streams are in order of their latest reads.
+func (l *layer) readAhead(run []uint32) (ahead []uint32) {
+	last := run[len(run)-1]
+	from, to := l.chunks[run[0]].StoredAt, l.chunks[last].StoredAt+int64(l.chunks[last].StoredBytes)
+	s := stream{from, to}
+	// The kernel's own reads ahead arrive a little out of order.
+	i := slices.IndexFunc(l.streams[:], func(s stream) bool { return s.start <= from && from <= s.end+min(s.end-s.start, minStreamBytes) })
+	if i >= 0 {
+		s = stream{l.streams[i].start, max(l.streams[i].end, to)}
+	} else {
+		i = maxStreams - 1
+	}
+	if read := to - s.start; read >= minStreamBytes {
+		for next := int(last) + 1; next < len(l.chunks) && l.chunks[next].StoredAt < to+min(read/3, maxAheadBytes); next++ {
+			ahead, s.end = append(ahead, uint32(next)), max(s.end, l.chunks[next].StoredAt+int64(l.chunks[next].StoredBytes))
+		}
+	}
+	copy(l.streams[1:], l.streams[:i])
+	l.streams[0] = s
+	return ahead
 }

@@ -19,7 +19,7 @@ const (
 
 // attributesOf returns the extended attributes that a program can see, each as EROFS stores it. The rest are for the host
 // that unpacks a layer: its security labels, and orders to its overlay filesystem.
-func attributesOf(header *tar.Header) (entries []string, err error) {
+func attributesOf(header *tar.Header) (entries [][]byte, err error) {
 	const userIndex, accessIndex, defaultIndex, securityIndex = 1, 2, 3, 6 // each stands for the start of a name
 	room := maxAttributeBytes
 	for _, key := range slices.Sorted(maps.Keys(header.PAXRecords)) {
@@ -51,7 +51,7 @@ func attributesOf(header *tar.Header) (entries []string, err error) {
 			return nil, fmt.Errorf("its extended attributes take over %d bytes", maxAttributeBytes)
 		}
 		entry := append(le.AppendUint16([]byte{byte(len(rest)), index}, uint16(len(value))), rest+value...)
-		entries = append(entries, string(append(entry, make([]byte, -len(entry)&3)...)))
+		entries = append(entries, append(entry, make([]byte, -len(entry)&3)...))
 	}
 	return entries, nil
 }

@@ -3,7 +3,7 @@ package convert
 import (
 	"archive/tar"
 	"bytes"
-	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -31,30 +32,49 @@ func (s *memorySpool) ReadAt(p []byte, offset int64) (int, error) {
 	return bytes.NewReader(s.Bytes()).ReadAt(p, offset)
 }
 
-func convert(t testing.TB, maxBytes int64, layers ...[]byte) ([]byte, error) {
-	tree := New(&memorySpool{}, maxBytes)
-	for _, layer := range layers {
-		if err := tree.Apply(t.Context(), bytes.NewReader(layer)); err != nil {
-			return nil, err
-		}
+// A stack is the layers of an image.
+type stack struct {
+	nodev1.ImageManifest
+	files []*memorySpool
+}
+
+func (s *stack) add(maxBytes int64, write func(*LayerWriter) error, close func(*LayerWriter) (*nodev1.ImageLayer, error)) error {
+	file := &memorySpool{}
+	writer := NewLayerWriter(file, maxBytes)
+	if err := write(writer); err != nil {
+		return err
 	}
-	if err := tree.Finish("/"); err != nil {
-		return nil, err
-	}
-	pack, err := tree.Pack()
+	layer, err := close(writer)
+	s.Layers, s.files = append(s.Layers, layer), append(s.files, file)
+	return err
+}
+
+func (s *stack) disk() (*images.Disk, error) {
+	tree := New()
+	err := tree.Compose(&s.ImageManifest, func(i int) ([]byte, images.Blob, error) {
+		index, err := images.ReadIndex(s.files[i], s.Layers[i])
+		return index.Entries, images.Blob{Chunks: index.Chunks, File: s.files[i]}, err
+	})
 	if err != nil {
 		return nil, err
 	}
-	var out bytes.Buffer
-	_, err = pack.WriteTo(&out)
-	require.EqualValues(t, pack.Bytes, out.Len())
-	return out.Bytes(), err
+	return tree.Disk(&memorySpool{})
+}
+
+func convert(t testing.TB, maxBytes int64, layers ...[]byte) (*stack, error) {
+	s := &stack{}
+	for _, layer := range layers {
+		if err := s.add(maxBytes, func(l *LayerWriter) error { return l.AddArchive(t.Context(), bytes.NewReader(layer)) }, (*LayerWriter).Close); err != nil {
+			return nil, err
+		}
+	}
+	_, err := s.disk()
+	return s, err
 }
 
 // writeDisk leaves holes for zeros, since a disk is mostly gaps.
-func writeDisk(t *testing.T, pack []byte, path string) {
-	manifest := pack[8:][:le.Uint64(pack)]
-	disk, err := images.OpenDisk(bytes.NewReader(pack), sha256.Sum256(manifest), &images.Recent{})
+func writeDisk(t *testing.T, image *stack, path string) {
+	disk, err := image.disk()
 	require.NoError(t, err)
 	file, err := os.Create(path)
 	require.NoError(t, err)
@@ -62,7 +82,7 @@ func writeDisk(t *testing.T, pack []byte, path string) {
 	require.NoError(t, file.Truncate(disk.Bytes()))
 	var block [blockBytes]byte
 	for at := int64(0); at < disk.Bytes() && err == nil; at += blockBytes {
-		if _, err = disk.ReadAt(block[:], at); err == nil && block != zeros {
+		if _, err = disk.ReadAt(block[:], at); err == nil && block != [blockBytes]byte{} {
 			_, err = file.WriteAt(block[:], at)
 		}
 	}
@@ -73,8 +93,12 @@ func writeDisk(t *testing.T, pack []byte, path string) {
 func mount(t *testing.T, layers ...[]byte) string {
 	image, err := convert(t, 1<<30, layers...)
 	require.NoError(t, err)
+	return image.mount(t)
+}
+
+func (s *stack) mount(t *testing.T) string {
 	file, dir := filepath.Join(t.TempDir(), "image"), t.TempDir()
-	writeDisk(t, image, file)
+	writeDisk(t, s, file)
 	for _, command := range [][]string{{"fsck.erofs", "--extract", file}, {"mount", "-t", "erofs", "-o", "loop,ro,nosuid", file, dir}} {
 		out, err := exec.Command(command[0], command[1:]...).CombinedOutput()
 		require.NoError(t, err, "%s", out)
@@ -175,7 +199,7 @@ func TestEveryCompressionGivesTheSameBytes(t *testing.T) {
 	for _, layer := range [][]byte{plain, encoder.EncodeAll(plain, nil), encoder.EncodeAll(plain, []byte("\x50\x2a\x4d\x18\x01\x00\x00\x00x"))} {
 		got, err := convert(t, 1<<20, nil, layer)
 		require.NoError(t, err)
-		require.True(t, bytes.Equal(want, got))
+		require.Equal(t, want.files[0].Bytes(), got.files[1].Bytes())
 	}
 }
 
@@ -213,16 +237,42 @@ func TestAttributesThatAProgramCanSeeAreKept(t *testing.T) {
 	require.Empty(t, attributes("/high"))
 }
 
-func TestALayerIsOneBlobWhateverLiesBeneathOrAboveIt(t *testing.T) {
-	blobs := func(layers ...[]byte) []*nodev1.ImageBlob {
-		pack, err := convert(t, 1<<20, layers...)
-		require.NoError(t, err)
-		manifest := &nodev1.ImageManifest{}
-		require.NoError(t, manifest.UnmarshalVT(pack[8:][:le.Uint64(pack)]))
-		return manifest.Blobs[2:]
+func TestAnExactLayerHasRenamesHolesAndAnyName(t *testing.T) {
+	file := func(name, text string) Entry { return File(name, 0o644, text) }
+	image, err := convert(t, 1<<20, Layer(file("a/in/1", "1"), file("a/2", "2"), file("b/3", "3")))
+	require.NoError(t, err)
+	const sparseBytes, dataAt = 200<<20 + 5, 100 << 20
+	require.NoError(t, image.add(1<<20, func(l *LayerWriter) error {
+		add := func(name string, size, at int64) error {
+			return l.AddExact(&tar.Header{Name: name, Typeflag: tar.TypeReg, Mode: 0o644, Size: size}, []Extent{{at, 4}}, strings.NewReader("data"))
+		}
+		return errors.Join(l.Move("b", "/a"), l.Remove("b/in"), l.Move("a", "/b"), l.Move("out", "/a/in"),
+			add(".wh.out", 4, 0), add("etc/hosts", 4, 0), add("sparse", sparseBytes, dataAt))
+	}, (*LayerWriter).CloseUnique))
+	dir := image.mount(t)
+	got := list(t, dir, content)
+	require.Len(t, got["sparse"], sparseBytes)
+	require.Equal(t, []int{dataAt, sparseBytes - 4}, []int{strings.Index(got["sparse"], "data"), strings.Count(got["sparse"], "\x00")})
+	delete(got, "sparse")
+	require.Equal(t, map[string]string{"a": "/", "a/3": "3", "b": "/", "b/2": "2", "out": "/", "out/1": "1", ".wh.out": "data"}, got)
+	hosts, _ := os.ReadFile(dir + "/etc/hosts")
+	require.Equal(t, "data", string(hosts))
+}
+
+func BenchmarkCompose30000Files(b *testing.B) {
+	var entries []Entry
+	for i := range 30_000 {
+		entries = append(entries, File(fmt.Sprintf("usr/lib/python3/package%d/part%d/module_%d.py", i/300, i/10, i), 0o644, fmt.Sprint(i)))
 	}
-	shared := Layer(File("a", 0o644, "first"), File("b", 0o644, "second"))
-	require.Equal(t, blobs(shared)[0].ChunkSums, blobs(Layer(File("c", 0o644, "base")), shared, Layer(File(".wh.a", 0, "")))[1].ChunkSums)
+	for _, depth := range []int{1, 100} {
+		image, err := convert(b, 1<<30, append([][]byte{Layer(entries...)}, slices.Repeat([][]byte{Layer(entries[:3]...)}, depth)...)...)
+		require.NoError(b, err)
+		b.Run(fmt.Sprint(depth), func(b *testing.B) {
+			for b.Loop() {
+				_, _ = image.disk()
+			}
+		})
+	}
 }
 
 func TestLimits(t *testing.T) {
@@ -260,7 +310,7 @@ func TestATreeTakesNoMoreMemoryThanItCounts(t *testing.T) {
 		runtime.ReadMemStats(&stats)
 		return int(stats.HeapAlloc)
 	}
-	tree, before := New(&memorySpool{}, 1<<20), liveBytes()
+	tree, before := New(), liveBytes()
 	for i := range 200 {
 		_, err := tree.directory(fmt.Sprint(i, strings.Repeat("/a", 250)), true)
 		require.NoError(t, err)

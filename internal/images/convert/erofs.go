@@ -1,12 +1,12 @@
 package convert
 
 import (
-	"bufio"
-	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -14,8 +14,8 @@ import (
 	"github.com/swarmbox/swarmbox/internal/images"
 )
 
-// This writes the plainest EROFS that there is, uncompressed and in whole blocks. Its blobs are, in order: the superblock
-// with the extended attributes; directories and symbolic links; the files of each layer, as they were spooled; and the inodes.
+// This writes the plainest EROFS that there is, uncompressed and in whole blocks. Its blobs are, in order: the superblock, the extended
+// attributes, directories and symbolic links; the files of each layer; the inodes; and the inodes of files that have holes.
 // fs/erofs/erofs_fs.h in Linux defines the structures.
 // The same layers always give the same bytes. journal/images.md says why no library does this.
 
@@ -27,6 +27,10 @@ const (
 	nidBytes         = 32 // an inode's address is its offset in these
 	direntBytes      = 12
 	extendedAndFlat  = 1 // the format of an inode
+	// A file with holes has this format, and its inode is followed by the address of each of its equal pieces.
+	extendedInPieces, hasFilesInPieces = 1 | 4<<1, 4
+	// maxPieces fit before the next inode. maxPiecesInAll bounds the tables of an image that has many such files.
+	maxPieces, maxPiecesInAll = 16000, 4 << 20
 	// An inode that has attributes is followed by a header, and by the address of each in units of attributeIDBytes.
 	inodeBytes, attributesHeaderBytes, attributeIDBytes = 64, 12, 4
 
@@ -38,55 +42,63 @@ const (
 var le = binary.LittleEndian
 
 // fileTypes has the number that a directory entry gives each kind of inode.
-var fileTypes = map[uint16]byte{unix.S_IFREG: 1, unix.S_IFDIR: 2, unix.S_IFIFO: 5, unix.S_IFLNK: 7}
+var fileTypes = map[uint16]byte{unix.S_IFREG: 1, unix.S_IFDIR: 2, unix.S_IFIFO: 5, unix.S_IFSOCK: 6, unix.S_IFLNK: 7}
 
 // A filesystem is a tree that has been laid out.
 type filesystem struct {
 	inodes       []*inode // the root is first
+	sparse       []*inode // those with holes, which come after the rest
 	head         []byte   // the superblock's block, and then each attribute once
 	attributeIDs map[string]uint32
 	slotBytes    int64 // what the largest inode needs
 	blocks       int64
 }
 
-// Pack gives every inode its place. The tree cannot be changed afterwards.
-func (t *Tree) Pack() (*images.Pack, error) {
-	f := &filesystem{head: make([]byte, blockBytes), attributeIDs: map[string]uint32{}, slotBytes: inodeBytes}
+// Check returns the error that Disk would for the tree's own faults. The tree cannot be used afterwards.
+func (t *Tree) Check() error { return newFilesystem().number(t.root) }
+
+func newFilesystem() *filesystem {
+	return &filesystem{head: make([]byte, blockBytes), attributeIDs: map[string]uint32{}, slotBytes: inodeBytes}
+}
+
+// Tables is where a filesystem's own tables are kept. It must be empty.
+type Tables interface {
+	io.Writer
+	io.ReaderAt
+}
+
+// Disk gives every inode its place. The tree cannot be used afterwards.
+func (t *Tree) Disk(tables Tables) (*images.Disk, error) {
+	f := newFilesystem()
 	if err := f.number(t.root); err != nil {
 		return nil, err
 	}
-	f.blocks = blocksFor(int64(len(f.head)))
-	for _, n := range f.inodes {
-		if !n.is(unix.S_IFREG) {
-			n.size, n.block = int64(len(n.ownData())), uint32(f.blocks)
-			f.blocks += blocksFor(n.size)
-		}
+	// A writer keeps its first error for Close.
+	var written int64
+	var failure error
+	blobOf := func(write func(*images.Writer)) images.Blob {
+		w := &images.Writer{To: tables, Plain: true}
+		write(w)
+		chunks, bytes, err := w.Close()
+		blob := images.Blob{Chunks: chunks, File: io.NewSectionReader(tables, written, bytes)}
+		written, failure = written+bytes, errors.Join(failure, err)
+		return blob
 	}
-	for _, n := range f.inodes {
-		if n.is(unix.S_IFREG) {
-			n.block = uint32(f.blocks + n.offset/blockBytes)
-		}
-	}
-	f.blocks += t.spooled / blockBytes
-	if f.blocks*blockBytes+f.slots()*f.slotBytes > t.bytesUpTo {
-		return nil, t.tooLarge()
-	}
-	f.writeSuperblock()
+	head := blobOf(f.writeHead)
+	head.Bytes = f.blocks * blockBytes
+	inodes := blobOf(f.writeInodes)
+	inodes.Bytes, inodes.SlotBytes, inodes.StrideBytes = f.slots()*inodeStrideBytes, f.slotBytes, inodeStrideBytes
+	sparse := blobOf(func(w *images.Writer) { f.writeSparse(w, t) })
+	sparse.Bytes = int64(len(f.sparse)) * inodeStrideBytes
 
-	blobs := []images.Blob{{Write: func(w io.Writer) error { return writeBlocks(w, f.head) }}, {Write: buffered(f.writeOwnData)}}
-	var start int64
-	for _, end := range slices.Compact(append(t.layerEnds, t.spooled)) {
-		offset, size := start, end-start
-		start = end
-		if size > 0 {
-			blobs = append(blobs, images.Blob{Write: buffered(func(w io.Writer) error {
-				_, err := io.CopyN(w, io.NewSectionReader(t.spool, offset, size), size)
-				return err
-			})})
-		}
+	inodesAt := head.Bytes + t.fileBytes
+	bytes := inodesAt + inodes.Bytes + sparse.Bytes
+	if bytes >= images.MaxDiskBytes {
+		return nil, errTooSparse
 	}
-	inodes := images.Blob{Write: buffered(f.writeInodes), SlotBytes: uint32(f.slotBytes), StrideBytes: inodeStrideBytes}
-	return images.NewPack(append(blobs, inodes)...)
+	super := blobOf(func(w *images.Writer) { _ = w.Add(0, f.superblock(inodesAt, bytes)) })
+	super.Bytes, head.Bytes = blockBytes, head.Bytes-blockBytes
+	return images.NewDisk(slices.Concat([]images.Blob{super, head}, t.blobs, []images.Blob{inodes, sparse})...), failure
 }
 
 // number finds every inode that still has a name.
@@ -111,6 +123,9 @@ func (f *filesystem) number(root *inode) error {
 			}
 		}
 	}
+	for i, n := range f.sparse {
+		n.number = uint32(len(f.inodes) + i)
+	}
 	return nil
 }
 
@@ -118,15 +133,17 @@ func (f *filesystem) add(n *inode) error {
 	if n.uid > maxID || n.gid > maxID {
 		return fmt.Errorf("its owner or group is above %d, which no sandbox has: chown it in a last layer", maxID)
 	}
-	n.number, f.inodes = uint32(len(f.inodes)), append(f.inodes, n)
+	if n.hasHoles {
+		f.sparse = append(f.sparse, n)
+	} else {
+		n.number, f.inodes = uint32(len(f.inodes)), append(f.inodes, n)
+	}
 	for _, entry := range n.attributes {
 		if _, ok := f.attributeIDs[entry]; !ok {
 			f.attributeIDs[entry], f.head = uint32(len(f.head)/attributeIDBytes), append(f.head, entry...)
 		}
 	}
-	if count := len(n.attributes); count > 0 {
-		f.slotBytes = max(f.slotBytes, int64(inodeBytes+attributesHeaderBytes+count*attributeIDBytes))
-	}
+	f.slotBytes = max(f.slotBytes, n.encodedBytes())
 	return nil
 }
 
@@ -137,55 +154,98 @@ func (f *filesystem) slots() int64 { return 1 + int64(len(f.inodes)) }
 
 func (n *inode) nid() uint64 { return (1 + uint64(n.number)) * inodeStrideBytes / nidBytes }
 
-func buffered(write func(io.Writer) error) func(io.Writer) error {
-	return func(to io.Writer) error {
-		w := bufio.NewWriterSize(to, 1<<20)
-		return cmp.Or(write(w), w.Flush())
-	}
-}
-
-var zeros [blockBytes]byte
-
-// padding fills the last block of so many bytes.
-func padding(bytes int64) []byte { return zeros[:blocksFor(bytes)*blockBytes-bytes] }
-
-func writeBlocks(w io.Writer, data []byte) error {
-	if _, err := w.Write(data); err != nil {
-		return err
-	}
-	_, err := w.Write(padding(int64(len(data))))
-	return err
-}
-
-func (f *filesystem) writeSuperblock() {
-	super := f.head[superblockOffset:]
+func (f *filesystem) superblock(inodesAt, bytes int64) []byte {
+	block := make([]byte, blockBytes)
+	super := block[superblockOffset:]
 	le.PutUint32(super[0:], magic)
 	super[12] = blockBits
 	le.PutUint16(super[14:], uint16(f.inodes[0].nid()))
-	le.PutUint64(super[16:], uint64(len(f.inodes)))
-	le.PutUint32(super[36:], uint32(f.blocks+f.slots()*inodeStrideBytes/blockBytes))
-	le.PutUint32(super[40:], uint32(f.blocks)) // where the inodes begin
+	le.PutUint64(super[16:], uint64(len(f.inodes)+len(f.sparse)))
+	le.PutUint32(super[36:], uint32(bytes/blockBytes))
+	le.PutUint32(super[40:], uint32(inodesAt/blockBytes))
+	if len(f.sparse) > 0 {
+		le.PutUint32(super[80:], hasFilesInPieces)
+	}
+	return block
 }
 
-func (f *filesystem) writeOwnData(w io.Writer) error {
-	for _, n := range f.inodes {
-		if !n.is(unix.S_IFREG) {
-			if err := writeBlocks(w, n.ownData()); err != nil {
-				return err
-			}
+// writeHead writes all that lies between the superblock and the layers' files, and sets f.blocks to where those begin.
+func (f *filesystem) writeHead(w *images.Writer) {
+	f.blocks = 1
+	write := func(data []byte) {
+		for piece := range slices.Chunk(data, images.ChunkBytes) {
+			_ = w.Add((f.blocks-1)*blockBytes, piece)
+			f.blocks += blocksFor(int64(len(piece)))
 		}
 	}
-	return nil
+	write(f.head[blockBytes:])
+	for _, n := range f.inodes {
+		if !n.isInLayer() {
+			data := n.ownData()
+			n.size, n.block = int64(len(data)), uint32(f.blocks)
+			write(data)
+		}
+	}
 }
 
-func (f *filesystem) writeInodes(w io.Writer) error {
-	slot := make([]byte, f.slotBytes)
-	_, err := w.Write(slot)
-	for i := 0; i < len(f.inodes) && err == nil; i++ {
-		f.encode(f.inodes[i], slot)
-		_, err = w.Write(slot)
+func (n *inode) isInLayer() bool { return n.is(unix.S_IFREG) && n.target == "" }
+
+// writeInodes makes small chunks, since the kernel reads one inode at a time.
+func (f *filesystem) writeInodes(w *images.Writer) {
+	const chunkBytes = 16 << 10
+	buffer, at := make([]byte, chunkBytes), f.slotBytes
+	for some := range slices.Chunk(f.inodes, int(chunkBytes/f.slotBytes)) {
+		chunk := buffer[:int64(len(some))*f.slotBytes]
+		for i, n := range some {
+			if n.isInLayer() {
+				n.block = uint32(f.blocks + n.offset/blockBytes)
+			}
+			f.encode(n, chunk[int64(i)*f.slotBytes:][:f.slotBytes])
+		}
+		_ = w.Add(at, chunk)
+		at += int64(len(chunk))
 	}
-	return err
+}
+
+// writeSparse tells the kernel where files have holes, so that a sandbox which writes to one does not copy those.
+func (f *filesystem) writeSparse(w *images.Writer, t *Tree) {
+	for i, n := range f.sparse {
+		bits := blockBits
+		for n.size>>bits >= int64(min(maxPieces, 2+maxPiecesInAll/len(f.sparse))) {
+			bits++
+		}
+		encoded := make([]byte, n.encodedBytes())
+		n.block = uint32(bits - blockBits) // which that field means in this format
+		f.encode(n, encoded)
+		le.PutUint16(encoded, extendedInPieces)
+		chunks, start := t.chunksAt(n.offset)
+		for at := n.offset; at < n.offset+n.size; at += 1 << bits {
+			address := uint32(math.MaxUint32) // a hole
+			if next := chunks.From(at - start); next < len(chunks) && start+chunks[next].At < min(at+1<<bits, n.offset+n.size) {
+				address = uint32(f.blocks + at/blockBytes)
+			}
+			encoded = le.AppendUint32(encoded, address)
+		}
+		_ = w.Add(int64(i)*inodeStrideBytes, encoded)
+	}
+}
+
+// chunksAt returns the chunks of the layer that has an offset, and where that layer starts.
+func (t *Tree) chunksAt(offset int64) (chunks images.Chunks, start int64) {
+	for _, blob := range t.blobs {
+		if offset < start+blob.Bytes {
+			return blob.Chunks, start
+		}
+		start += blob.Bytes
+	}
+	return nil, start
+}
+
+func (n *inode) encodedBytes() int64 {
+	if len(n.attributes) == 0 {
+		return inodeBytes
+	}
+	return int64(inodeBytes + attributesHeaderBytes + len(n.attributes)*attributeIDBytes)
 }
 
 func (f *filesystem) encode(n *inode, b []byte) {
@@ -199,7 +259,7 @@ func (f *filesystem) encode(n *inode, b []byte) {
 	le.PutUint32(b[20:], n.number+1)
 	le.PutUint32(b[24:], n.uid)
 	le.PutUint32(b[28:], n.gid)
-	le.PutUint64(b[32:], uint64(max(n.modified.Unix(), 0)))
+	le.PutUint64(b[32:], uint64(n.modified.Unix()))
 	le.PutUint32(b[40:], uint32(n.modified.Nanosecond()))
 	le.PutUint32(b[44:], n.links)
 	if len(n.attributes) == 0 {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -22,14 +21,22 @@ var etcFiles = map[string]string{
 	"resolv.conf": "nameserver 127.0.0.1\n",
 }
 
-// Finish adds what every container has. Doing that here means that no privileged process ever follows
-// a path of the image. It is called after the last layer.
-func (t *Tree) Finish(workingDir string) error {
-	epoch := time.Unix(0, 0)
+var epoch = time.Unix(0, 0)
+
+func (t *Tree) makeMountPoints() error {
 	for _, name := range mountPoints {
 		if err := t.link(t.root, name, &inode{mode: unix.S_IFDIR | 0o755, modified: epoch}); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// finish adds what every container has. Doing that here means that no privileged process ever follows
+// a path of the image. It is called after the last layer from a registry.
+func (t *Tree) finish(workingDir string) error {
+	if err := t.makeMountPoints(); err != nil {
+		return err
 	}
 	if t.root.entries["mnt"].inode == nil { // where a named root is shown
 		if err := t.link(t.root, "mnt", &inode{mode: unix.S_IFDIR | 0o755, modified: epoch}); err != nil {
@@ -49,10 +56,7 @@ func (t *Tree) Finish(workingDir string) error {
 		return fmt.Errorf("/etc: %w", err)
 	}
 	for _, name := range slices.Sorted(maps.Keys(etcFiles)) {
-		file := &inode{mode: unix.S_IFREG | 0o644, modified: epoch}
-		if err := t.fill(file, strings.NewReader(etcFiles[name])); err != nil {
-			return err
-		}
+		file := &inode{mode: unix.S_IFREG | 0o644, modified: epoch, target: etcFiles[name]}
 		if err := t.link(etc, name, file); err != nil {
 			return err
 		}
@@ -60,7 +64,7 @@ func (t *Tree) Finish(workingDir string) error {
 	return nil
 }
 
-// WorkingDir returns the path by which a sandbox is to enter its working directory. It is called after Finish.
+// WorkingDir returns the path by which a sandbox is to enter its working directory. It is called after Compose.
 // A start follows no link while it is root. So links are resolved here if only root could make the directory, in /dev, or reach it.
 func (t *Tree) WorkingDir(named string) string {
 	const searchableByAll = 0o111

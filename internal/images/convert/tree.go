@@ -1,20 +1,19 @@
-// Package convert lays an image's layers over each other, and writes the result as one EROFS filesystem,
-// which a worker mounts without unpacking.
+// Package convert makes layers, and lays them over each other as one EROFS filesystem, which a worker mounts without unpacking.
 //
-// Layers come from strangers, so nothing in them is ever made on this host. Their tree is kept in
-// memory (tree.go, layer.go) and their files' bytes in one spool file, and erofs.go writes both out.
+// Layers come from strangers, so nothing in them is ever made on this host. writer.go makes a layer, which depends on no
+// other, and tar.go feeds it an archive. apply.go lays layers over a tree in memory (tree.go), and erofs.go writes its tables.
 package convert
 
 import (
 	"errors"
 	"fmt"
-	"io"
 	"path"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
@@ -33,28 +32,24 @@ const (
 	maxID = sandbox.MaxID
 )
 
-// A Spool keeps the bytes of an image's files while it is converted.
-type Spool interface {
-	io.Writer
-	io.ReaderAt
+// A Budget bounds the memory that a tree or a layer's index takes.
+type Budget struct {
+	// BeforeGrowingLarge, if it is set, is called once, before much memory is taken. It may wait, or stop the conversion.
+	BeforeGrowingLarge func() error
+
+	treeBytes int
 }
 
 // A Tree is the filesystem that some layers make.
 type Tree struct {
-	// BeforeGrowingLarge, if it is set, is called once, before the tree takes much memory. It may wait, or stop the conversion.
-	BeforeGrowingLarge func() error
-
+	Budget
 	root      *inode
-	layer     int // the number of the one being applied
-	treeBytes int
-
-	spool                Spool
-	spooled              int64
-	layerEnds            []int64 // in the spool
-	bytesLeft, bytesUpTo int64
+	layer     int           // the number of the one being applied
+	blobs     []images.Blob // each layer's files
+	fileBytes int64         // of all those
 }
 
-// An inode is a directory, a regular file, a symbolic link or a FIFO.
+// An inode is a directory, a regular file, a symbolic link, a FIFO or a socket.
 type inode struct {
 	mode       uint16 // with its type
 	uid, gid   uint32
@@ -64,10 +59,11 @@ type inode struct {
 	entries      map[string]entry // of a directory
 	parent       *inode           // likewise
 	depth        int              // likewise
-	target       string           // of a symbolic link
-	offset, size int64            // of a regular file, in the spool
+	target       string           // of a symbolic link; or all of a file that no layer has
+	offset, size int64            // of a regular file, among the tree's blobs
+	hasHoles     bool
 
-	number, links, block uint32 // set by Pack
+	number, links, block uint32 // set by Disk
 }
 
 // An entry is one name of an inode.
@@ -78,21 +74,21 @@ type entry struct {
 
 func (n *inode) is(kind uint16) bool { return n != nil && n.mode&unix.S_IFMT == kind }
 
-// New returns an empty tree, whose layers may have maxBytes in all once they are decompressed.
-func New(spool Spool, maxBytes int64) *Tree {
+// New returns an empty tree.
+func New() *Tree {
 	root := &inode{mode: unix.S_IFDIR | 0o755, modified: time.Unix(0, 0), entries: map[string]entry{}}
 	root.parent = root
-	return &Tree{root: root, spool: spool, bytesLeft: maxBytes, bytesUpTo: maxBytes}
+	return &Tree{root: root}
 }
 
-// grow counts memory that the tree is about to take.
-func (t *Tree) grow(bytes int) error {
-	t.treeBytes += bytes
-	if t.treeBytes > maxTreeBytes {
+// grow counts memory that is about to be taken.
+func (b *Budget) grow(bytes int) error {
+	b.treeBytes += bytes
+	if b.treeBytes > maxTreeBytes {
 		return errors.New("the image has too many files")
 	}
-	if wait := t.BeforeGrowingLarge; wait != nil && t.treeBytes > largeTreeBytes {
-		t.BeforeGrowingLarge = nil
+	if wait := b.BeforeGrowingLarge; wait != nil && b.treeBytes > largeTreeBytes {
+		b.BeforeGrowingLarge = nil
 		return wait()
 	}
 	return nil
@@ -110,7 +106,10 @@ func (t *Tree) link(dir *inode, name string, n *inode) error {
 		return fmt.Errorf("it is more than %d directories deep", maxDepth)
 	case n.is(unix.S_IFDIR):
 		t.treeBytes += bytesPerDirectory
-		n.parent, n.depth, n.entries = dir, dir.depth+1, map[string]entry{}
+		n.parent, n.depth = dir, dir.depth+1
+		if n.entries == nil {
+			n.entries = map[string]entry{}
+		}
 	}
 	dir.entries[strings.Clone(name)] = entry{n, t.layer} // or it would keep its whole path in memory
 	return nil
@@ -167,19 +166,4 @@ func (t *Tree) removeLower(dir *inode, name string) {
 	for child := range found.entries {
 		t.removeLower(found.inode, child)
 	}
-}
-
-// fill gives a regular file its bytes, in whole blocks.
-func (t *Tree) fill(file *inode, content io.Reader) (err error) {
-	file.offset = t.spooled
-	file.size, err = io.Copy(t.spool, content)
-	if err != nil {
-		return err
-	}
-	t.spooled += blocksFor(file.size) * blockBytes
-	if t.spooled > t.bytesUpTo {
-		return t.tooLarge()
-	}
-	_, err = t.spool.Write(padding(file.size))
-	return err
 }

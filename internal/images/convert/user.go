@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
@@ -20,7 +21,7 @@ const maxTableBytes = 4 << 20
 const maxHighNamesBytes = 16 << 10
 
 // HighNames returns the users, and the groups as :GROUP, whose numbers are too high for a sandbox. If there are very many,
-// it leaves some out, but never those of own, which is USER[:GROUP]. It is called after Finish.
+// it leaves some out, but never those of own, which is USER[:GROUP]. It is called after Compose.
 func (t *Tree) HighNames(own string) (names []string, err error) {
 	const name, id, primaryGroup = 0, 2, 3 // the fields of a line
 	room := maxHighNamesBytes
@@ -59,7 +60,7 @@ func (t *Tree) readTable(name string) (string, error) {
 	if file.size > maxTableBytes {
 		return "", fmt.Errorf("its /etc/%s is larger than %d MiB", name, maxTableBytes>>20)
 	}
-	text, err := io.ReadAll(io.NewSectionReader(t.spool, file.offset, file.size))
+	text, err := io.ReadAll(io.NewSectionReader(images.NewDisk(t.blobs...), file.offset, file.size))
 	return string(text), err
 }
 

@@ -1,6 +1,7 @@
 package library
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -90,7 +91,7 @@ func (l *Library) doWithoutRegistry(n *name, awaitStore func() error, outage err
 }
 
 func (l *Library) isUsable(image *nodev1.Image) bool {
-	return image.GetFile() != nil && !l.tracker.isDamaged(image.File)
+	return image.GetFile() != nil && !l.damage.touches(image.File)
 }
 
 func (l *Library) latest(n *name) *nodev1.Image {
@@ -161,7 +162,7 @@ func (l *Library) tryToRecord(n *name) (done bool) {
 	if image.File != nil && !n.source.IsDigest() {
 		records = append(records, n.recordOfPinned(l, image.Digest))
 	}
-	err := l.shelf.keep(l.ctx, image, records...)
+	err := l.shelf.keep(l.ctx, n.source.Name(), image, records...)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err == nil {
@@ -180,5 +181,5 @@ func (n *name) recordOfPinned(l *Library, digest string) string {
 }
 
 func isSameImage(a, b *nodev1.Image) bool {
-	return (a == nil) == (b == nil) && chunksOf(a.GetFile()) == chunksOf(b.GetFile())
+	return (a == nil) == (b == nil) && a.GetDigest() == b.GetDigest() && bytes.Equal(a.GetFile().GetSha256(), b.GetFile().GetSha256())
 }

@@ -1,9 +1,9 @@
-// Package library is a collector's library of images. Schedulers send all requests for one name to one
-// collector, which alone reads the registry: it converts the image once, and keeps it in the cell's store.
-// The first few workers read it from there, and the rest from each other.
+// Package library is a collector's part in images. Schedulers send all requests for one name to one collector, which asks the
+// registry what it stands for. That collector sends each layer to the one that the layer's digest picks, which converts it
+// unless the store has it. Any collector then serves any layer to workers.
 //
-// library.go answers schedulers, check.go follows what each name stands for, pull.go converts, shelf.go is the store, and
-// spread.go serves workers.
+// library.go answers schedulers, check.go follows what each name stands for, pull.go makes an image and layer.go a layer.
+// shelf.go and parts.go are the store, roots.go keeps layers in it, sweep.go collects the rest, and spread.go serves workers.
 package library
 
 import (
@@ -18,7 +18,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/images/imagesend"
 	"github.com/swarmbox/swarmbox/internal/images/registry"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/store"
@@ -35,14 +34,16 @@ const (
 	checkEvery, checkAfterErrorEvery, recheckEvery = 10 * time.Second, time.Second, 100 * time.Millisecond
 	// followPushWithin is how long a check is good for, from its start. For a name that is in use, the next has ended by then.
 	followPushWithin = 29 * time.Second
+	// fixedGoodFor is the same for a digest with no credentials. A sweep leaves what nothing names for longer.
+	fixedGoodFor = time.Hour
 	// answerWithin is how long a call waits for the registry, or for a small image to be converted.
 	answerWithin = 500 * time.Millisecond
 	// maxNames bounds the names in memory. The store remembers the rest.
-	maxNames = 16 << 10
+	maxNames = 128 << 10
 	// passwordRounds makes it slow to guess a password from the name of a record in the store.
 	passwordRounds = 100_000
 	// packFormat is in the name of every record. So an image in an earlier format is converted again, and then swept away.
-	packFormat = "2-"
+	packFormat = "3-"
 )
 
 // Config is what a library needs.
@@ -55,6 +56,9 @@ type Config struct {
 	CloseLoopback bool
 	// Realms let registries have their tokens on other hosts, as REGISTRY=HOST.
 	Realms []string
+	// Self is this collector's address, and Dial reaches another.
+	Self string
+	Dial func(*nodev1.Peer) nodev1.CollectorClient
 }
 
 // Check is for a Config that an operator has written.
@@ -67,14 +71,20 @@ type Library struct {
 	registry *registry.Client
 	shelf    *shelf
 	logger   *slog.Logger
-	places   *places
-	hashing  chan struct{} // holds a token for each slow hash of a password
-	tracker  tracker
-	sender   imagesend.Sender
+	self     string
+	dial     func(*nodev1.Peer) nodev1.CollectorClient
+	// These bound the images being pulled, the layers being converted, and the trees being checked.
+	pulling, converting, composing *places
+	conversions                    keyedLock     // by record
+	reading, receiving             chan struct{} // these hold a token for each call of a worker's
+	hashing                        chan struct{} // holds a token for each slow hash of a password
+	tracker                        tracker
+	damage                         damage
 
-	mu    sync.Mutex
-	names map[sandbox.ImageKey]*name
-	pulls map[string]*pull // by record: those in progress
+	mu         sync.Mutex
+	names      map[sandbox.ImageKey]*name
+	pulls      map[string]*pull // by record: those in progress
+	collectors []*nodev1.Peer   // all, as a scheduler last said
 }
 
 // A name is an image's name with one client's credentials. Each has its own answer from the registry, so
@@ -104,12 +114,14 @@ func New(ctx context.Context, config Config, objects store.Store, folder func() 
 	l := &Library{
 		ctx: ctx, maxBytes: cmp.Or(config.MaxBytes, DefaultMaxBytes), registry: registry.NewClient(config.InsecureRegistries, !config.CloseLoopback, config.Realms...),
 		shelf: newShelf(objects, folder), logger: logger,
+		self: config.Self, dial: config.Dial, pulling: &places{count: maxPulls}, composing: &places{count: maxConversions},
+		reading: make(chan struct{}, maxReads), receiving: make(chan struct{}, maxReceives),
 		// Results come first, so conversions get half of the cores, and passwords a quarter.
-		places:  &places{count: min(max(runtime.NumCPU()/2, 2), maxPulls)},
-		hashing: make(chan struct{}, min(max(runtime.NumCPU()/4, 1), maxPulls)),
-		names:   map[sandbox.ImageKey]*name{}, pulls: map[string]*pull{},
+		converting: &places{count: min(max(runtime.NumCPU()/2, 2), maxConversions)},
+		hashing:    make(chan struct{}, min(max(runtime.NumCPU()/4, 1), maxConversions)),
+		names:      map[sandbox.ImageKey]*name{}, pulls: map[string]*pull{},
 	}
-	go l.shelf.sweepLoop(ctx, logger)
+	go l.shelf.sweepLoop(ctx, l.self, logger)
 	return l
 }
 
@@ -120,6 +132,9 @@ func (l *Library) Prepare(req *nodev1.PrepareImageRequest) *nodev1.PrepareImageR
 	n, err := l.find(req)
 	if err != nil {
 		return &nodev1.PrepareImageResponse{Error: apiv1.ErrorOf(err)}
+	}
+	if len(req.Collectors) > 0 {
+		l.collectors = req.Collectors
 	}
 	n.learn(req.Known)
 	var since time.Time // only a check that began after this will do
@@ -168,6 +183,9 @@ func (n *name) answer(since time.Time) *nodev1.PrepareImageResponse {
 	goodFor := followPushWithin - time.Since(n.checkBegan)
 	if n.source.IsDigest() && !n.checkBegan.IsZero() {
 		goodFor = followPushWithin
+		if n.source.Fixed() {
+			goodFor = fixedGoodFor
+		}
 	}
 	switch {
 	case n.pull != nil:

@@ -5,18 +5,10 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
-	"time"
-
-	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"sync/atomic"
 )
 
-const (
-	// A conversion that nobody has asked about for so long is given up if another needs its place.
-	giveUpUnwantedAfter = time.Minute
-	lookForPlaceEvery   = 100 * time.Millisecond
-)
-
-// places bounds the conversions in progress. No registry has all of them, so a slow one does not block the others.
+// places bounds some work in progress. No registry has all of them, so a slow one does not block the others.
 // Only one has a large tree, so that together they take little more memory than one may.
 type places struct {
 	count int
@@ -24,17 +16,17 @@ type places struct {
 	mu    sync.Mutex
 	taken []*place
 	large *place
+	left  chan struct{} // closed when a place is next left; nil if nobody waits
 }
 
-// A place is one conversion's.
+// A place is one piece of work's.
 type place struct {
-	registry    string
-	unwantedFor func() time.Duration
-	giveUp      func()
+	registry string
+	waiters  atomic.Int32 // for which it is in the way
 }
 
 func (ps *places) take(ctx context.Context, p *place) error {
-	return ps.await(ctx, p, func() (inTheWay []*place) {
+	return ps.await(ctx, func() (inTheWay []*place) {
 		sameRegistry := slices.DeleteFunc(slices.Clone(ps.taken), func(other *place) bool { return other.registry != p.registry })
 		switch {
 		case len(sameRegistry) >= ps.count-1:
@@ -48,7 +40,7 @@ func (ps *places) take(ctx context.Context, p *place) error {
 }
 
 func (ps *places) growLarge(ctx context.Context, p *place) error {
-	return ps.await(ctx, p, func() (inTheWay []*place) {
+	return ps.await(ctx, func() (inTheWay []*place) {
 		if ps.large != nil {
 			return []*place{ps.large}
 		}
@@ -58,19 +50,29 @@ func (ps *places) growLarge(ctx context.Context, p *place) error {
 }
 
 // await calls try, with mu held, until nothing is in its way.
-func (ps *places) await(ctx context.Context, p *place, try func() (inTheWay []*place)) error {
+func (ps *places) await(ctx context.Context, try func() (inTheWay []*place)) error {
 	for {
 		ps.mu.Lock()
-		inTheWay := try()
-		unwanted := slices.IndexFunc(inTheWay, func(other *place) bool { return other.unwantedFor() > giveUpUnwantedAfter })
-		if unwanted >= 0 && p.unwantedFor() <= giveUpUnwantedAfter {
-			inTheWay[unwanted].giveUp()
+		inTheWay := slices.Clone(try())
+		if ps.left == nil {
+			ps.left = make(chan struct{})
 		}
+		left := ps.left
 		ps.mu.Unlock()
 		if len(inTheWay) == 0 {
 			return nil
 		}
-		if !ctxtime.Sleep(ctx, lookForPlaceEvery) {
+		for _, other := range inTheWay {
+			other.waiters.Add(1)
+		}
+		select {
+		case <-left:
+		case <-ctx.Done():
+		}
+		for _, other := range inTheWay {
+			other.waiters.Add(-1)
+		}
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
@@ -88,5 +90,9 @@ func (ps *places) leave(p *place) {
 	ps.taken = slices.DeleteFunc(ps.taken, func(other *place) bool { return other == p })
 	if wasLarge {
 		ps.large = nil
+	}
+	if ps.left != nil {
+		close(ps.left)
+		ps.left = nil
 	}
 }

@@ -9,17 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// newPlace is given up at once when it is told to.
-func newPlace(ps *places, registry string, wanted bool) *place {
-	began := time.Now()
-	p := &place{registry: registry, unwantedFor: func() time.Duration { return time.Since(began) }}
-	if wanted {
-		p.unwantedFor = func() time.Duration { return 0 }
-	}
-	p.giveUp = func() { go ps.leave(p) }
-	return p
-}
-
 func briefly(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	t.Cleanup(cancel)
@@ -29,22 +18,26 @@ func briefly(t *testing.T) context.Context {
 func TestASlowRegistryBlocksNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ps := &places{count: 2}
-		require.NoError(t, ps.take(briefly(t), newPlace(ps, "slow", false)))
-		require.Error(t, ps.take(briefly(t), newPlace(ps, "slow", true)))
-		require.NoError(t, ps.take(briefly(t), newPlace(ps, "sound", true)))
+		slow := &place{registry: "slow"}
+		require.NoError(t, ps.take(briefly(t), slow))
+		require.Error(t, ps.take(briefly(t), &place{registry: "slow"}))
+		require.NoError(t, ps.take(briefly(t), &place{registry: "sound"}))
+		require.Error(t, ps.take(briefly(t), &place{registry: "third"}))
+		require.Zero(t, slow.waiters.Load())
 
-		require.Error(t, ps.take(briefly(t), newPlace(ps, "third", true)))
-		time.Sleep(giveUpUnwantedAfter)
-		require.NoError(t, ps.take(briefly(t), newPlace(ps, "third", true)), "nobody is asking for the slow one")
-		time.Sleep(giveUpUnwantedAfter)
-		require.Error(t, ps.take(briefly(t), newPlace(ps, "fourth", true)))
+		taken := make(chan error)
+		go func() { taken <- ps.take(briefly(t), &place{registry: "third"}) }()
+		synctest.Wait()
+		require.NotZero(t, slow.waiters.Load(), "so it is given up if nobody is asking for it")
+		ps.leave(slow)
+		require.NoError(t, <-taken)
 	})
 }
 
 func TestOnlyOneTreeIsLarge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ps := &places{count: 4}
-		first, second := newPlace(ps, "any", true), newPlace(ps, "any", true)
+		first, second := &place{}, &place{}
 		require.NoError(t, ps.growLarge(briefly(t), first))
 		require.Error(t, ps.growLarge(briefly(t), second))
 		ps.leave(first)

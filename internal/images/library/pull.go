@@ -2,29 +2,28 @@ package library
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"os"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/images/convert"
 	"github.com/swarmbox/swarmbox/internal/images/registry"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/wal"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 const (
-	maxPulls    = 4
-	pullTimeout = time.Hour
+	maxPulls, layersAtOnce = 64, 8
+	// A pull that nobody has asked about for so long is given up if other work waits for it.
+	giveUpUnwantedAfter = time.Minute
+	pullTimeout         = time.Hour
 	// After a pull has failed, the image is left alone for so many times as long as that took. So clients
 	// that retry cannot keep a collector or a registry busy with it.
 	restAfterFailure, longestRest = 10, 5 * time.Minute
-	// A conversion stops if it would leave less than this free in the temporary directory.
-	spareDiskBytes, checkDiskEveryBytes = 1 << 30, 64 << 20
 )
 
 var errUnwanted = sandbox.Unavailable("the pull was given up for another, since nobody was asking for its image")
@@ -45,12 +44,6 @@ func (p *pull) begin(step string, totalBytes int64) {
 	p.step.Store(step)
 	p.done.Store(0)
 	p.total.Store(totalBytes)
-}
-
-// Write counts progress.
-func (p *pull) Write(b []byte) (int, error) {
-	p.done.Add(int64(len(b)))
-	return len(b), nil
 }
 
 func (p *pull) unwantedFor() time.Duration { return time.Since(*p.askedAt.Load()) }
@@ -98,23 +91,30 @@ func (l *Library) load(source *registry.Source, p *pull) (image *nodev1.Image, r
 	if err != nil {
 		return nil, 0, sandbox.Unavailable("the image cannot be prepared now: %v", err)
 	}
-	if image.GetFile() != nil && !l.tracker.isDamaged(image.File) {
+	if l.isUsable(image) {
 		return image, 0, nil
 	}
 	ctx, cancel := context.WithCancelCause(l.ctx)
 	defer cancel(nil)
-	place := &place{registry: source.Registry(), unwantedFor: p.unwantedFor, giveUp: func() { cancel(errUnwanted) }}
-	if err := l.places.take(ctx, place); err != nil {
+	place := &place{registry: source.Registry()}
+	if err := l.pulling.take(ctx, place); err != nil {
 		return nil, 0, sandbox.Unavailable("the image cannot be prepared now: %v", err)
 	}
-	defer l.places.leave(place)
+	defer l.pulling.leave(place)
 	began := time.Now()
-	image, err = l.convert(ctx, source, p, place)
+	image, err = l.convert(ctx, source, p, func(layerInTheWay bool) {
+		if (layerInTheWay || place.waiters.Load() > 0) && p.unwantedFor() > giveUpUnwantedAfter {
+			cancel(errUnwanted)
+		}
+	})
 	if err != nil && context.Cause(ctx) == errUnwanted {
 		return nil, 0, errUnwanted
 	}
 	if err != nil {
-		explained := source.Explain(err)
+		explained, isExplained := err.(*apiv1.Error)
+		if !isExplained {
+			explained = source.Explain(err)
+		}
 		l.logger.Warn("cannot convert an image", "digest", p.digest, "error", explained)
 		return nil, min(restAfterFailure*time.Since(began), longestRest), explained
 	}
@@ -122,7 +122,8 @@ func (l *Library) load(source *registry.Source, p *pull) (image *nodev1.Image, r
 	return image, 0, nil
 }
 
-func (l *Library) convert(ctx context.Context, source *registry.Source, p *pull, place *place) (*nodev1.Image, error) {
+// convert calls tick several times a second while it waits for layers.
+func (l *Library) convert(ctx context.Context, source *registry.Source, p *pull, tick func(layerInTheWay bool)) (*nodev1.Image, error) {
 	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
 	defer cancel()
 	remote, err := source.Open(ctx, p.digest)
@@ -132,71 +133,68 @@ func (l *Library) convert(ctx context.Context, source *registry.Source, p *pull,
 	if remote.Bytes > l.maxBytes {
 		return nil, fmt.Errorf("it is too large: its layers have %d MiB, and the limit is %d", remote.Bytes>>20, l.maxBytes>>20)
 	}
-	spool, err := newSpool()
-	if err != nil {
-		return nil, registry.AsOutage(err)
-	}
-	defer spool.file.Close()
 
 	p.begin("downloading", remote.Bytes)
-	tree := convert.New(spool, l.maxBytes)
-	tree.BeforeGrowingLarge = func() error { return l.places.growLarge(ctx, place) }
-	for i, open := range remote.Layers {
-		layer, err := open()
-		if err == nil {
-			err = tree.Apply(ctx, io.TeeReader(layer, p))
-			layer.Close()
-		}
+	manifest := &nodev1.ImageManifest{WorkingDir: remote.Config.WorkingDir, Layers: make([]*nodev1.ImageLayer, len(remote.Layers))}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(layersAtOnce)
+	var unpacked atomic.Int64
+	for i, layer := range remote.Layers {
+		req := &nodev1.ConvertLayerRequest{Image: source.Name(), RegistryAuth: source.Auth(), Digest: layer.Digest.String(), Bytes: layer.Size, Number: uint32(i + 1)}
+		group.Go(func() (err error) {
+			var counted int64
+			manifest.Layers[i], err = l.obtainLayer(groupCtx, req, func(progress *nodev1.ConvertLayerProgress) {
+				p.done.Add(progress.DownloadedBytes - counted)
+				counted = progress.DownloadedBytes
+				tick(progress.InTheWay)
+			})
+			if err == nil && unpacked.Add(int64(manifest.Layers[i].UnpackedBytes)) > l.maxBytes {
+				return convert.TooLarge(l.maxBytes)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+
+	p.begin("storing", 0)
+	image := &nodev1.Image{Digest: p.digest, Config: remote.Config, File: images.FileOf(manifest)}
+	if err := l.inspect(ctx, source, image, manifest); err != nil {
+		return nil, err
+	}
+	return image, registry.AsOutage(insist(ctx, func() error {
+		return l.shelf.writeRecord(ctx, p.record, &nodev1.ImageRecord{Image: image, Name: source.Name()})
+	}))
+}
+
+// inspect lays an image's layers over each other as a worker will, to refuse one that no worker could mount, and to fill in what depends on its files.
+func (l *Library) inspect(ctx context.Context, source *registry.Source, image *nodev1.Image, manifest *nodev1.ImageManifest) error {
+	place := &place{registry: source.Registry()}
+	if err := l.composing.take(ctx, place); err != nil {
+		return err
+	}
+	defer l.composing.leave(place)
+	tree := convert.New()
+	tree.BeforeGrowingLarge = func() error { return l.composing.growLarge(ctx, place) }
+	err := tree.Compose(manifest, func(i int) ([]byte, images.Blob, error) {
+		layer := manifest.Layers[i]
+		file := storedLayer{ctx, l.shelf, layer}
+		index, err := images.ReadIndex(file, layer)
 		if err != nil {
-			return nil, fmt.Errorf("layer %d: %w", i+1, err)
+			_ = l.verify(ctx, layer, nil) // if it is damaged, the next try converts it again
+			return nil, images.Blob{}, registry.AsOutage(err)
 		}
-	}
-	if err := tree.Finish(remote.Config.WorkingDir); err != nil {
-		return nil, err
-	}
-	remote.Config.WorkingDir = tree.WorkingDir(remote.Config.WorkingDir)
-	pack, err := tree.Pack()
+		return index.Entries, images.Blob{Chunks: index.Chunks, File: file, Fetch: func(first, _ int) error {
+			return registry.AsOutage(l.verify(ctx, layer, []*nodev1.ByteRange{{Offset: uint64(index.Chunks[first].StoredAt), Bytes: 1}}))
+		}}, nil
+	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-
-	p.begin("storing", pack.Bytes)
-	image := &nodev1.Image{Digest: p.digest, Config: remote.Config}
-	image.HighNames, err = tree.HighNames(remote.Config.User)
-	if err != nil {
-		return nil, err
+	image.Config.WorkingDir = tree.WorkingDir(manifest.WorkingDir)
+	if image.HighNames, err = tree.HighNames(image.Config.User); err != nil {
+		return err
 	}
-	return image, l.shelf.put(ctx, p.record, image, pack.Sum, pack, p)
-}
-
-// A spool is a temporary file with no name. Its failures are not the image's fault.
-type spool struct {
-	file      *os.File
-	unchecked int // bytes since the free space was last looked at
-}
-
-func newSpool() (*spool, error) {
-	file, err := os.CreateTemp("", "swarmbox-image-")
-	if err != nil {
-		return nil, err
-	}
-	_ = os.Remove(file.Name()) // at worst it is left behind
-	return &spool{file: file}, nil
-}
-
-func (s *spool) Write(b []byte) (int, error) {
-	s.unchecked += len(b)
-	if s.unchecked >= checkDiskEveryBytes {
-		s.unchecked = 0
-		if free, err := wal.OS.FreeBytes(os.TempDir()); err == nil && free < spareDiskBytes {
-			return 0, registry.AsOutage(errors.New("its collector's temporary directory is nearly full"))
-		}
-	}
-	n, err := s.file.Write(b)
-	return n, registry.AsOutage(err)
-}
-
-func (s *spool) ReadAt(b []byte, offset int64) (int, error) {
-	n, err := s.file.ReadAt(b, offset)
-	return n, registry.AsOutage(err)
+	return tree.Check()
 }

@@ -4,70 +4,92 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
 	"math/rand/v2"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
-	"github.com/swarmbox/swarmbox/internal/images"
-	"github.com/swarmbox/swarmbox/internal/images/registry"
 	"github.com/swarmbox/swarmbox/internal/store"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// In its cell's folder, an image is its pack, cut into objects of chunkBytes, a record under its repository and digest, and a record
-// under each name that has stood for it. Every object is one zstd frame, which has a checksum.
+// The store has each layer in parts (parts.go), and records that name layers. An image has a record under its repository and digest,
+// and one under each name that has stood for it. roots.go has the other kinds. A record is one zstd frame, which has a checksum.
 const (
-	chunkPrefix, recordPrefix = "image-chunk-", "image-record-"
-	probePrefix               = "image-probe"
-	chunkBytes                = 4 << 20
-	maxRecordBytes            = 64 << 10
-	// frameBytes is more than zstd adds to a chunk that does not compress.
+	recordPrefix, probePrefix = "record-", "probe"
+	maxRecordBytes            = 256 << 10
+	// frameBytes is more than zstd adds to a record that does not compress.
 	frameBytes = 4 << 10
 
 	storeTimeout = 30 * time.Second
-	// A chunk whose write fails is written again after a pause, which doubles from the first of these to the last.
+	// An object whose write fails is written again after a pause, which doubles from the first of these to the last.
 	firstWritePause, lastWritePause = 100 * time.Millisecond, 1600 * time.Millisecond
 	// An image is deleted once it has not been asked for in keepFor. Its records say when that last was, to within touchEvery.
 	keepFor, touchEvery = 7 * 24 * time.Hour, 24 * time.Hour
-	sweepEvery          = time.Hour
 )
 
 var errDamaged = errors.New("the store has damaged or lost a part of the image")
 
-// A shelf is the images in a cell's store.
+// A shelf is the images in a store.
 type shelf struct {
 	store   store.Store
 	folder  func() (string, error)
 	encoder *zstd.Encoder
 	decoder *zstd.Decoder
+	writing keyedLock // by layer
+
+	mu        sync.Mutex
+	heldUntil map[string]time.Time // by layer
 }
 
 func newShelf(objects store.Store, folder func() (string, error)) *shelf {
-	s := &shelf{store: objects, folder: folder}
+	s := &shelf{store: objects, folder: folder, heldUntil: map[string]time.Time{}}
 	// Only bad options make these fail.
-	s.encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(maxPulls), zstd.WithLowerEncoderMem(true))
-	s.decoder, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*chunkBytes))
+	s.encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(maxConversions), zstd.WithLowerEncoderMem(true))
+	s.decoder, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*maxRecordBytes))
 	return s
 }
 
-// chunksOf is what the names of a file's chunks begin with.
-func chunksOf(file *nodev1.ImageFile) string {
-	return fmt.Sprintf("%s%d-%016x-", chunkPrefix, file.GetMadeS(), file.GetNonce())
-}
-
-func (s *shelf) write(ctx context.Context, name string, data []byte) error {
+// call gives one call of the store its folder and its timeout.
+func (s *shelf) call(ctx context.Context, do func(ctx context.Context, folder string) error) error {
 	folder, err := s.folder()
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	return s.store.Put(ctx, folder, name, s.encoder.EncodeAll(data, nil))
+	return do(ctx, folder)
+}
+
+func (s *shelf) put(ctx context.Context, name string, data []byte) error {
+	return s.call(ctx, func(ctx context.Context, folder string) error { return s.store.Put(ctx, folder, name, data) })
+}
+
+// get returns errDamaged for an object that is missing or short.
+func (s *shelf) get(ctx context.Context, name string, offset int64, into []byte) (n int, err error) {
+	err = s.call(ctx, func(ctx context.Context, folder string) error { return s.store.Get(ctx, folder, name, offset, into) })
+	if size, ended := errors.AsType[store.Short](err); ended {
+		return int(size), errDamaged
+	}
+	return len(into), err
+}
+
+func (s *shelf) remove(ctx context.Context, name string) error {
+	return s.call(ctx, func(ctx context.Context, folder string) error { return s.store.Delete(ctx, folder, name) })
+}
+
+func (s *shelf) find(ctx context.Context, prefix string) ([]string, error) {
+	folder, err := s.folder()
+	if err != nil {
+		return nil, err
+	}
+	return s.store.Find(ctx, folder, prefix)
+}
+
+func (s *shelf) write(ctx context.Context, name string, data []byte) error {
+	return s.put(ctx, name, s.encoder.EncodeAll(data, nil))
 }
 
 // read returns errDamaged for an object that is missing. A store that has vanished has no objects either,
@@ -89,34 +111,28 @@ func (s *shelf) probe(ctx context.Context) error {
 	if err := s.write(ctx, name, nil); err != nil {
 		return err
 	}
-	if folder, err := s.folder(); err == nil {
-		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-		defer cancel()
-		_ = s.store.Delete(ctx, folder, name) // or else a sweep does
-	}
+	_ = s.remove(ctx, name) // or else a sweep does
 	return nil
 }
 
-// insist writes an object that took long to make. A store asks for some writes to be tried again.
-func (s *shelf) insist(ctx context.Context, name string, data []byte) error {
-	err := s.write(ctx, name, data)
+// insist is for writing what took long to make. A store asks for some writes to be tried again.
+func insist(ctx context.Context, write func() error) error {
+	err := write()
 	for pause := firstWritePause; err != nil && pause <= lastWritePause && ctxtime.Sleep(ctx, pause/2+rand.N(pause)); pause *= 2 {
-		err = s.write(ctx, name, data)
+		err = write()
 	}
 	return err
 }
 
 func (s *shelf) readOnce(ctx context.Context, name string, maxBytes int) ([]byte, error) {
-	folder, err := s.folder()
-	if err != nil {
-		return nil, err
+	const usualBytes = 16 << 10
+	frame := make([]byte, usualBytes)
+	size, err := s.get(ctx, name, 0, frame)
+	if err == nil {
+		frame = make([]byte, maxBytes+frameBytes)
+		size, err = s.get(ctx, name, 0, frame)
 	}
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	frame := make([]byte, maxBytes+frameBytes)
-	err = s.store.Get(ctx, folder, name, 0, frame)
-	size, ended := errors.AsType[store.Short](err)
-	if err != nil && !ended {
+	if err != nil && err != errDamaged {
 		return nil, err
 	}
 	data, err := s.decoder.DecodeAll(frame[:size], nil)
@@ -126,67 +142,9 @@ func (s *shelf) readOnce(ctx context.Context, name string, maxBytes int) ([]byte
 	return data, nil
 }
 
-// put stores an image's chunks and then its record, and sets its file.
-func (s *shelf) put(ctx context.Context, record string, image *nodev1.Image, sum images.Sum, pack io.WriterTo, progress io.Writer) error {
-	file := &nodev1.ImageFile{Sha256: sum[:], MadeS: time.Now().Unix(), Nonce: rand.Uint64()}
-	chunks := &chunkWriter{ctx: ctx, shelf: s, file: file}
-	if _, err := pack.WriteTo(io.MultiWriter(chunks, progress)); err != nil {
-		return err
-	}
-	if err := chunks.flush(); err != nil {
-		return err
-	}
-	image.File = file
-	return registry.AsOutage(s.writeRecord(ctx, record, image))
-}
-
-// A chunkWriter stores whole chunks, whatever the sizes of its writes. The store's errors are outages.
-type chunkWriter struct {
-	ctx     context.Context
-	shelf   *shelf
-	file    *nodev1.ImageFile
-	pending []byte
-}
-
-func (w *chunkWriter) Write(data []byte) (int, error) {
-	for rest := data; len(rest) > 0; {
-		n := min(len(rest), chunkBytes-len(w.pending))
-		w.pending, rest = append(w.pending, rest[:n]...), rest[n:]
-		if len(w.pending) < chunkBytes {
-			break
-		}
-		if err := w.flush(); err != nil {
-			return 0, err
-		}
-	}
-	return len(data), nil
-}
-
-func (w *chunkWriter) flush() error {
-	if len(w.pending) == 0 {
-		return nil
-	}
-	err := w.shelf.insist(w.ctx, fmt.Sprint(chunksOf(w.file), w.file.Bytes/chunkBytes), w.pending)
-	w.file.Bytes += uint64(len(w.pending))
-	w.pending = w.pending[:0]
-	return registry.AsOutage(err)
-}
-
-// readFrom returns a file's bytes from an offset to the end of that chunk.
-func (s *shelf) readFrom(ctx context.Context, file *nodev1.ImageFile, offset uint64) ([]byte, error) {
-	number := offset / chunkBytes
-	chunk, err := s.read(ctx, fmt.Sprint(chunksOf(file), number), chunkBytes)
-	if err != nil {
-		return nil, err
-	}
-	if uint64(len(chunk)) != min(chunkBytes, file.Bytes-number*chunkBytes) {
-		return nil, errors.New("the image does not have that size")
-	}
-	return chunk[offset%chunkBytes:], nil
-}
-
-func (s *shelf) writeRecord(ctx context.Context, name string, image *nodev1.Image) error {
-	data, err := (&nodev1.ImageRecord{Image: image, UsedS: time.Now().Unix()}).MarshalVT()
+func (s *shelf) writeRecord(ctx context.Context, name string, record *nodev1.ImageRecord) error {
+	record.UsedS = time.Now().Unix()
+	data, err := record.MarshalVT()
 	if err != nil {
 		return err
 	}
@@ -200,7 +158,7 @@ func (s *shelf) readRecord(ctx context.Context, name string) (*nodev1.ImageRecor
 		return nil, err
 	}
 	record := &nodev1.ImageRecord{}
-	if err != nil || record.UnmarshalVT(data) != nil || record.Image == nil {
+	if err != nil || record.UnmarshalVT(data) != nil {
 		return nil, nil
 	}
 	return record, nil
@@ -214,7 +172,7 @@ func (s *shelf) lookUp(ctx context.Context, name string) (*nodev1.Image, error) 
 
 // keep records that some names stand for an image, and that it is in use. It leaves a later record as it is.
 // The first name's record gets the time of each check, so that the next collector's comes after it whatever their clocks say.
-func (s *shelf) keep(ctx context.Context, image *nodev1.Image, names ...string) error {
+func (s *shelf) keep(ctx context.Context, asked string, image *nodev1.Image, names ...string) error {
 	for i, name := range names {
 		old, err := s.readRecord(ctx, name)
 		hasTime := i > 0 || old.GetImage().GetConfirmedMs() >= image.ConfirmedMs
@@ -223,10 +181,10 @@ func (s *shelf) keep(ctx context.Context, image *nodev1.Image, names ...string) 
 		case isSameImage(old.GetImage(), image) && age(old.UsedS) <= touchEvery && hasTime:
 		case old.GetImage().GetConfirmedMs() > image.ConfirmedMs:
 			if isSameImage(old.Image, image) {
-				err = s.writeRecord(ctx, name, old.Image)
+				err = s.writeRecord(ctx, name, old)
 			}
 		default:
-			err = s.writeRecord(ctx, name, image)
+			err = s.writeRecord(ctx, name, &nodev1.ImageRecord{Image: image, Name: asked})
 		}
 		if err != nil {
 			return err
@@ -236,59 +194,3 @@ func (s *shelf) keep(ctx context.Context, image *nodev1.Image, names ...string) 
 }
 
 func age(unixSeconds int64) time.Duration { return time.Since(time.Unix(unixSeconds, 0)) }
-
-func (s *shelf) sweepLoop(ctx context.Context, logger *slog.Logger) {
-	for ctxtime.Sleep(ctx, sweepEvery) {
-		if err := s.sweep(ctx); err != nil {
-			logger.Warn("cannot sweep the store for unused images", "error", err)
-		}
-	}
-}
-
-// sweep deletes the records that have not been used lately, and then the chunks that no record names.
-// An image can always be fetched again, so a mistake here costs only time.
-func (s *shelf) sweep(ctx context.Context) error {
-	folder, err := s.folder()
-	if err != nil {
-		return err
-	}
-	var records, garbage []string
-	chunks := map[string][]string{} // by chunksOf
-	err = s.store.List(ctx, folder, func(names []string) error {
-		for _, name := range names {
-			var madeS int64
-			if record, ok := strings.CutPrefix(name, recordPrefix); ok {
-				records = append(records, record)
-			} else if strings.HasPrefix(name, probePrefix) {
-				garbage = append(garbage, name)
-			} else if _, err := fmt.Sscanf(name, chunkPrefix+"%d-", &madeS); err == nil && age(madeS) > 2*pullTimeout {
-				file := name[:strings.LastIndexByte(name, '-')+1]
-				chunks[file] = append(chunks[file], name)
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	for _, name := range records {
-		record, err := s.readRecord(ctx, name)
-		switch {
-		case err != nil:
-			return err
-		case age(record.GetUsedS()) > keepFor:
-			garbage = append(garbage, recordPrefix+name)
-		default:
-			delete(chunks, chunksOf(record.Image.File))
-		}
-	}
-	for _, names := range chunks {
-		garbage = append(garbage, names...)
-	}
-	for _, name := range garbage {
-		if err := s.store.Delete(ctx, folder, name); err != nil {
-			return err
-		}
-	}
-	return nil
-}

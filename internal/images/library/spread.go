@@ -3,78 +3,134 @@ package library
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swarmbox/swarmbox/internal/images"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-const (
-	// Of each image, the latest maxHolders are remembered, and a worker is told of holdersTold.
-	maxHolders, holdersTold = 256, 4
-	maxTracked              = 4096
-)
+// maxReads calls of ReadLayer are served at once, each with up to rangesAtOnce reads of the store. Others wait until their deadlines.
+const maxReads, rangesAtOnce = 128, 16
 
-// A tracker knows who has lately had each image. It is only advice, since workers check what they are sent.
-type tracker struct {
-	mu      sync.Mutex
-	holders map[string][]*nodev1.Peer // by SHA-256, oldest first
-	damaged []string                  // by keyOf, oldest first
+// ReadLayer reads from the store for a worker, which checks what it gets.
+func (l *Library) ReadLayer(ctx context.Context, req *nodev1.ReadLayerRequest) (*nodev1.ReadLayerResponse, error) {
+	bytes, err := images.CheckRead(req)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case l.reading <- struct{}{}:
+		defer func() { <-l.reading }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	resp := &nodev1.ReadLayerResponse{Data: make([]byte, bytes)}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(rangesAtOnce)
+	rest := resp.Data
+	for _, r := range req.Ranges {
+		into := rest[:r.Bytes]
+		rest = rest[r.Bytes:]
+		group.Go(func() error {
+			_, err := storedLayer{ctx, l.shelf, req.Layer}.ReadAt(into, int64(r.Offset))
+			return err
+		})
+	}
+	if err = group.Wait(); err == errDamaged {
+		return nil, sandbox.NotFound("the store is down, or lacks a part of the layer")
+	}
+	return resp, unavailable(err)
 }
 
-// Find names some workers that have an image, or notes that the caller is one.
-func (l *Library) Find(req *nodev1.FindImageRequest) *nodev1.FindImageResponse {
-	t, sum := &l.tracker, string(req.Sha256)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	holders, resp := t.holders[sum], &nodev1.FindImageResponse{}
-	if req.Holder == nil {
-		for _, i := range rand.Perm(len(holders))[:min(holdersTold, len(holders))] {
-			resp.Holders = append(resp.Holders, holders[i])
+// UseImage holds the layers of an image that a worker has mounted, or looks into a read of one that has failed.
+func (l *Library) UseImage(ctx context.Context, req *nodev1.UseImageRequest) (resp *nodev1.UseImageResponse, err error) {
+	if req.Failed == nil {
+		err = l.shelf.hold(ctx, layersOf(req.File))
+	} else if _, err = images.CheckRead(req.Failed); err == nil && !req.Failed.Layer.MadeHere {
+		if l.verify(ctx, req.Failed.Layer, req.Failed.Ranges) == errDamaged {
+			l.repair(req.File)
 		}
-		return resp
 	}
-	if t.holders == nil {
-		t.holders = map[string][]*nodev1.Peer{}
-	}
-	for other := range t.holders { // in no order
-		if len(t.holders) < maxTracked {
-			break
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return &nodev1.UseImageResponse{Collectors: l.collectors}, unavailable(err)
+}
+
+// verify checks a layer's index, and the chunks in some ranges. It notes the layer as damaged if it returns errDamaged.
+func (l *Library) verify(ctx context.Context, layer *nodev1.ImageLayer, ranges []*nodev1.ByteRange) error {
+	check := func() error {
+		file := storedLayer{ctx, l.shelf, layer}
+		index, err := images.ReadIndex(file, layer)
+		for r := 0; err == nil && r < len(ranges); r++ {
+			start, end := int64(ranges[r].Offset), int64(ranges[r].Offset)+int64(ranges[r].Bytes)
+			for i := index.Chunks.FromStored(start); err == nil && i < len(index.Chunks) && index.Chunks[i].StoredAt < end; i++ {
+				err = index.Chunks[i].Check(file)
+			}
 		}
-		delete(t.holders, other)
-	}
-	holders = slices.DeleteFunc(holders, func(holder *nodev1.Peer) bool { return holder.Address == req.Holder.Address })
-	t.holders[sum] = append(holders[max(0, len(holders)+1-maxHolders):], req.Holder)
-	return resp
-}
-
-// Send passes an image from the store to send, unless too many are being sent.
-func (l *Library) Send(ctx context.Context, req *nodev1.ReadImageRequest, send func(*nodev1.ReadResponse) error) error {
-	return l.sender.Send(req, func(offset uint64) ([]byte, error) {
-		data, err := l.shelf.readFrom(ctx, req.File, offset)
-		if errors.Is(err, errDamaged) {
-			l.logger.Error("the store has damaged or lost an image, which will be converted again", "chunks", chunksOf(req.File))
-			l.tracker.noteDamage(req.File)
+		if errors.Is(err, images.ErrDamaged) {
+			return errDamaged
 		}
-		return data, err
-	}, send)
+		return err
+	}
+	if err := check(); err != errDamaged {
+		return err
+	}
+	if err := l.shelf.probe(ctx); err != nil { // a store that has vanished has no objects either
+		return err
+	}
+	err := check()
+	if err == errDamaged && l.damage.note(layer) {
+		l.logger.Error("the store has damaged or lost a layer, which will be converted again", "layer", layerKey(layer))
+	}
+	return err
 }
 
-func (t *tracker) noteDamage(file *nodev1.ImageFile) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !slices.Contains(t.damaged, keyOf(file)) {
-		t.damaged = append(t.damaged[max(0, len(t.damaged)+1-maxTracked):], keyOf(file))
+// repair checks a name of an image without waiting for a create, since sandboxes may be waiting to read it.
+func (l *Library) repair(file *nodev1.ImageFile) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, n := range l.names {
+		if n.checked == nil && n.latest.GetFile() != nil && slices.Equal(n.latest.File.Sha256, file.GetSha256()) {
+			n.checked = make(chan struct{})
+			go l.check(n, 0)
+			return
+		}
 	}
 }
 
-func (t *tracker) isDamaged(file *nodev1.ImageFile) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return slices.Contains(t.damaged, keyOf(file))
+// damage is the layers that the store is known to have damaged.
+type damage struct {
+	mu     sync.Mutex
+	layers map[string]bool // by key
 }
 
-// keyOf has the size, so that a worker which asks for more than there is cannot have an image taken for damaged.
-func keyOf(file *nodev1.ImageFile) string { return fmt.Sprint(chunksOf(file), file.GetBytes()) }
+func (d *damage) note(layer *nodev1.ImageLayer) (isNew bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.layers == nil {
+		d.layers = map[string]bool{}
+	}
+	makeRoom(d.layers, maxTracked)
+	isNew, d.layers[layerKey(layer)] = !d.layers[layerKey(layer)], true
+	return isNew
+}
+
+func (d *damage) forget(layer *nodev1.ImageLayer) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.layers, layerKey(layer))
+}
+
+func (d *damage) has(layer *nodev1.ImageLayer) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.layers) > 0 && d.layers[layerKey(layer)]
+}
+
+func (d *damage) touches(file *nodev1.ImageFile) bool {
+	return slices.ContainsFunc(layersOf(file), d.has)
+}

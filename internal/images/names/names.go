@@ -5,7 +5,6 @@ package names
 import (
 	"cmp"
 	"context"
-	"hash/fnv"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +12,7 @@ import (
 
 	reference "github.com/google/go-containerregistry/pkg/name"
 
+	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -22,18 +22,21 @@ const (
 	// An answer is renewed in the background once it is this old, and is not used without a try at that
 	// once it is twice as old. An image that is not ready is asked about more often.
 	renewAfter, renewUnreadyAfter = 5 * time.Second, 250 * time.Millisecond
+	// renewFixedAfter is for a digest with no credentials, whose answer changes only with the collectors.
+	renewFixedAfter = time.Minute
 	// goodInOutage is how long an image is used again after no collector could say whether its name has moved.
 	goodInOutage = 3 * renewAfter
 	// askTimeout is for one collector, which answers within half a second if it is well. One that may be converting
 	// the image gets longer, since the next would convert it too.
 	askTimeout, askUnreadyTimeout = 2 * time.Second, 8 * time.Second
-	collectorsAsked               = 2
+	// A name has so many collectors, of which the first that have not failed within avoidFor are asked.
+	collectorsOfName, collectorsAsked, avoidFor = 6, 2, 30 * time.Second
 	// registryPatience outlasts a collector's question to a silent registry, and the one that was under way before it.
 	registryPatience = 30 * time.Second
 	// createPatience is how long a create waits for an answer.
 	createPatience   = 750 * time.Millisecond
 	retryAfterOutage = time.Second
-	maxNames         = 16 << 10
+	maxNames         = 256 << 10
 )
 
 // Fleet is how the collectors are reached.
@@ -47,8 +50,9 @@ type Fleet struct {
 type Cache struct {
 	fleet Fleet
 
-	mu    sync.Mutex
-	names map[sandbox.ImageKey]*name
+	mu       sync.Mutex
+	names    map[sandbox.ImageKey]*name
+	failures images.Failures
 }
 
 type name struct {
@@ -82,12 +86,12 @@ func (a answer) statusOf(image string) *apiv1.Image {
 }
 
 // canonical gives all the spellings of a name the same form. One that is not valid is left for a collector to refuse.
-func canonical(image string) (full, repository string) {
+func canonical(image string) string {
 	ref, err := reference.ParseReference(image)
 	if err != nil {
-		return image, image
+		return image
 	}
-	return ref.Name(), ref.Context().Name()
+	return ref.Name()
 }
 
 // New returns an empty cache.
@@ -159,7 +163,7 @@ func (c *Cache) Prepare(ctx context.Context, req *apiv1.PrepareImageRequest) (*a
 
 // recheck gives the collector's own answer, and what the scheduler had only if the collector can give none.
 func (c *Cache) recheck(ctx context.Context, image string, auth *apiv1.RegistryAuth, began time.Time) answer {
-	full, _ := canonical(image)
+	full := canonical(image)
 	c.mu.Lock()
 	n, req := c.find(full, auth)
 	c.mu.Unlock()
@@ -196,13 +200,17 @@ func (c *Cache) find(full string, auth *apiv1.RegistryAuth) (*name, *nodev1.Prep
 
 // look begins to renew a name's answer if that is due. The channel is nil unless the caller should wait for it.
 func (c *Cache) look(image string, auth *apiv1.RegistryAuth) (*name, <-chan struct{}) {
-	full, _ := canonical(image)
+	full := canonical(image)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n, req := c.find(full, auth)
 	age, life := time.Since(n.answeredAt), renewUnreadyAfter
 	if n.isGood() {
 		life = min(renewAfter, max(n.goodUntil.Sub(n.answeredAt)/2, renewUnreadyAfter))
+	}
+	isFixed := n.isGood() && auth == nil && strings.Contains(full, "@")
+	if isFixed {
+		life = renewFixedAfter
 	}
 	if n.asking == nil && age >= life {
 		asking := make(chan struct{})
@@ -215,7 +223,7 @@ func (c *Cache) look(image string, auth *apiv1.RegistryAuth) (*name, <-chan stru
 			close(asking)
 		}()
 	}
-	if age >= 2*life {
+	if age >= 2*life && !isFixed {
 		return n, n.asking
 	}
 	return n, nil
@@ -274,12 +282,18 @@ func (c *Cache) renew(n *name, req *nodev1.PrepareImageRequest) answer {
 }
 
 func (c *Cache) ask(req *nodev1.PrepareImageRequest, timeout time.Duration) answer {
-	cell, collectors := c.home(req.Image)
-	if req.Known.GetCell() != cell {
-		req.Known = nil
+	all, known := c.collectors(), req.Known
+	if known == nil || req.Recheck { // it may have layers to share out
+		req.Collectors = all
 	}
 	why := "no collector is known"
-	for i, address := range collectors[:min(collectorsAsked, len(collectors))] {
+	ranked := images.Rank(all, req.Image, collectorsOfName)
+	slices.SortStableFunc(ranked, func(a, b *nodev1.Peer) int { return c.failures.Compare(a.Address, b.Address) })
+	for _, peer := range ranked[:min(collectorsAsked, len(ranked))] {
+		cell, address := peer.Cell, peer.Address
+		if req.Known = known; known.GetCell() != cell { // whose store may be another
+			req.Known = nil
+		}
 		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		asked := time.Now()
 		resp, err := c.fleet.Dial(cell, address).PrepareImage(ctx, req)
@@ -287,6 +301,7 @@ func (c *Cache) ask(req *nodev1.PrepareImageRequest, timeout time.Duration) answ
 		switch {
 		case err != nil:
 			why = apiv1.ErrorOf(err).Message
+			c.failures.Note(address, avoidFor)
 			continue
 		case resp.Error != nil:
 			return answer{err: resp.Error, status: resp.Status}
@@ -295,7 +310,8 @@ func (c *Cache) ask(req *nodev1.PrepareImageRequest, timeout time.Duration) answ
 			status.Ready = false
 			return answer{status: status}
 		}
-		resp.Image.Cell, resp.Image.Collectors = cell, slices.Concat(collectors[i:], collectors[:i])
+		others := slices.DeleteFunc(slices.Clone(c.fleet.Collectors(cell)), func(other string) bool { return other == address })
+		resp.Image.Cell, resp.Image.Collectors = cell, append([]string{address}, others...)
 		forWorkers := resp.Image.CloneVT()
 		forWorkers.HighNames = nil
 		pinned, _ := forWorkers.MarshalVT() // it has just been decoded
@@ -307,22 +323,11 @@ func (c *Cache) ask(req *nodev1.PrepareImageRequest, timeout time.Duration) answ
 	return answer{err: sandbox.Unavailable("image %s cannot be prepared now: %s", req.Image, why)}
 }
 
-// home returns the cell that keeps an image, and its collectors in the order in which every scheduler asks them.
-// A repository has one cell, so that a tag and its digest have their records in the same folder.
-func (c *Cache) home(image string) (cell uint32, collectors []string) {
-	_, repository := canonical(image)
-	for i := range uint64(c.fleet.Cells) {
-		cell = uint32((hash(repository)%uint64(c.fleet.Cells) + i) % uint64(c.fleet.Cells))
-		collectors = c.fleet.Collectors(cell)
-		if len(collectors) > 0 {
-			break
+func (c *Cache) collectors() (all []*nodev1.Peer) {
+	for cell := range uint32(c.fleet.Cells) {
+		for _, address := range c.fleet.Collectors(cell) {
+			all = append(all, &nodev1.Peer{Cell: cell, Address: address})
 		}
 	}
-	return cell, slices.SortedFunc(slices.Values(collectors), func(a, b string) int { return cmp.Compare(hash(a+image), hash(b+image)) })
-}
-
-func hash(text string) uint64 {
-	h := fnv.New64a()
-	h.Write([]byte(text))
-	return h.Sum64()
+	return all
 }

@@ -3,7 +3,6 @@ package names
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -114,11 +113,6 @@ func TestSpellingsOfANameAreOneName(t *testing.T) {
 			require.Equal(t, "any", pinned(c, spelling))
 		}
 		require.Equal(t, 1, s.calls)
-		for i := range 10 {
-			ofTag, _ := c.home(fmt.Sprint("task", i))
-			ofDigest, _ := c.home(fmt.Sprintf("task%d@sha256:%064d", i, 0))
-			require.Equal(t, ofTag, ofDigest)
-		}
 	})
 }
 

@@ -79,6 +79,9 @@ func (c *Client) Source(image string, auth *apiv1.RegistryAuth) (*Source, error)
 	return &Source{transport: transport, ref: ref, auth: auth}, nil
 }
 
+// Name returns the name in full.
+func (s *Source) Name() string { return s.ref.Name() }
+
 // Repository returns the name without its tag or digest, and with its registry.
 func (s *Source) Repository() string { return s.ref.Context().Name() }
 
@@ -97,13 +100,16 @@ func (s *Source) IsDigest() bool {
 // Fixed reports whether the registry could never give another answer: no tag can move, and no password expire.
 func (s *Source) Fixed() bool { return s.IsDigest() && s.auth == nil }
 
-func (s *Source) newPuller() *remote.Puller {
-	auth := authn.Anonymous
-	if s.auth != nil {
-		auth = &authn.Basic{Username: s.auth.Username, Password: s.auth.Password}
+func (s *Source) authenticator() authn.Authenticator {
+	if s.auth == nil {
+		return authn.Anonymous
 	}
+	return &authn.Basic{Username: s.auth.Username, Password: s.auth.Password}
+}
+
+func (s *Source) newPuller() *remote.Puller {
 	puller, _ := remote.NewPuller( // only an option that is not used here can fail
-		remote.WithAuth(auth), remote.WithTransport(s.transport), remote.WithUserAgent("swarmbox"),
+		remote.WithAuth(s.authenticator()), remote.WithTransport(s.transport), remote.WithUserAgent("swarmbox"),
 		remote.WithRetryBackoff(remote.Backoff{Steps: 1}), // our callers retry
 	)
 	return puller
@@ -176,8 +182,8 @@ func withdraws(status int, code transport.ErrorCode) bool {
 // An Image is what a manifest describes.
 type Image struct {
 	Config *apiv1.ImageConfig
-	// Layers has a function to open each, lowest first. Reading one to its end checks its digest.
-	Layers []func() (io.ReadCloser, error)
+	// Layers has the lowest first.
+	Layers []v1.Descriptor
 	// Bytes is the size of the layers as they are sent.
 	Bytes int64
 }
@@ -195,19 +201,12 @@ func (s *Source) Open(ctx context.Context, digest string) (*Image, error) {
 	if size := manifest.Config.Size; size <= 0 || size > maxConfigBytes || len(manifest.Layers) > maxLayers {
 		return nil, fmt.Errorf("it must have a config of at most %d bytes, and at most %d layers", maxConfigBytes, maxLayers)
 	}
-	opened := &Image{}
+	opened := &Image{Layers: manifest.Layers}
 	for _, layer := range manifest.Layers {
-		if len(layer.URLs) > 0 || !layer.MediaType.IsLayer() && layer.MediaType != dockerZstdLayer || layer.Size < 0 || layer.Size > 1<<50 {
+		if len(layer.URLs) > 0 || !layer.MediaType.IsLayer() && layer.MediaType != dockerZstdLayer || layer.Size < 0 || layer.Size > 1<<50 || layer.Digest.Algorithm != "sha256" {
 			return nil, fmt.Errorf("its layer %s is not a filesystem that the registry itself holds", layer.Digest)
 		}
 		opened.Bytes += layer.Size
-		opened.Layers = append(opened.Layers, func() (io.ReadCloser, error) {
-			found, err := image.LayerByDigest(layer.Digest)
-			if err != nil {
-				return nil, err
-			}
-			return found.Compressed()
-		})
 	}
 	opened.Config, err = configOf(image)
 	return opened, err

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -23,12 +24,13 @@ import (
 
 const (
 	processName = "swarmbox-images"
-	// A file's name is a serial number, the worker's descriptor of the pack, and the image's sum.
+	// A file's name is a serial number, the worker's descriptor of the file for its tables, and the image's sum.
 	nameFormat = "%d-%d-%x"
 	// maxCPUs bounds what sandboxes' reads take outside their own limits. One checks over 1 GB a second.
 	maxCPUs = 4
-	// maxReads are in progress at once, each of at most maxReadBytes.
-	maxReads, maxReadBytes = 64, 256 << 10
+	// maxReads are in progress at once, each of at most maxReadBytes. One image's loop device sends at most 128, so reads that
+	// wait for the store leave room for those of other images.
+	maxReads, maxReadBytes = 16 << 10, 256 << 10
 )
 
 // Any program that can start a server is one too, a test's as well.
@@ -50,14 +52,33 @@ func serve() error {
 	if err := dieIfStopped(); err != nil {
 		return err
 	}
-	_, err := fs.Mount("/dev/fd/3", &directory{}, &fs.Options{MountOptions: fuse.MountOptions{
+	if err := exitWithWorker(); err != nil {
+		return err
+	}
+	d := &directory{worker: &asker{to: os.NewFile(4, "needs")}, composing: make(chan struct{}, maxCPUs)}
+	_, err := fs.Mount("/dev/fd/3", d, &fs.Options{MountOptions: fuse.MountOptions{
 		MaxBackground: maxReads, MaxWrite: maxReadBytes, ExtraCapabilities: fuse.CAP_ASYNC_DIO, DisableSplice: true,
 	}})
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(io.Discard, os.Stdin)
-	return err
+	d.worker.readAnswers(os.Stdin)
+	return nil
+}
+
+// exitWithWorker is for a worker that cannot finish dying, and so close its pipes, because it waits for a read that waits for it.
+func exitWithWorker() error {
+	stat, err := os.Open(fmt.Sprintf("/proc/%d/stat", os.Getppid()))
+	if err != nil {
+		return err
+	}
+	go func() {
+		for !isDying(stat) {
+			time.Sleep(2 * time.Second)
+		}
+		os.Exit(0)
+	}()
+	return nil
 }
 
 // dieIfStopped has the kernel kill this process if it does not run for as long as a lease. A process that waits for some
@@ -81,26 +102,23 @@ func dieIfStopped() error {
 	return nil
 }
 
-// A directory has a file for any name that describes a pack.
+// A directory has a file for any name that describes an image.
 type directory struct {
 	fs.Inode
-	recent images.Recent
+	worker    *asker
+	composing chan struct{} // holds a token for each tree in memory
+	indexes   sync.Map      // of weak.Pointer[images.Index], by sum, so that images share those of their layers
 }
 
 func (d *directory) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	var serial, fd int
 	var sum []byte
-	if _, err := fmt.Sscanf(name, nameFormat, &serial, &fd, &sum); err != nil || len(sum) != len(images.Sum{}) {
+	if _, err := fmt.Sscanf(name, nameFormat, &serial, &fd, &sum); err != nil {
 		return nil, unix.ENOENT
 	}
-	f := &file{name: name}
-	pack, err := os.Open(fmt.Sprintf("/proc/%d/fd/%d", os.Getppid(), fd))
-	if err == nil {
-		f.pack = pack
-		f.disk, err = images.OpenDisk(uncached{pack}, images.Sum(sum), &d.recent)
-	}
-	if err != nil {
-		pack.Close()
+	f := &file{name: name, directory: d}
+	if err := f.compose(fd, sum); err != nil {
+		f.OnForget()
 		return nil, f.fail(err)
 	}
 	f.describe(&out.Attr)
@@ -109,10 +127,13 @@ func (d *directory) Lookup(ctx context.Context, name string, out *fuse.EntryOut)
 
 type file struct {
 	fs.Inode
-	name     string
-	pack     *os.File
-	disk     *images.Disk
-	reported sync.Once
+	name      string
+	directory *directory
+	opened    []*os.File
+	indexes   []*images.Index
+	disk      *images.Disk
+	startup   startup
+	reported  sync.Once
 }
 
 func (f *file) describe(attributes *fuse.Attr) {
@@ -137,22 +158,14 @@ func (f *file) Read(_ context.Context, _ fs.FileHandle, into []byte, offset int6
 	return fuse.ReadResultData(into[:n]), 0
 }
 
-func (f *file) OnForget() { f.pack.Close() }
+func (f *file) OnForget() {
+	for _, opened := range f.opened {
+		opened.Close()
+	}
+}
 
 // fail tells the worker first, so that it knows before any sandbox can act on the error.
 func (f *file) fail(why error) syscall.Errno {
-	f.reported.Do(func() { fmt.Printf("%s %.120s\n", f.name, why.Error()) })
+	f.reported.Do(func() { fmt.Printf("%s %.400s\n", f.name, strings.ReplaceAll(why.Error(), "\n", "; ")) })
 	return unix.EIO
-}
-
-// uncached keeps a pack out of the page cache, which has its files' contents already.
-type uncached struct{ pack *os.File }
-
-func (u uncached) ReadAt(into []byte, offset int64) (int, error) {
-	n, err := u.pack.ReadAt(into, offset)
-	// The kernel drops only the folios that lie wholly in the range, so this reaches back over the last few reads.
-	const largestFolio = 2 << 20
-	from := max(offset-largestFolio, 0)
-	_ = unix.Fadvise(int(u.pack.Fd()), from, offset+int64(n)-from, unix.FADV_DONTNEED) // it only saves memory
-	return n, err
 }

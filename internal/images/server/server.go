@@ -1,9 +1,10 @@
-// Package server shows the disks of images as files, by FUSE, for loop devices to mount. Every read is checked, and one that
-// fails gives EIO, as do all reads once the server is dead. So the kernel never gets a wrong byte.
+// Package server shows the disks of images as files, by FUSE, for loop devices to mount. Every read is checked, so the kernel never
+// gets a wrong byte. A read of a chunk that is missing or damaged waits until the worker has fetched it. One that fails gives EIO,
+// as do all reads once the server is dead.
 //
-// The server is a process of its own: this program, started again. A worker that is stopped then holds up no read. And a worker
+// The server is a process of its own: this program, started again. A worker that is stopped then holds up no read of what it has. And a worker
 // that dies cannot deadlock, as it would by closing a loop device that waits for its own answer.
-// server.go is the worker's side, and process.go the server's.
+// server.go is the worker's side, process.go and compose.go are the server's, and needs.go is how it asks for chunks.
 package server
 
 import (
@@ -19,7 +20,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/swarmbox/swarmbox/internal/images"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // Device is what a host needs.
@@ -34,9 +35,11 @@ type Server struct {
 
 // A process has one FUSE filesystem, which is mounted nowhere that has a name. So the kernel frees it however the worker ends.
 type process struct {
-	cmd            *exec.Cmd
-	root, lifeline *os.File
-	stat           *os.File // its /proc/PID/stat
+	cmd      *exec.Cmd
+	root     *os.File
+	lifeline *os.File // which also carries the answers to its needs
+	files    sync.Map // of *File, by name
+	stat     *os.File // its /proc/PID/stat
 
 	mu       sync.Mutex
 	reports  int // the pipe on which it names each file whose read has failed, before it fails the read; -1 once it has ended
@@ -46,14 +49,38 @@ type process struct {
 
 var errEnded = errors.New("the process that serves its image has ended")
 
+// A Source is what an image's disk is made of.
+type Source struct {
+	Image *nodev1.ImageFile
+	// Layers has a file for each layer of the manifest, with its index and any of its chunks. Tables is an empty file.
+	Layers []*os.File
+	Tables *os.File
+	// Fetch returns once a layer's file has some chunks. NoteReads is told which were read soon after the mount.
+	Fetch     func(layer int, chunks []uint32) error
+	NoteReads func(layer int, chunks []uint32)
+}
+
+// A Mount is a disk that a runtime has mounted.
+type Mount struct {
+	// Root is nil if the runtime only pretends.
+	Root    *os.File
+	Failure func() error
+	Unmount func()
+}
+
 // A File is an image's disk.
 type File struct {
 	*os.File
+	Waits
+	source  *Source
 	process *process
 }
 
-// Open returns the disk of a pack. The caller may close both files as soon as a loop device has the disk.
-func (s *Server) Open(pack *os.File, sum images.Sum) (*File, error) {
+// Open returns an image's disk. The caller may close it as soon as a loop device has it.
+func (s *Server) Open(source *Source) (*File, error) {
+	if err := writeOrder(source); err != nil {
+		return nil, err
+	}
 	s.mu.Lock()
 	if s.current != nil && s.current.failure("") != nil {
 		s.current.stop()
@@ -64,7 +91,7 @@ func (s *Server) Open(pack *os.File, sum images.Sum) (*File, error) {
 		s.current, err = start()
 	}
 	s.opened++
-	p, name := s.current, fmt.Sprintf(nameFormat, s.opened, pack.Fd(), sum[:])
+	p, name := s.current, fmt.Sprintf(nameFormat, s.opened, source.Tables.Fd(), source.Image.Sha256)
 	s.mu.Unlock()
 	if err != nil {
 		return nil, fmt.Errorf("start the server of images: %w", err)
@@ -74,19 +101,25 @@ func (s *Server) Open(pack *os.File, sum images.Sum) (*File, error) {
 	raw, _ := p.root.SyscallConn() // fails only for nil
 	err = raw.Control(func(root uintptr) { fd, openErr = unix.Openat(int(root), name, unix.O_RDONLY|unix.O_CLOEXEC, 0) })
 	if err := errors.Join(err, openErr); err != nil {
+		defer p.forget(name)
 		return nil, fmt.Errorf("open an image's disk: %w", errors.Join(err, p.failure(name)))
 	}
-	return &File{os.NewFile(uintptr(fd), name), p}, nil
+	file := &File{File: os.NewFile(uintptr(fd), name), source: source, process: p}
+	p.files.Store(name, file)
+	return file, nil
 }
 
 // Failure returns why a read of the disk has failed, or nil. It knows before the reader does, and never waits for the server.
 func (f *File) Failure() error { return f.process.failure(f.Name()) }
 
 // Forget is called once the disk is no longer mounted.
-func (f *File) Forget() {
-	f.process.mu.Lock()
-	defer f.process.mu.Unlock()
-	delete(f.process.failures, f.Name())
+func (f *File) Forget() { f.process.forget(f.Name()) }
+
+func (p *process) forget(name string) {
+	p.files.Delete(name)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.failures, name)
 }
 
 // Close ends the process, after which every read fails.
@@ -129,9 +162,15 @@ func start() (_ *process, err error) {
 	}
 	defer lifeline.Close()
 	p.lifeline = ours
+	needs, needing, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer needing.Close()
+	go p.meetNeeds(needs)
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{processName}, Env: []string{}, Dir: "/", SysProcAttr: &syscall.SysProcAttr{Setsid: true},
-		Stdin: lifeline, Stdout: reports, Stderr: os.Stderr, ExtraFiles: []*os.File{connection},
+		Stdin: lifeline, Stdout: reports, Stderr: os.Stderr, ExtraFiles: []*os.File{connection, needing},
 	}
 	if err := cmd.Start(); err != nil {
 		return nil, err
@@ -165,16 +204,16 @@ func (p *process) failure(name string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.readReports()
-	if p.failures[name] == nil && (p.reports < 0 || p.isDying()) {
+	if p.failures[name] == nil && (p.reports < 0 || isDying(p.stat)) {
 		return errEnded
 	}
 	return p.failures[name]
 }
 
-// isDying is true from the moment of a kill or a crash. Reads fail from then on, and its pipe closes only later.
-func (p *process) isDying() bool {
+// isDying is true from the moment of a process's kill or crash. A server's reads fail from then on, and its pipes close only later.
+func isDying(stat *os.File) bool {
 	var buffer [2048]byte
-	n, _ := p.stat.ReadAt(buffer[:], 0)
+	n, _ := stat.ReadAt(buffer[:], 0)
 	fields := strings.Fields(string(buffer[bytes.LastIndexByte(buffer[:n], ')')+1 : n]))
 	const exitCode = 52 - 3 // proc_pid_stat(5) counts from 1, and from before the name
 	if len(fields) <= exitCode {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/images"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // Reads fail as soon as the server is killed, and a busy host can hold up the rest of its death. A pause is no failure.
@@ -17,21 +18,16 @@ func TestAServersDeathIsKnownBeforeAnyReadFails(t *testing.T) {
 	if os.Geteuid() != 0 || unix.Access(Device, unix.W_OK) != nil {
 		t.Skip("it needs root and FUSE")
 	}
-	pack, err := images.NewPack(images.Blob{Write: func(w io.Writer) error {
-		_, err := w.Write(make([]byte, 4096))
-		return err
-	}})
+	tables, err := os.Create(t.TempDir() + "/tables")
 	require.NoError(t, err)
-	file, err := os.Create(t.TempDir() + "/pack")
-	require.NoError(t, err)
-	defer file.Close()
-	_, err = pack.WriteTo(file)
-	require.NoError(t, err)
+	defer tables.Close()
 
 	var server Server
 	defer server.Close()
 	for range 30 {
-		disk, err := server.Open(file, pack.Sum)
+		_, err := tables.Seek(0, io.SeekStart)
+		require.NoError(t, err)
+		disk, err := server.Open(&Source{Image: images.FileOf(&nodev1.ImageManifest{}), Tables: tables})
 		require.NoError(t, err)
 		for _, signal := range []os.Signal{unix.SIGSTOP, unix.SIGCONT} {
 			require.NoError(t, disk.process.cmd.Process.Signal(signal))

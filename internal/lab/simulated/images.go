@@ -1,15 +1,11 @@
 package simulated
 
-import (
-	"os"
-
-	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
-)
+import "github.com/swarmbox/swarmbox/internal/images/server"
 
 // A simulated worker fetches and keeps images as a real one does, and never looks inside them.
 
 func (simulator) CheckImages() error { return nil }
 
-func (simulator) MountImage(*nodev1.ImageFile, *os.File) (unmount func(), failure func() error, err error) {
-	return func() {}, func() error { return nil }, nil
+func (simulator) MountImage(*server.Source) (*server.Mount, error) {
+	return &server.Mount{Unmount: func() {}, Failure: func() error { return nil }}, nil
 }

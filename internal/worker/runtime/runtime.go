@@ -5,9 +5,9 @@ package runtime
 import (
 	"context"
 	"errors"
-	"os"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/images/server"
 	"github.com/swarmbox/swarmbox/internal/rpc/tunnel"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
@@ -40,9 +40,9 @@ type Runtime interface {
 	Roots() []string
 	// CheckImages returns why it cannot run images, or nil.
 	CheckImages() error
-	// MountImage lets specs be started whose pinned image has that file, until unmount is called.
-	// The caller may close the pack at once. Once failure reports that a read of it has failed, its sandboxes are lost.
-	MountImage(image *nodev1.ImageFile, pack *os.File) (unmount func(), failure func() error, err error)
+	// MountImage lets specs be started whose pinned image is the source's, until it is unmounted.
+	// Once its Failure reports that a read has failed, its sandboxes are lost.
+	MountImage(*server.Source) (*server.Mount, error)
 	// Host counts the starts of all the workers that share this kernel.
 	Host() admission.Host
 	// ExitWait is the longest wait in its ExitQueue, which every result goes through.

@@ -480,6 +480,8 @@ type CreateRequest struct {
 	DiskMib uint32 `protobuf:"varint,33,opt,name=disk_mib,json=diskMib,proto3" json:"disk_mib,omitempty"`
 	// Set by the scheduler for the worker, in place of anything that a client sends: a swarmbox.node.v1.Image.
 	PinnedImage []byte `protobuf:"bytes,34,opt,name=pinned_image,json=pinnedImage,proto3" json:"pinned_image,omitempty"`
+	// Start only once the worker has all of the image, so that no read waits for the network. It needs an image.
+	WholeImage bool `protobuf:"varint,560,opt,name=whole_image,json=wholeImage,proto3" json:"whole_image,omitempty"`
 	// The key has never been sent before, or only refused. A full or overloaded cluster then refuses at
 	// once, without looking for a sandbox under the key. It is not part of what is asked for.
 	FirstAttempt bool `protobuf:"varint,40,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
@@ -677,6 +679,13 @@ func (x *CreateRequest) GetPinnedImage() []byte {
 		return x.PinnedImage
 	}
 	return nil
+}
+
+func (x *CreateRequest) GetWholeImage() bool {
+	if x != nil {
+		return x.WholeImage
+	}
+	return false
 }
 
 func (x *CreateRequest) GetFirstAttempt() bool {
@@ -4614,7 +4623,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x03 \x01(\bR\n" +
-	"executable\"\x94\b\n" +
+	"executable\"\xb6\b\n" +
 	"\rCreateRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -4640,7 +4649,9 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\rregistry_auth\x18\x1f \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\x12\x12\n" +
 	"\x04user\x18  \x01(\tR\x04user\x12\x19\n" +
 	"\bdisk_mib\x18! \x01(\rR\adiskMib\x12!\n" +
-	"\fpinned_image\x18\" \x01(\fR\vpinnedImage\x12#\n" +
+	"\fpinned_image\x18\" \x01(\fR\vpinnedImage\x12 \n" +
+	"\vwhole_image\x18\xb0\x04 \x01(\bR\n" +
+	"wholeImage\x12#\n" +
 	"\rfirst_attempt\x18( \x01(\bR\ffirstAttempt\x12,\n" +
 	"\x12cpu_request_millis\x18) \x01(\rR\x10cpuRequestMillis\x12(\n" +
 	"\x10disk_request_mib\x18* \x01(\rR\x0ediskRequestMib\x12#\n" +

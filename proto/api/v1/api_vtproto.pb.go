@@ -112,6 +112,7 @@ func (m *CreateRequest) CloneVT() *CreateRequest {
 	r.RegistryAuth = m.RegistryAuth.CloneVT()
 	r.User = m.User
 	r.DiskMib = m.DiskMib
+	r.WholeImage = m.WholeImage
 	r.FirstAttempt = m.FirstAttempt
 	r.CpuRequestMillis = m.CpuRequestMillis
 	r.DiskRequestMib = m.DiskRequestMib
@@ -1675,6 +1676,18 @@ func (m *CreateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WholeImage {
+		i--
+		if m.WholeImage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Date != nil {
 		size, err := m.Date.MarshalToSizedBufferVT(dAtA[:i])
@@ -5674,6 +5687,9 @@ func (m *CreateRequest) SizeVT() (n int) {
 		l = m.Date.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WholeImage {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8466,6 +8482,26 @@ func (m *CreateRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 560:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeImage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WholeImage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19096,6 +19132,26 @@ func (m *CreateRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 560:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeImage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WholeImage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

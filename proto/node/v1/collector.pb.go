@@ -9,7 +9,7 @@
 package nodev1
 
 import (
-	_ "github.com/swarmbox/swarmbox/proto/api/v1"
+	v1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -941,14 +941,19 @@ const file_node_v1_collector_proto_rawDesc = "" +
 	"\rRecallRequest\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.swarmbox.node.v1.ExtentR\aextents\"$\n" +
 	"\x0eRecallResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x03(\fR\x04data2\xe9\x03\n" +
+	"\x04data\x18\x01 \x03(\fR\x04data2\xbf\x06\n" +
 	"\tCollector\x12E\n" +
 	"\x04Ship\x12\x1d.swarmbox.node.v1.ShipRequest\x1a\x1e.swarmbox.node.v1.ShipResponse\x12@\n" +
 	"\x04Read\x12\x18.swarmbox.node.v1.Extent\x1a\x1e.swarmbox.node.v1.ReadResponse\x12K\n" +
 	"\x06Recall\x12\x1f.swarmbox.node.v1.RecallRequest\x1a .swarmbox.node.v1.RecallResponse\x12]\n" +
-	"\fPrepareImage\x12%.swarmbox.node.v1.PrepareImageRequest\x1a&.swarmbox.node.v1.PrepareImageResponse\x12T\n" +
-	"\tFindImage\x12\".swarmbox.node.v1.FindImageRequest\x1a#.swarmbox.node.v1.FindImageResponse\x12Q\n" +
-	"\tReadImage\x12\".swarmbox.node.v1.ReadImageRequest\x1a\x1e.swarmbox.node.v1.ReadResponse0\x01B3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
+	"\fPrepareImage\x12%.swarmbox.node.v1.PrepareImageRequest\x1a&.swarmbox.node.v1.PrepareImageResponse\x12_\n" +
+	"\fConvertLayer\x12%.swarmbox.node.v1.ConvertLayerRequest\x1a&.swarmbox.node.v1.ConvertLayerProgress0\x01\x12T\n" +
+	"\tFindLayer\x12\".swarmbox.node.v1.FindLayerRequest\x1a#.swarmbox.node.v1.FindLayerResponse\x12T\n" +
+	"\tReadLayer\x12\".swarmbox.node.v1.ReadLayerRequest\x1a#.swarmbox.node.v1.ReadLayerResponse\x12Q\n" +
+	"\bUseImage\x12!.swarmbox.node.v1.UseImageRequest\x1a\".swarmbox.node.v1.UseImageResponse\x12G\n" +
+	"\n" +
+	"StoreLayer\x12#.swarmbox.node.v1.StoreLayerRequest\x1a\x12.swarmbox.v1.Empty(\x01\x12T\n" +
+	"\tKeepImage\x12\".swarmbox.node.v1.KeepImageRequest\x1a#.swarmbox.node.v1.KeepImageResponseB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
 
 var (
 	file_node_v1_collector_proto_rawDescOnce sync.Once
@@ -979,10 +984,19 @@ var file_node_v1_collector_proto_goTypes = []any{
 	(*Change)(nil),               // 12: swarmbox.node.v1.Change
 	(*Panel)(nil),                // 13: swarmbox.node.v1.Panel
 	(*PrepareImageRequest)(nil),  // 14: swarmbox.node.v1.PrepareImageRequest
-	(*FindImageRequest)(nil),     // 15: swarmbox.node.v1.FindImageRequest
-	(*ReadImageRequest)(nil),     // 16: swarmbox.node.v1.ReadImageRequest
-	(*PrepareImageResponse)(nil), // 17: swarmbox.node.v1.PrepareImageResponse
-	(*FindImageResponse)(nil),    // 18: swarmbox.node.v1.FindImageResponse
+	(*ConvertLayerRequest)(nil),  // 15: swarmbox.node.v1.ConvertLayerRequest
+	(*FindLayerRequest)(nil),     // 16: swarmbox.node.v1.FindLayerRequest
+	(*ReadLayerRequest)(nil),     // 17: swarmbox.node.v1.ReadLayerRequest
+	(*UseImageRequest)(nil),      // 18: swarmbox.node.v1.UseImageRequest
+	(*StoreLayerRequest)(nil),    // 19: swarmbox.node.v1.StoreLayerRequest
+	(*KeepImageRequest)(nil),     // 20: swarmbox.node.v1.KeepImageRequest
+	(*PrepareImageResponse)(nil), // 21: swarmbox.node.v1.PrepareImageResponse
+	(*ConvertLayerProgress)(nil), // 22: swarmbox.node.v1.ConvertLayerProgress
+	(*FindLayerResponse)(nil),    // 23: swarmbox.node.v1.FindLayerResponse
+	(*ReadLayerResponse)(nil),    // 24: swarmbox.node.v1.ReadLayerResponse
+	(*UseImageResponse)(nil),     // 25: swarmbox.node.v1.UseImageResponse
+	(*v1.Empty)(nil),             // 26: swarmbox.v1.Empty
+	(*KeepImageResponse)(nil),    // 27: swarmbox.node.v1.KeepImageResponse
 }
 var file_node_v1_collector_proto_depIdxs = []int32{
 	12, // 0: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
@@ -1002,16 +1016,24 @@ var file_node_v1_collector_proto_depIdxs = []int32{
 	7,  // 14: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
 	9,  // 15: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
 	14, // 16: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
-	15, // 17: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
-	16, // 18: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	2,  // 19: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	8,  // 20: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	10, // 21: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	17, // 22: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	18, // 23: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
-	8,  // 24: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	19, // [19:25] is the sub-list for method output_type
-	13, // [13:19] is the sub-list for method input_type
+	15, // 17: swarmbox.node.v1.Collector.ConvertLayer:input_type -> swarmbox.node.v1.ConvertLayerRequest
+	16, // 18: swarmbox.node.v1.Collector.FindLayer:input_type -> swarmbox.node.v1.FindLayerRequest
+	17, // 19: swarmbox.node.v1.Collector.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
+	18, // 20: swarmbox.node.v1.Collector.UseImage:input_type -> swarmbox.node.v1.UseImageRequest
+	19, // 21: swarmbox.node.v1.Collector.StoreLayer:input_type -> swarmbox.node.v1.StoreLayerRequest
+	20, // 22: swarmbox.node.v1.Collector.KeepImage:input_type -> swarmbox.node.v1.KeepImageRequest
+	2,  // 23: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	8,  // 24: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	10, // 25: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	21, // 26: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	22, // 27: swarmbox.node.v1.Collector.ConvertLayer:output_type -> swarmbox.node.v1.ConvertLayerProgress
+	23, // 28: swarmbox.node.v1.Collector.FindLayer:output_type -> swarmbox.node.v1.FindLayerResponse
+	24, // 29: swarmbox.node.v1.Collector.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
+	25, // 30: swarmbox.node.v1.Collector.UseImage:output_type -> swarmbox.node.v1.UseImageResponse
+	26, // 31: swarmbox.node.v1.Collector.StoreLayer:output_type -> swarmbox.v1.Empty
+	27, // 32: swarmbox.node.v1.Collector.KeepImage:output_type -> swarmbox.node.v1.KeepImageResponse
+	23, // [23:33] is the sub-list for method output_type
+	13, // [13:23] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name

@@ -10,6 +10,7 @@ package nodev1
 
 import (
 	context "context"
+	v1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -25,8 +26,12 @@ const (
 	Collector_Read_FullMethodName         = "/swarmbox.node.v1.Collector/Read"
 	Collector_Recall_FullMethodName       = "/swarmbox.node.v1.Collector/Recall"
 	Collector_PrepareImage_FullMethodName = "/swarmbox.node.v1.Collector/PrepareImage"
-	Collector_FindImage_FullMethodName    = "/swarmbox.node.v1.Collector/FindImage"
-	Collector_ReadImage_FullMethodName    = "/swarmbox.node.v1.Collector/ReadImage"
+	Collector_ConvertLayer_FullMethodName = "/swarmbox.node.v1.Collector/ConvertLayer"
+	Collector_FindLayer_FullMethodName    = "/swarmbox.node.v1.Collector/FindLayer"
+	Collector_ReadLayer_FullMethodName    = "/swarmbox.node.v1.Collector/ReadLayer"
+	Collector_UseImage_FullMethodName     = "/swarmbox.node.v1.Collector/UseImage"
+	Collector_StoreLayer_FullMethodName   = "/swarmbox.node.v1.Collector/StoreLayer"
+	Collector_KeepImage_FullMethodName    = "/swarmbox.node.v1.Collector/KeepImage"
 )
 
 // CollectorClient is the client API for Collector service.
@@ -42,10 +47,18 @@ type CollectorClient interface {
 	Recall(ctx context.Context, in *RecallRequest, opts ...grpc.CallOption) (*RecallResponse, error)
 	// PrepareImage begins to fetch and convert an image if need be, and says how far that has got.
 	PrepareImage(ctx context.Context, in *PrepareImageRequest, opts ...grpc.CallOption) (*PrepareImageResponse, error)
-	// FindImage names some workers that have lately had an image.
-	FindImage(ctx context.Context, in *FindImageRequest, opts ...grpc.CallOption) (*FindImageResponse, error)
-	// ReadImage sends an image from the store. It refuses if it is sending too many.
-	ReadImage(ctx context.Context, in *ReadImageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error)
+	// ConvertLayer puts a registry's layer in the store, unless it is there. It stops if the caller goes.
+	ConvertLayer(ctx context.Context, in *ConvertLayerRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ConvertLayerProgress], error)
+	// FindLayer names some workers that have lately had a layer, and the chunks to fetch before a start.
+	FindLayer(ctx context.Context, in *FindLayerRequest, opts ...grpc.CallOption) (*FindLayerResponse, error)
+	// ReadLayer sends parts of a layer from the store. The caller checks them.
+	ReadLayer(ctx context.Context, in *ReadLayerRequest, opts ...grpc.CallOption) (*ReadLayerResponse, error)
+	// UseImage keeps an image's layers in the store for some hours, whatever becomes of its names.
+	UseImage(ctx context.Context, in *UseImageRequest, opts ...grpc.CallOption) (*UseImageResponse, error)
+	// StoreLayer checks a layer that a worker has made, and puts it in the store.
+	StoreLayer(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreLayerRequest, v1.Empty], error)
+	// KeepImage writes a root, which keeps an image's layers in the store.
+	KeepImage(ctx context.Context, in *KeepImageRequest, opts ...grpc.CallOption) (*KeepImageResponse, error)
 }
 
 type collectorClient struct {
@@ -96,23 +109,13 @@ func (c *collectorClient) PrepareImage(ctx context.Context, in *PrepareImageRequ
 	return out, nil
 }
 
-func (c *collectorClient) FindImage(ctx context.Context, in *FindImageRequest, opts ...grpc.CallOption) (*FindImageResponse, error) {
+func (c *collectorClient) ConvertLayer(ctx context.Context, in *ConvertLayerRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ConvertLayerProgress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(FindImageResponse)
-	err := c.cc.Invoke(ctx, Collector_FindImage_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Collector_ServiceDesc.Streams[0], Collector_ConvertLayer_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
-}
-
-func (c *collectorClient) ReadImage(ctx context.Context, in *ReadImageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Collector_ServiceDesc.Streams[0], Collector_ReadImage_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[ReadImageRequest, ReadResponse]{ClientStream: stream}
+	x := &grpc.GenericClientStream[ConvertLayerRequest, ConvertLayerProgress]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -123,7 +126,60 @@ func (c *collectorClient) ReadImage(ctx context.Context, in *ReadImageRequest, o
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Collector_ReadImageClient = grpc.ServerStreamingClient[ReadResponse]
+type Collector_ConvertLayerClient = grpc.ServerStreamingClient[ConvertLayerProgress]
+
+func (c *collectorClient) FindLayer(ctx context.Context, in *FindLayerRequest, opts ...grpc.CallOption) (*FindLayerResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindLayerResponse)
+	err := c.cc.Invoke(ctx, Collector_FindLayer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *collectorClient) ReadLayer(ctx context.Context, in *ReadLayerRequest, opts ...grpc.CallOption) (*ReadLayerResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadLayerResponse)
+	err := c.cc.Invoke(ctx, Collector_ReadLayer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *collectorClient) UseImage(ctx context.Context, in *UseImageRequest, opts ...grpc.CallOption) (*UseImageResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UseImageResponse)
+	err := c.cc.Invoke(ctx, Collector_UseImage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *collectorClient) StoreLayer(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreLayerRequest, v1.Empty], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Collector_ServiceDesc.Streams[1], Collector_StoreLayer_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[StoreLayerRequest, v1.Empty]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Collector_StoreLayerClient = grpc.ClientStreamingClient[StoreLayerRequest, v1.Empty]
+
+func (c *collectorClient) KeepImage(ctx context.Context, in *KeepImageRequest, opts ...grpc.CallOption) (*KeepImageResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(KeepImageResponse)
+	err := c.cc.Invoke(ctx, Collector_KeepImage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 // CollectorServer is the server API for Collector service.
 // All implementations must embed UnimplementedCollectorServer
@@ -138,10 +194,18 @@ type CollectorServer interface {
 	Recall(context.Context, *RecallRequest) (*RecallResponse, error)
 	// PrepareImage begins to fetch and convert an image if need be, and says how far that has got.
 	PrepareImage(context.Context, *PrepareImageRequest) (*PrepareImageResponse, error)
-	// FindImage names some workers that have lately had an image.
-	FindImage(context.Context, *FindImageRequest) (*FindImageResponse, error)
-	// ReadImage sends an image from the store. It refuses if it is sending too many.
-	ReadImage(*ReadImageRequest, grpc.ServerStreamingServer[ReadResponse]) error
+	// ConvertLayer puts a registry's layer in the store, unless it is there. It stops if the caller goes.
+	ConvertLayer(*ConvertLayerRequest, grpc.ServerStreamingServer[ConvertLayerProgress]) error
+	// FindLayer names some workers that have lately had a layer, and the chunks to fetch before a start.
+	FindLayer(context.Context, *FindLayerRequest) (*FindLayerResponse, error)
+	// ReadLayer sends parts of a layer from the store. The caller checks them.
+	ReadLayer(context.Context, *ReadLayerRequest) (*ReadLayerResponse, error)
+	// UseImage keeps an image's layers in the store for some hours, whatever becomes of its names.
+	UseImage(context.Context, *UseImageRequest) (*UseImageResponse, error)
+	// StoreLayer checks a layer that a worker has made, and puts it in the store.
+	StoreLayer(grpc.ClientStreamingServer[StoreLayerRequest, v1.Empty]) error
+	// KeepImage writes a root, which keeps an image's layers in the store.
+	KeepImage(context.Context, *KeepImageRequest) (*KeepImageResponse, error)
 	mustEmbedUnimplementedCollectorServer()
 }
 
@@ -164,11 +228,23 @@ func (UnimplementedCollectorServer) Recall(context.Context, *RecallRequest) (*Re
 func (UnimplementedCollectorServer) PrepareImage(context.Context, *PrepareImageRequest) (*PrepareImageResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PrepareImage not implemented")
 }
-func (UnimplementedCollectorServer) FindImage(context.Context, *FindImageRequest) (*FindImageResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method FindImage not implemented")
+func (UnimplementedCollectorServer) ConvertLayer(*ConvertLayerRequest, grpc.ServerStreamingServer[ConvertLayerProgress]) error {
+	return status.Error(codes.Unimplemented, "method ConvertLayer not implemented")
 }
-func (UnimplementedCollectorServer) ReadImage(*ReadImageRequest, grpc.ServerStreamingServer[ReadResponse]) error {
-	return status.Error(codes.Unimplemented, "method ReadImage not implemented")
+func (UnimplementedCollectorServer) FindLayer(context.Context, *FindLayerRequest) (*FindLayerResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindLayer not implemented")
+}
+func (UnimplementedCollectorServer) ReadLayer(context.Context, *ReadLayerRequest) (*ReadLayerResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLayer not implemented")
+}
+func (UnimplementedCollectorServer) UseImage(context.Context, *UseImageRequest) (*UseImageResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UseImage not implemented")
+}
+func (UnimplementedCollectorServer) StoreLayer(grpc.ClientStreamingServer[StoreLayerRequest, v1.Empty]) error {
+	return status.Error(codes.Unimplemented, "method StoreLayer not implemented")
+}
+func (UnimplementedCollectorServer) KeepImage(context.Context, *KeepImageRequest) (*KeepImageResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method KeepImage not implemented")
 }
 func (UnimplementedCollectorServer) mustEmbedUnimplementedCollectorServer() {}
 func (UnimplementedCollectorServer) testEmbeddedByValue()                   {}
@@ -263,34 +339,95 @@ func _Collector_PrepareImage_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Collector_FindImage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(FindImageRequest)
+func _Collector_ConvertLayer_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ConvertLayerRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(CollectorServer).ConvertLayer(m, &grpc.GenericServerStream[ConvertLayerRequest, ConvertLayerProgress]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Collector_ConvertLayerServer = grpc.ServerStreamingServer[ConvertLayerProgress]
+
+func _Collector_FindLayer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindLayerRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(CollectorServer).FindImage(ctx, in)
+		return srv.(CollectorServer).FindLayer(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Collector_FindImage_FullMethodName,
+		FullMethod: Collector_FindLayer_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CollectorServer).FindImage(ctx, req.(*FindImageRequest))
+		return srv.(CollectorServer).FindLayer(ctx, req.(*FindLayerRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Collector_ReadImage_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(ReadImageRequest)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
+func _Collector_ReadLayer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadLayerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
 	}
-	return srv.(CollectorServer).ReadImage(m, &grpc.GenericServerStream[ReadImageRequest, ReadResponse]{ServerStream: stream})
+	if interceptor == nil {
+		return srv.(CollectorServer).ReadLayer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Collector_ReadLayer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CollectorServer).ReadLayer(ctx, req.(*ReadLayerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Collector_UseImage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UseImageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CollectorServer).UseImage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Collector_UseImage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CollectorServer).UseImage(ctx, req.(*UseImageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Collector_StoreLayer_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(CollectorServer).StoreLayer(&grpc.GenericServerStream[StoreLayerRequest, v1.Empty]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Collector_ReadImageServer = grpc.ServerStreamingServer[ReadResponse]
+type Collector_StoreLayerServer = grpc.ClientStreamingServer[StoreLayerRequest, v1.Empty]
+
+func _Collector_KeepImage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeepImageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CollectorServer).KeepImage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Collector_KeepImage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CollectorServer).KeepImage(ctx, req.(*KeepImageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 // Collector_ServiceDesc is the grpc.ServiceDesc for Collector service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -316,15 +453,32 @@ var Collector_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Collector_PrepareImage_Handler,
 		},
 		{
-			MethodName: "FindImage",
-			Handler:    _Collector_FindImage_Handler,
+			MethodName: "FindLayer",
+			Handler:    _Collector_FindLayer_Handler,
+		},
+		{
+			MethodName: "ReadLayer",
+			Handler:    _Collector_ReadLayer_Handler,
+		},
+		{
+			MethodName: "UseImage",
+			Handler:    _Collector_UseImage_Handler,
+		},
+		{
+			MethodName: "KeepImage",
+			Handler:    _Collector_KeepImage_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
-			StreamName:    "ReadImage",
-			Handler:       _Collector_ReadImage_Handler,
+			StreamName:    "ConvertLayer",
+			Handler:       _Collector_ConvertLayer_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "StoreLayer",
+			Handler:       _Collector_StoreLayer_Handler,
+			ClientStreams: true,
 		},
 	},
 	Metadata: "node/v1/collector.proto",

@@ -24,14 +24,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Image is an OCI image that has been converted, and is in a cell's store.
+// Image is an OCI image that has been converted, or a snapshot.
 type Image struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of its manifest.
 	Digest string          `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	Config *v1.ImageConfig `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
 	File   *ImageFile      `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
-	// The cell that has it, and that cell's collectors. The first is the one that knows which workers have it.
+	// A cell whose store has it, and that cell's collectors.
 	Cell       uint32   `protobuf:"varint,4,opt,name=cell,proto3" json:"cell,omitempty"`
 	Collectors []string `protobuf:"bytes,5,rep,name=collectors,proto3" json:"collectors,omitempty"`
 	// When the registry last said that the name stands for this, in milliseconds since 1970. Of two, the later is kept.
@@ -39,7 +39,9 @@ type Image struct {
 	// The store has had the name's record of this.
 	Recorded bool `protobuf:"varint,7,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	// The names in it whose numbers no sandbox has: USER or :GROUP.
-	HighNames     []string `protobuf:"bytes,9,rep,name=high_names,json=highNames,proto3" json:"high_names,omitempty"`
+	HighNames []string `protobuf:"bytes,9,rep,name=high_names,json=highNames,proto3" json:"high_names,omitempty"`
+	// The worker that made its last layer, if one did. Others read from there until the store has it.
+	Maker         *Peer `protobuf:"bytes,10,opt,name=maker,proto3" json:"maker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,14 +132,22 @@ func (x *Image) GetHighNames() []string {
 	return nil
 }
 
-// ImageFile is an image's whole filesystem, as one EROFS file.
+func (x *Image) GetMaker() *Peer {
+	if x != nil {
+		return x.Maker
+	}
+	return nil
+}
+
+// ImageFile is an image's filesystem.
 type ImageFile struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Sha256 []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	Bytes  uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	// These name its chunks in the store. The time is in seconds since 1970.
-	MadeS         int64  `protobuf:"varint,3,opt,name=made_s,json=madeS,proto3" json:"made_s,omitempty"`
-	Nonce         uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the manifest.
+	Sha256 []byte `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// What its layers take in the store.
+	Bytes uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// An ImageManifest, which only a node that lacks the image decodes.
+	Manifest      []byte `protobuf:"bytes,5,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,18 +196,11 @@ func (x *ImageFile) GetBytes() uint64 {
 	return 0
 }
 
-func (x *ImageFile) GetMadeS() int64 {
+func (x *ImageFile) GetManifest() []byte {
 	if x != nil {
-		return x.MadeS
+		return x.Manifest
 	}
-	return 0
-}
-
-func (x *ImageFile) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
-	}
-	return 0
+	return nil
 }
 
 type PrepareImageRequest struct {
@@ -209,7 +212,9 @@ type PrepareImageRequest struct {
 	// How long ago that was.
 	WaitedMs uint32 `protobuf:"varint,5,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	// What the scheduler has for the name, if this cell keeps it. Another collector may have given it that.
-	Known         *Image `protobuf:"bytes,4,opt,name=known,proto3" json:"known,omitempty"`
+	Known *Image `protobuf:"bytes,4,opt,name=known,proto3" json:"known,omitempty"`
+	// All of the cluster's collectors. It is sent now and then.
+	Collectors    []*Peer `protobuf:"bytes,6,rep,name=collectors,proto3" json:"collectors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +280,13 @@ func (x *PrepareImageRequest) GetWaitedMs() uint32 {
 func (x *PrepareImageRequest) GetKnown() *Image {
 	if x != nil {
 		return x.Known
+	}
+	return nil
+}
+
+func (x *PrepareImageRequest) GetCollectors() []*Peer {
+	if x != nil {
+		return x.Collectors
 	}
 	return nil
 }
@@ -351,104 +363,7 @@ func (x *PrepareImageResponse) GetGoodForMs() uint32 {
 	return 0
 }
 
-type FindImageRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Sha256 []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	// If set, the caller has the image now, and will send it to others from here.
-	Holder        *Peer `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FindImageRequest) Reset() {
-	*x = FindImageRequest{}
-	mi := &file_node_v1_images_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FindImageRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FindImageRequest) ProtoMessage() {}
-
-func (x *FindImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FindImageRequest.ProtoReflect.Descriptor instead.
-func (*FindImageRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *FindImageRequest) GetSha256() []byte {
-	if x != nil {
-		return x.Sha256
-	}
-	return nil
-}
-
-func (x *FindImageRequest) GetHolder() *Peer {
-	if x != nil {
-		return x.Holder
-	}
-	return nil
-}
-
-type FindImageResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holders       []*Peer                `protobuf:"bytes,1,rep,name=holders,proto3" json:"holders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FindImageResponse) Reset() {
-	*x = FindImageResponse{}
-	mi := &file_node_v1_images_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FindImageResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FindImageResponse) ProtoMessage() {}
-
-func (x *FindImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FindImageResponse.ProtoReflect.Descriptor instead.
-func (*FindImageResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *FindImageResponse) GetHolders() []*Peer {
-	if x != nil {
-		return x.Holders
-	}
-	return nil
-}
-
-// Peer is where a worker is.
+// Peer is where a worker or a collector is.
 type Peer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -459,7 +374,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_node_v1_images_proto_msgTypes[6]
+	mi := &file_node_v1_images_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +386,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[6]
+	mi := &file_node_v1_images_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +399,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{6}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Peer) GetCell() uint32 {
@@ -501,28 +416,188 @@ func (x *Peer) GetAddress() string {
 	return ""
 }
 
-type ReadImageRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          *ImageFile             `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+type ConvertLayerRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Image        string                 `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
+	RegistryAuth *v1.RegistryAuth       `protobuf:"bytes,2,opt,name=registry_auth,json=registryAuth,proto3" json:"registry_auth,omitempty"`
+	// As the image's manifest gives them.
+	Digest string `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Bytes  int64  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Its place in the image, from 1, for errors.
+	Number uint32 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	// Convert it even if the store has a record of it.
+	Again         bool `protobuf:"varint,6,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReadImageRequest) Reset() {
-	*x = ReadImageRequest{}
+func (x *ConvertLayerRequest) Reset() {
+	*x = ConvertLayerRequest{}
+	mi := &file_node_v1_images_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConvertLayerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConvertLayerRequest) ProtoMessage() {}
+
+func (x *ConvertLayerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConvertLayerRequest.ProtoReflect.Descriptor instead.
+func (*ConvertLayerRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ConvertLayerRequest) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
+func (x *ConvertLayerRequest) GetRegistryAuth() *v1.RegistryAuth {
+	if x != nil {
+		return x.RegistryAuth
+	}
+	return nil
+}
+
+func (x *ConvertLayerRequest) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *ConvertLayerRequest) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ConvertLayerRequest) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ConvertLayerRequest) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
+}
+
+// ConvertLayerProgress is sent several times a second. The last has a layer or an error.
+type ConvertLayerProgress struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	DownloadedBytes int64                  `protobuf:"varint,1,opt,name=downloaded_bytes,json=downloadedBytes,proto3" json:"downloaded_bytes,omitempty"`
+	// Other conversions are waiting for this one.
+	InTheWay      bool        `protobuf:"varint,2,opt,name=in_the_way,json=inTheWay,proto3" json:"in_the_way,omitempty"`
+	Layer         *ImageLayer `protobuf:"bytes,3,opt,name=layer,proto3" json:"layer,omitempty"`
+	Error         *v1.Error   `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConvertLayerProgress) Reset() {
+	*x = ConvertLayerProgress{}
+	mi := &file_node_v1_images_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConvertLayerProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConvertLayerProgress) ProtoMessage() {}
+
+func (x *ConvertLayerProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConvertLayerProgress.ProtoReflect.Descriptor instead.
+func (*ConvertLayerProgress) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ConvertLayerProgress) GetDownloadedBytes() int64 {
+	if x != nil {
+		return x.DownloadedBytes
+	}
+	return 0
+}
+
+func (x *ConvertLayerProgress) GetInTheWay() bool {
+	if x != nil {
+		return x.InTheWay
+	}
+	return false
+}
+
+func (x *ConvertLayerProgress) GetLayer() *ImageLayer {
+	if x != nil {
+		return x.Layer
+	}
+	return nil
+}
+
+func (x *ConvertLayerProgress) GetError() *v1.Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+type FindLayerRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Sha256 []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// If set, the caller has some of the layer, and will send that to others.
+	Holder *LayerHolder `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	// If set, what the caller's sandboxes read first.
+	Reads         *StartupReads `protobuf:"bytes,3,opt,name=reads,proto3" json:"reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindLayerRequest) Reset() {
+	*x = FindLayerRequest{}
 	mi := &file_node_v1_images_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReadImageRequest) String() string {
+func (x *FindLayerRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReadImageRequest) ProtoMessage() {}
+func (*FindLayerRequest) ProtoMessage() {}
 
-func (x *ReadImageRequest) ProtoReflect() protoreflect.Message {
+func (x *FindLayerRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_node_v1_images_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -534,39 +609,662 @@ func (x *ReadImageRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReadImageRequest.ProtoReflect.Descriptor instead.
-func (*ReadImageRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use FindLayerRequest.ProtoReflect.Descriptor instead.
+func (*FindLayerRequest) Descriptor() ([]byte, []int) {
 	return file_node_v1_images_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *ReadImageRequest) GetFile() *ImageFile {
+func (x *FindLayerRequest) GetSha256() []byte {
 	if x != nil {
-		return x.File
+		return x.Sha256
 	}
 	return nil
 }
 
-func (x *ReadImageRequest) GetOffset() uint64 {
+func (x *FindLayerRequest) GetHolder() *LayerHolder {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
+func (x *FindLayerRequest) GetReads() *StartupReads {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+type FindLayerResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Holders []*LayerHolder         `protobuf:"bytes,1,rep,name=holders,proto3" json:"holders,omitempty"`
+	// The numbers of the chunks that sandboxes usually read first, in order.
+	StartupChunks []uint32 `protobuf:"varint,2,rep,packed,name=startup_chunks,json=startupChunks,proto3" json:"startup_chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindLayerResponse) Reset() {
+	*x = FindLayerResponse{}
+	mi := &file_node_v1_images_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindLayerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindLayerResponse) ProtoMessage() {}
+
+func (x *FindLayerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindLayerResponse.ProtoReflect.Descriptor instead.
+func (*FindLayerResponse) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FindLayerResponse) GetHolders() []*LayerHolder {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *FindLayerResponse) GetStartupChunks() []uint32 {
+	if x != nil {
+		return x.StartupChunks
+	}
+	return nil
+}
+
+type LayerHolder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Worker        *Peer                  `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	HasAll        bool                   `protobuf:"varint,2,opt,name=has_all,json=hasAll,proto3" json:"has_all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LayerHolder) Reset() {
+	*x = LayerHolder{}
+	mi := &file_node_v1_images_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LayerHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LayerHolder) ProtoMessage() {}
+
+func (x *LayerHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LayerHolder.ProtoReflect.Descriptor instead.
+func (*LayerHolder) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LayerHolder) GetWorker() *Peer {
+	if x != nil {
+		return x.Worker
+	}
+	return nil
+}
+
+func (x *LayerHolder) GetHasAll() bool {
+	if x != nil {
+		return x.HasAll
+	}
+	return false
+}
+
+// StartupReads are the chunks of a layer that were read in the first seconds of one mount.
+type StartupReads struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A later report of the same mount replaces the earlier.
+	Mount         uint64   `protobuf:"fixed64,1,opt,name=mount,proto3" json:"mount,omitempty"`
+	Chunks        []uint32 `protobuf:"varint,2,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartupReads) Reset() {
+	*x = StartupReads{}
+	mi := &file_node_v1_images_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartupReads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartupReads) ProtoMessage() {}
+
+func (x *StartupReads) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartupReads.ProtoReflect.Descriptor instead.
+func (*StartupReads) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StartupReads) GetMount() uint64 {
+	if x != nil {
+		return x.Mount
+	}
+	return 0
+}
+
+func (x *StartupReads) GetChunks() []uint32 {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+// StartupRecord is the latest reports of a layer, oldest first.
+type StartupRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reports       []*StartupReads        `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartupRecord) Reset() {
+	*x = StartupRecord{}
+	mi := &file_node_v1_images_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartupRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartupRecord) ProtoMessage() {}
+
+func (x *StartupRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartupRecord.ProtoReflect.Descriptor instead.
+func (*StartupRecord) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StartupRecord) GetReports() []*StartupReads {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+type ReadLayerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Layer         *ImageLayer            `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`
+	Ranges        []*ByteRange           `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLayerRequest) Reset() {
+	*x = ReadLayerRequest{}
+	mi := &file_node_v1_images_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLayerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLayerRequest) ProtoMessage() {}
+
+func (x *ReadLayerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLayerRequest.ProtoReflect.Descriptor instead.
+func (*ReadLayerRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReadLayerRequest) GetLayer() *ImageLayer {
+	if x != nil {
+		return x.Layer
+	}
+	return nil
+}
+
+func (x *ReadLayerRequest) GetRanges() []*ByteRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+type ByteRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Bytes         uint32                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ByteRange) Reset() {
+	*x = ByteRange{}
+	mi := &file_node_v1_images_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ByteRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ByteRange) ProtoMessage() {}
+
+func (x *ByteRange) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
+func (*ByteRange) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ByteRange) GetOffset() uint64 {
 	if x != nil {
 		return x.Offset
 	}
 	return 0
 }
 
-// ImageRecord is what the store keeps beside an image's chunks.
+func (x *ByteRange) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+type ReadLayerResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All of the ranges, joined.
+	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLayerResponse) Reset() {
+	*x = ReadLayerResponse{}
+	mi := &file_node_v1_images_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLayerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLayerResponse) ProtoMessage() {}
+
+func (x *ReadLayerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLayerResponse.ProtoReflect.Descriptor instead.
+func (*ReadLayerResponse) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReadLayerResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type UseImageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  *ImageFile             `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	// If set, a read for which the store gave wrong bytes, or none.
+	Failed        *ReadLayerRequest `protobuf:"bytes,2,opt,name=failed,proto3" json:"failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UseImageRequest) Reset() {
+	*x = UseImageRequest{}
+	mi := &file_node_v1_images_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UseImageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UseImageRequest) ProtoMessage() {}
+
+func (x *UseImageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UseImageRequest.ProtoReflect.Descriptor instead.
+func (*UseImageRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *UseImageRequest) GetFile() *ImageFile {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *UseImageRequest) GetFailed() *ReadLayerRequest {
+	if x != nil {
+		return x.Failed
+	}
+	return nil
+}
+
+type UseImageResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All of the cluster's collectors, if this one has been told of them.
+	Collectors    []*Peer `protobuf:"bytes,1,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UseImageResponse) Reset() {
+	*x = UseImageResponse{}
+	mi := &file_node_v1_images_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UseImageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UseImageResponse) ProtoMessage() {}
+
+func (x *UseImageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UseImageResponse.ProtoReflect.Descriptor instead.
+func (*UseImageResponse) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *UseImageResponse) GetCollectors() []*Peer {
+	if x != nil {
+		return x.Collectors
+	}
+	return nil
+}
+
+// StoreLayerRequest is the next piece of a layer's file. The first names the layer.
+type StoreLayerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Layer         *ImageLayer            `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreLayerRequest) Reset() {
+	*x = StoreLayerRequest{}
+	mi := &file_node_v1_images_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreLayerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreLayerRequest) ProtoMessage() {}
+
+func (x *StoreLayerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreLayerRequest.ProtoReflect.Descriptor instead.
+func (*StoreLayerRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *StoreLayerRequest) GetLayer() *ImageLayer {
+	if x != nil {
+		return x.Layer
+	}
+	return nil
+}
+
+func (x *StoreLayerRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type KeepImageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Image *Image                 `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
+	// In seconds since 1970.
+	UntilS        int64 `protobuf:"varint,3,opt,name=until_s,json=untilS,proto3" json:"until_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepImageRequest) Reset() {
+	*x = KeepImageRequest{}
+	mi := &file_node_v1_images_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepImageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepImageRequest) ProtoMessage() {}
+
+func (x *KeepImageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepImageRequest.ProtoReflect.Descriptor instead.
+func (*KeepImageRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *KeepImageRequest) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *KeepImageRequest) GetImage() *Image {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
+func (x *KeepImageRequest) GetUntilS() int64 {
+	if x != nil {
+		return x.UntilS
+	}
+	return 0
+}
+
+type KeepImageResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The layers that the store lacks. The root is written only if there are none.
+	Missing       []*ImageLayer `protobuf:"bytes,1,rep,name=missing,proto3" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepImageResponse) Reset() {
+	*x = KeepImageResponse{}
+	mi := &file_node_v1_images_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepImageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepImageResponse) ProtoMessage() {}
+
+func (x *KeepImageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepImageResponse.ProtoReflect.Descriptor instead.
+func (*KeepImageResponse) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *KeepImageResponse) GetMissing() []*ImageLayer {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+// ImageRecord is an object of the store that keeps layers from being collected.
 type ImageRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It has no file if the registry has withdrawn the name.
 	Image *Image `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
 	// About when it was last asked for, in seconds since 1970.
-	UsedS         int64 `protobuf:"varint,2,opt,name=used_s,json=usedS,proto3" json:"used_s,omitempty"`
+	UsedS int64 `protobuf:"varint,2,opt,name=used_s,json=usedS,proto3" json:"used_s,omitempty"`
+	// If set, when it expires, whether or not it is used.
+	UntilS int64 `protobuf:"varint,3,opt,name=until_s,json=untilS,proto3" json:"until_s,omitempty"`
+	// The SHA-256 of any layers that it keeps besides the image's.
+	Held [][]byte `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
+	// The name that stands for the image, if this is a name's record.
+	Name          string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImageRecord) Reset() {
 	*x = ImageRecord{}
-	mi := &file_node_v1_images_proto_msgTypes[8]
+	mi := &file_node_v1_images_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +1276,7 @@ func (x *ImageRecord) String() string {
 func (*ImageRecord) ProtoMessage() {}
 
 func (x *ImageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[8]
+	mi := &file_node_v1_images_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +1289,7 @@ func (x *ImageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageRecord.ProtoReflect.Descriptor instead.
 func (*ImageRecord) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{8}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ImageRecord) GetImage() *Image {
@@ -608,11 +1306,120 @@ func (x *ImageRecord) GetUsedS() int64 {
 	return 0
 }
 
+func (x *ImageRecord) GetUntilS() int64 {
+	if x != nil {
+		return x.UntilS
+	}
+	return 0
+}
+
+func (x *ImageRecord) GetHeld() [][]byte {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *ImageRecord) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// ChunksNeeded goes from the process that serves images to its worker, and comes back once the chunks are on the disk.
+type ChunksNeeded struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The name of the disk, and the place of the layer in its manifest.
+	Disk   string   `protobuf:"bytes,2,opt,name=disk,proto3" json:"disk,omitempty"`
+	Layer  uint32   `protobuf:"varint,3,opt,name=layer,proto3" json:"layer,omitempty"`
+	Chunks []uint32 `protobuf:"varint,4,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
+	// It only says that those chunks were read soon after the mount, and gets no answer.
+	WereRead bool `protobuf:"varint,5,opt,name=were_read,json=wereRead,proto3" json:"were_read,omitempty"`
+	// In an answer, why they cannot be had.
+	Error         string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunksNeeded) Reset() {
+	*x = ChunksNeeded{}
+	mi := &file_node_v1_images_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunksNeeded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunksNeeded) ProtoMessage() {}
+
+func (x *ChunksNeeded) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunksNeeded.ProtoReflect.Descriptor instead.
+func (*ChunksNeeded) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ChunksNeeded) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ChunksNeeded) GetDisk() string {
+	if x != nil {
+		return x.Disk
+	}
+	return ""
+}
+
+func (x *ChunksNeeded) GetLayer() uint32 {
+	if x != nil {
+		return x.Layer
+	}
+	return 0
+}
+
+func (x *ChunksNeeded) GetChunks() []uint32 {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+func (x *ChunksNeeded) GetWereRead() bool {
+	if x != nil {
+		return x.WereRead
+	}
+	return false
+}
+
+func (x *ChunksNeeded) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 var File_node_v1_images_proto protoreflect.FileDescriptor
 
 const file_node_v1_images_proto_rawDesc = "" +
 	"\n" +
-	"\x14node/v1/images.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\"\x9a\x02\n" +
+	"\x14node/v1/images.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x16node/v1/manifest.proto\"\xc8\x02\n" +
 	"\x05Image\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.swarmbox.v1.ImageConfigR\x06config\x12/\n" +
@@ -624,37 +1431,95 @@ const file_node_v1_images_proto_rawDesc = "" +
 	"\fconfirmed_ms\x18\x06 \x01(\x03R\vconfirmedMs\x12\x1a\n" +
 	"\brecorded\x18\a \x01(\bR\brecorded\x12\x1d\n" +
 	"\n" +
-	"high_names\x18\t \x03(\tR\thighNamesJ\x04\b\b\x10\t\"f\n" +
+	"high_names\x18\t \x03(\tR\thighNames\x12,\n" +
+	"\x05maker\x18\n" +
+	" \x01(\v2\x16.swarmbox.node.v1.PeerR\x05makerJ\x04\b\b\x10\t\"a\n" +
 	"\tImageFile\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x15\n" +
-	"\x06made_s\x18\x03 \x01(\x03R\x05madeS\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"\xd1\x01\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1a\n" +
+	"\bmanifest\x18\x05 \x01(\fR\bmanifestJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x89\x02\n" +
 	"\x13PrepareImageRequest\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12>\n" +
 	"\rregistry_auth\x18\x02 \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\x12\x18\n" +
 	"\arecheck\x18\x03 \x01(\bR\arecheck\x12\x1b\n" +
 	"\twaited_ms\x18\x05 \x01(\rR\bwaitedMs\x12-\n" +
-	"\x05known\x18\x04 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05known\"\xbb\x01\n" +
+	"\x05known\x18\x04 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05known\x126\n" +
+	"\n" +
+	"collectors\x18\x06 \x03(\v2\x16.swarmbox.node.v1.PeerR\n" +
+	"collectors\"\xbb\x01\n" +
 	"\x14PrepareImageResponse\x12*\n" +
 	"\x06status\x18\x01 \x01(\v2\x12.swarmbox.v1.ImageR\x06status\x12-\n" +
 	"\x05image\x18\x02 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12\x1e\n" +
-	"\vgood_for_ms\x18\x04 \x01(\rR\tgoodForMs\"Z\n" +
-	"\x10FindImageRequest\x12\x16\n" +
-	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12.\n" +
-	"\x06holder\x18\x02 \x01(\v2\x16.swarmbox.node.v1.PeerR\x06holder\"E\n" +
-	"\x11FindImageResponse\x120\n" +
-	"\aholders\x18\x01 \x03(\v2\x16.swarmbox.node.v1.PeerR\aholders\"4\n" +
+	"\vgood_for_ms\x18\x04 \x01(\rR\tgoodForMs\"4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"[\n" +
-	"\x10ReadImageRequest\x12/\n" +
-	"\x04file\x18\x01 \x01(\v2\x1b.swarmbox.node.v1.ImageFileR\x04file\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"S\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xc7\x01\n" +
+	"\x13ConvertLayerRequest\x12\x14\n" +
+	"\x05image\x18\x01 \x01(\tR\x05image\x12>\n" +
+	"\rregistry_auth\x18\x02 \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\tR\x06digest\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x16\n" +
+	"\x06number\x18\x05 \x01(\rR\x06number\x12\x14\n" +
+	"\x05again\x18\x06 \x01(\bR\x05again\"\xbd\x01\n" +
+	"\x14ConvertLayerProgress\x12)\n" +
+	"\x10downloaded_bytes\x18\x01 \x01(\x03R\x0fdownloadedBytes\x12\x1c\n" +
+	"\n" +
+	"in_the_way\x18\x02 \x01(\bR\binTheWay\x122\n" +
+	"\x05layer\x18\x03 \x01(\v2\x1c.swarmbox.node.v1.ImageLayerR\x05layer\x12(\n" +
+	"\x05error\x18\x04 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\"\x97\x01\n" +
+	"\x10FindLayerRequest\x12\x16\n" +
+	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x125\n" +
+	"\x06holder\x18\x02 \x01(\v2\x1d.swarmbox.node.v1.LayerHolderR\x06holder\x124\n" +
+	"\x05reads\x18\x03 \x01(\v2\x1e.swarmbox.node.v1.StartupReadsR\x05reads\"s\n" +
+	"\x11FindLayerResponse\x127\n" +
+	"\aholders\x18\x01 \x03(\v2\x1d.swarmbox.node.v1.LayerHolderR\aholders\x12%\n" +
+	"\x0estartup_chunks\x18\x02 \x03(\rR\rstartupChunks\"V\n" +
+	"\vLayerHolder\x12.\n" +
+	"\x06worker\x18\x01 \x01(\v2\x16.swarmbox.node.v1.PeerR\x06worker\x12\x17\n" +
+	"\ahas_all\x18\x02 \x01(\bR\x06hasAll\"<\n" +
+	"\fStartupReads\x12\x14\n" +
+	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x16\n" +
+	"\x06chunks\x18\x02 \x03(\rR\x06chunks\"I\n" +
+	"\rStartupRecord\x128\n" +
+	"\areports\x18\x01 \x03(\v2\x1e.swarmbox.node.v1.StartupReadsR\areports\"{\n" +
+	"\x10ReadLayerRequest\x122\n" +
+	"\x05layer\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.ImageLayerR\x05layer\x123\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x1b.swarmbox.node.v1.ByteRangeR\x06ranges\"9\n" +
+	"\tByteRange\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\rR\x05bytes\"'\n" +
+	"\x11ReadLayerResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"~\n" +
+	"\x0fUseImageRequest\x12/\n" +
+	"\x04file\x18\x01 \x01(\v2\x1b.swarmbox.node.v1.ImageFileR\x04file\x12:\n" +
+	"\x06failed\x18\x02 \x01(\v2\".swarmbox.node.v1.ReadLayerRequestR\x06failed\"J\n" +
+	"\x10UseImageResponse\x126\n" +
+	"\n" +
+	"collectors\x18\x01 \x03(\v2\x16.swarmbox.node.v1.PeerR\n" +
+	"collectors\"[\n" +
+	"\x11StoreLayerRequest\x122\n" +
+	"\x05layer\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.ImageLayerR\x05layer\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"n\n" +
+	"\x10KeepImageRequest\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\tR\x04root\x12-\n" +
+	"\x05image\x18\x02 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12\x17\n" +
+	"\auntil_s\x18\x03 \x01(\x03R\x06untilS\"K\n" +
+	"\x11KeepImageResponse\x126\n" +
+	"\amissing\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.ImageLayerR\amissing\"\x94\x01\n" +
 	"\vImageRecord\x12-\n" +
 	"\x05image\x18\x01 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12\x15\n" +
-	"\x06used_s\x18\x02 \x01(\x03R\x05usedSB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
+	"\x06used_s\x18\x02 \x01(\x03R\x05usedS\x12\x17\n" +
+	"\auntil_s\x18\x03 \x01(\x03R\x06untilS\x12\x12\n" +
+	"\x04held\x18\x04 \x03(\fR\x04held\x12\x12\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\"\x93\x01\n" +
+	"\fChunksNeeded\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04disk\x18\x02 \x01(\tR\x04disk\x12\x14\n" +
+	"\x05layer\x18\x03 \x01(\rR\x05layer\x12\x16\n" +
+	"\x06chunks\x18\x04 \x03(\rR\x06chunks\x12\x1b\n" +
+	"\twere_read\x18\x05 \x01(\bR\bwereRead\x12\x14\n" +
+	"\x05error\x18\x06 \x01(\tR\x05errorB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
 
 var (
 	file_node_v1_images_proto_rawDescOnce sync.Once
@@ -668,39 +1533,68 @@ func file_node_v1_images_proto_rawDescGZIP() []byte {
 	return file_node_v1_images_proto_rawDescData
 }
 
-var file_node_v1_images_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_node_v1_images_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_node_v1_images_proto_goTypes = []any{
 	(*Image)(nil),                // 0: swarmbox.node.v1.Image
 	(*ImageFile)(nil),            // 1: swarmbox.node.v1.ImageFile
 	(*PrepareImageRequest)(nil),  // 2: swarmbox.node.v1.PrepareImageRequest
 	(*PrepareImageResponse)(nil), // 3: swarmbox.node.v1.PrepareImageResponse
-	(*FindImageRequest)(nil),     // 4: swarmbox.node.v1.FindImageRequest
-	(*FindImageResponse)(nil),    // 5: swarmbox.node.v1.FindImageResponse
-	(*Peer)(nil),                 // 6: swarmbox.node.v1.Peer
-	(*ReadImageRequest)(nil),     // 7: swarmbox.node.v1.ReadImageRequest
-	(*ImageRecord)(nil),          // 8: swarmbox.node.v1.ImageRecord
-	(*v1.ImageConfig)(nil),       // 9: swarmbox.v1.ImageConfig
-	(*v1.RegistryAuth)(nil),      // 10: swarmbox.v1.RegistryAuth
-	(*v1.Image)(nil),             // 11: swarmbox.v1.Image
-	(*v1.Error)(nil),             // 12: swarmbox.v1.Error
+	(*Peer)(nil),                 // 4: swarmbox.node.v1.Peer
+	(*ConvertLayerRequest)(nil),  // 5: swarmbox.node.v1.ConvertLayerRequest
+	(*ConvertLayerProgress)(nil), // 6: swarmbox.node.v1.ConvertLayerProgress
+	(*FindLayerRequest)(nil),     // 7: swarmbox.node.v1.FindLayerRequest
+	(*FindLayerResponse)(nil),    // 8: swarmbox.node.v1.FindLayerResponse
+	(*LayerHolder)(nil),          // 9: swarmbox.node.v1.LayerHolder
+	(*StartupReads)(nil),         // 10: swarmbox.node.v1.StartupReads
+	(*StartupRecord)(nil),        // 11: swarmbox.node.v1.StartupRecord
+	(*ReadLayerRequest)(nil),     // 12: swarmbox.node.v1.ReadLayerRequest
+	(*ByteRange)(nil),            // 13: swarmbox.node.v1.ByteRange
+	(*ReadLayerResponse)(nil),    // 14: swarmbox.node.v1.ReadLayerResponse
+	(*UseImageRequest)(nil),      // 15: swarmbox.node.v1.UseImageRequest
+	(*UseImageResponse)(nil),     // 16: swarmbox.node.v1.UseImageResponse
+	(*StoreLayerRequest)(nil),    // 17: swarmbox.node.v1.StoreLayerRequest
+	(*KeepImageRequest)(nil),     // 18: swarmbox.node.v1.KeepImageRequest
+	(*KeepImageResponse)(nil),    // 19: swarmbox.node.v1.KeepImageResponse
+	(*ImageRecord)(nil),          // 20: swarmbox.node.v1.ImageRecord
+	(*ChunksNeeded)(nil),         // 21: swarmbox.node.v1.ChunksNeeded
+	(*v1.ImageConfig)(nil),       // 22: swarmbox.v1.ImageConfig
+	(*v1.RegistryAuth)(nil),      // 23: swarmbox.v1.RegistryAuth
+	(*v1.Image)(nil),             // 24: swarmbox.v1.Image
+	(*v1.Error)(nil),             // 25: swarmbox.v1.Error
+	(*ImageLayer)(nil),           // 26: swarmbox.node.v1.ImageLayer
 }
 var file_node_v1_images_proto_depIdxs = []int32{
-	9,  // 0: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
+	22, // 0: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
 	1,  // 1: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
-	10, // 2: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	0,  // 3: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
-	11, // 4: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
-	0,  // 5: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
-	12, // 6: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
-	6,  // 7: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
-	6,  // 8: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
-	1,  // 9: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
-	0,  // 10: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 2: swarmbox.node.v1.Image.maker:type_name -> swarmbox.node.v1.Peer
+	23, // 3: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	0,  // 4: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
+	4,  // 5: swarmbox.node.v1.PrepareImageRequest.collectors:type_name -> swarmbox.node.v1.Peer
+	24, // 6: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
+	0,  // 7: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
+	25, // 8: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
+	23, // 9: swarmbox.node.v1.ConvertLayerRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	26, // 10: swarmbox.node.v1.ConvertLayerProgress.layer:type_name -> swarmbox.node.v1.ImageLayer
+	25, // 11: swarmbox.node.v1.ConvertLayerProgress.error:type_name -> swarmbox.v1.Error
+	9,  // 12: swarmbox.node.v1.FindLayerRequest.holder:type_name -> swarmbox.node.v1.LayerHolder
+	10, // 13: swarmbox.node.v1.FindLayerRequest.reads:type_name -> swarmbox.node.v1.StartupReads
+	9,  // 14: swarmbox.node.v1.FindLayerResponse.holders:type_name -> swarmbox.node.v1.LayerHolder
+	4,  // 15: swarmbox.node.v1.LayerHolder.worker:type_name -> swarmbox.node.v1.Peer
+	10, // 16: swarmbox.node.v1.StartupRecord.reports:type_name -> swarmbox.node.v1.StartupReads
+	26, // 17: swarmbox.node.v1.ReadLayerRequest.layer:type_name -> swarmbox.node.v1.ImageLayer
+	13, // 18: swarmbox.node.v1.ReadLayerRequest.ranges:type_name -> swarmbox.node.v1.ByteRange
+	1,  // 19: swarmbox.node.v1.UseImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
+	12, // 20: swarmbox.node.v1.UseImageRequest.failed:type_name -> swarmbox.node.v1.ReadLayerRequest
+	4,  // 21: swarmbox.node.v1.UseImageResponse.collectors:type_name -> swarmbox.node.v1.Peer
+	26, // 22: swarmbox.node.v1.StoreLayerRequest.layer:type_name -> swarmbox.node.v1.ImageLayer
+	0,  // 23: swarmbox.node.v1.KeepImageRequest.image:type_name -> swarmbox.node.v1.Image
+	26, // 24: swarmbox.node.v1.KeepImageResponse.missing:type_name -> swarmbox.node.v1.ImageLayer
+	0,  // 25: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_images_proto_init() }
@@ -708,13 +1602,14 @@ func file_node_v1_images_proto_init() {
 	if File_node_v1_images_proto != nil {
 		return
 	}
+	file_node_v1_manifest_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_images_proto_rawDesc), len(file_node_v1_images_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,10 +23,81 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ImageManifest describes a disk: its blobs, one after another. The SHA-256 of its encoding names the disk.
+type ImageEntry_Kind int32
+
+const (
+	// It makes a file of any type, or describes a directory that is there.
+	ImageEntry_MAKE ImageEntry_Kind = 0
+	// It gives the file at target another name.
+	ImageEntry_HARD_LINK ImageEntry_Kind = 1
+	// It removes what the layers below have at the path.
+	ImageEntry_REMOVE ImageEntry_Kind = 2
+	// It removes what the layers below have in the directory at the path.
+	ImageEntry_EMPTY ImageEntry_Kind = 3
+	// It takes the directory at the path away, for a MOVE. These come first, and their paths are those of the layers below.
+	ImageEntry_DETACH ImageEntry_Kind = 4
+	// It puts the directory that was detached from target at the path.
+	ImageEntry_MOVE ImageEntry_Kind = 5
+	// It is a device, which is left out, since a sandbox has its own /dev.
+	ImageEntry_DEVICE ImageEntry_Kind = 6
+)
+
+// Enum value maps for ImageEntry_Kind.
+var (
+	ImageEntry_Kind_name = map[int32]string{
+		0: "MAKE",
+		1: "HARD_LINK",
+		2: "REMOVE",
+		3: "EMPTY",
+		4: "DETACH",
+		5: "MOVE",
+		6: "DEVICE",
+	}
+	ImageEntry_Kind_value = map[string]int32{
+		"MAKE":      0,
+		"HARD_LINK": 1,
+		"REMOVE":    2,
+		"EMPTY":     3,
+		"DETACH":    4,
+		"MOVE":      5,
+		"DEVICE":    6,
+	}
+)
+
+func (x ImageEntry_Kind) Enum() *ImageEntry_Kind {
+	p := new(ImageEntry_Kind)
+	*p = x
+	return p
+}
+
+func (x ImageEntry_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ImageEntry_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_node_v1_manifest_proto_enumTypes[0].Descriptor()
+}
+
+func (ImageEntry_Kind) Type() protoreflect.EnumType {
+	return &file_node_v1_manifest_proto_enumTypes[0]
+}
+
+func (x ImageEntry_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ImageEntry_Kind.Descriptor instead.
+func (ImageEntry_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_node_v1_manifest_proto_rawDescGZIP(), []int{2, 0}
+}
+
+// ImageManifest says how to make an image's filesystem. The SHA-256 of its encoding names the filesystem.
 type ImageManifest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Blobs         []*ImageBlob           `protobuf:"bytes,1,rep,name=blobs,proto3" json:"blobs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest is first.
+	Layers []*ImageLayer `protobuf:"bytes,1,rep,name=layers,proto3" json:"layers,omitempty"`
+	// It is made if no layer has it.
+	WorkingDir    string `protobuf:"bytes,2,opt,name=working_dir,json=workingDir,proto3" json:"working_dir,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -61,40 +132,49 @@ func (*ImageManifest) Descriptor() ([]byte, []int) {
 	return file_node_v1_manifest_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ImageManifest) GetBlobs() []*ImageBlob {
+func (x *ImageManifest) GetLayers() []*ImageLayer {
 	if x != nil {
-		return x.Blobs
+		return x.Layers
 	}
 	return nil
 }
 
-// ImageBlob is a run of bytes, cut into chunks of 128 KiB. Only its last chunk may be shorter.
-type ImageBlob struct {
+func (x *ImageManifest) GetWorkingDir() string {
+	if x != nil {
+		return x.WorkingDir
+	}
+	return ""
+}
+
+// ImageLayer names a layer's file, which has its chunks and then its index.
+type ImageLayer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Bytes uint64                 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	// The SHA-256 of each chunk, joined.
-	ChunkSums []byte `protobuf:"bytes,2,opt,name=chunk_sums,json=chunkSums,proto3" json:"chunk_sums,omitempty"`
-	// If these are set, the disk has slot_bytes of the blob at the start of every stride_bytes, and zeros between.
-	SlotBytes     uint32 `protobuf:"varint,3,opt,name=slot_bytes,json=slotBytes,proto3" json:"slot_bytes,omitempty"`
-	StrideBytes   uint32 `protobuf:"varint,4,opt,name=stride_bytes,json=strideBytes,proto3" json:"stride_bytes,omitempty"`
+	// Of the index, which has the SHA-256 of every chunk.
+	Sha256     []byte `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	ChunkBytes uint64 `protobuf:"varint,2,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
+	IndexBytes uint64 `protobuf:"varint,3,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
+	// A worker made it, so no registry has it, and the store may not have it yet.
+	MadeHere bool `protobuf:"varint,4,opt,name=made_here,json=madeHere,proto3" json:"made_here,omitempty"`
+	// What its files take, in whole blocks.
+	UnpackedBytes uint64 `protobuf:"varint,5,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ImageBlob) Reset() {
-	*x = ImageBlob{}
+func (x *ImageLayer) Reset() {
+	*x = ImageLayer{}
 	mi := &file_node_v1_manifest_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ImageBlob) String() string {
+func (x *ImageLayer) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ImageBlob) ProtoMessage() {}
+func (*ImageLayer) ProtoMessage() {}
 
-func (x *ImageBlob) ProtoReflect() protoreflect.Message {
+func (x *ImageLayer) ProtoReflect() protoreflect.Message {
 	mi := &file_node_v1_manifest_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -106,53 +186,221 @@ func (x *ImageBlob) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ImageBlob.ProtoReflect.Descriptor instead.
-func (*ImageBlob) Descriptor() ([]byte, []int) {
+// Deprecated: Use ImageLayer.ProtoReflect.Descriptor instead.
+func (*ImageLayer) Descriptor() ([]byte, []int) {
 	return file_node_v1_manifest_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *ImageBlob) GetBytes() uint64 {
+func (x *ImageLayer) GetSha256() []byte {
 	if x != nil {
-		return x.Bytes
-	}
-	return 0
-}
-
-func (x *ImageBlob) GetChunkSums() []byte {
-	if x != nil {
-		return x.ChunkSums
+		return x.Sha256
 	}
 	return nil
 }
 
-func (x *ImageBlob) GetSlotBytes() uint32 {
+func (x *ImageLayer) GetChunkBytes() uint64 {
 	if x != nil {
-		return x.SlotBytes
+		return x.ChunkBytes
 	}
 	return 0
 }
 
-func (x *ImageBlob) GetStrideBytes() uint32 {
+func (x *ImageLayer) GetIndexBytes() uint64 {
 	if x != nil {
-		return x.StrideBytes
+		return x.IndexBytes
 	}
 	return 0
+}
+
+func (x *ImageLayer) GetMadeHere() bool {
+	if x != nil {
+		return x.MadeHere
+	}
+	return false
+}
+
+func (x *ImageLayer) GetUnpackedBytes() uint64 {
+	if x != nil {
+		return x.UnpackedBytes
+	}
+	return 0
+}
+
+// ImageEntry is one change that a layer makes to the layers below it.
+type ImageEntry struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Kind   ImageEntry_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=swarmbox.node.v1.ImageEntry_Kind" json:"kind,omitempty"`
+	Path   []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Target []byte                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	// With the file's type.
+	Mode       uint32 `protobuf:"varint,4,opt,name=mode,proto3" json:"mode,omitempty"`
+	Uid        uint32 `protobuf:"varint,5,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid        uint32 `protobuf:"varint,6,opt,name=gid,proto3" json:"gid,omitempty"`
+	ModifiedS  int64  `protobuf:"varint,7,opt,name=modified_s,json=modifiedS,proto3" json:"modified_s,omitempty"`
+	ModifiedNs uint32 `protobuf:"varint,8,opt,name=modified_ns,json=modifiedNs,proto3" json:"modified_ns,omitempty"`
+	// Each as EROFS stores it.
+	Attributes [][]byte `protobuf:"bytes,9,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	// Of a regular file. Each begins at the first block after the one before.
+	Size          int64 `protobuf:"varint,10,opt,name=size,proto3" json:"size,omitempty"`
+	HasHoles      bool  `protobuf:"varint,11,opt,name=has_holes,json=hasHoles,proto3" json:"has_holes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImageEntry) Reset() {
+	*x = ImageEntry{}
+	mi := &file_node_v1_manifest_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImageEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImageEntry) ProtoMessage() {}
+
+func (x *ImageEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_manifest_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImageEntry.ProtoReflect.Descriptor instead.
+func (*ImageEntry) Descriptor() ([]byte, []int) {
+	return file_node_v1_manifest_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ImageEntry) GetKind() ImageEntry_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return ImageEntry_MAKE
+}
+
+func (x *ImageEntry) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ImageEntry) GetTarget() []byte {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *ImageEntry) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *ImageEntry) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *ImageEntry) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
+func (x *ImageEntry) GetModifiedS() int64 {
+	if x != nil {
+		return x.ModifiedS
+	}
+	return 0
+}
+
+func (x *ImageEntry) GetModifiedNs() uint32 {
+	if x != nil {
+		return x.ModifiedNs
+	}
+	return 0
+}
+
+func (x *ImageEntry) GetAttributes() [][]byte {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *ImageEntry) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *ImageEntry) GetHasHoles() bool {
+	if x != nil {
+		return x.HasHoles
+	}
+	return false
 }
 
 var File_node_v1_manifest_proto protoreflect.FileDescriptor
 
 const file_node_v1_manifest_proto_rawDesc = "" +
 	"\n" +
-	"\x16node/v1/manifest.proto\x12\x10swarmbox.node.v1\"B\n" +
-	"\rImageManifest\x121\n" +
-	"\x05blobs\x18\x01 \x03(\v2\x1b.swarmbox.node.v1.ImageBlobR\x05blobs\"\x82\x01\n" +
-	"\tImageBlob\x12\x14\n" +
-	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1d\n" +
+	"\x16node/v1/manifest.proto\x12\x10swarmbox.node.v1\"f\n" +
+	"\rImageManifest\x124\n" +
+	"\x06layers\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.ImageLayerR\x06layers\x12\x1f\n" +
+	"\vworking_dir\x18\x02 \x01(\tR\n" +
+	"workingDir\"\xaa\x01\n" +
 	"\n" +
-	"chunk_sums\x18\x02 \x01(\fR\tchunkSums\x12\x1d\n" +
+	"ImageLayer\x12\x16\n" +
+	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x1f\n" +
+	"\vchunk_bytes\x18\x02 \x01(\x04R\n" +
+	"chunkBytes\x12\x1f\n" +
+	"\vindex_bytes\x18\x03 \x01(\x04R\n" +
+	"indexBytes\x12\x1b\n" +
+	"\tmade_here\x18\x04 \x01(\bR\bmadeHere\x12%\n" +
+	"\x0eunpacked_bytes\x18\x05 \x01(\x04R\runpackedBytes\"\x92\x03\n" +
 	"\n" +
-	"slot_bytes\x18\x03 \x01(\rR\tslotBytes\x12!\n" +
-	"\fstride_bytes\x18\x04 \x01(\rR\vstrideBytesB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
+	"ImageEntry\x125\n" +
+	"\x04kind\x18\x01 \x01(\x0e2!.swarmbox.node.v1.ImageEntry.KindR\x04kind\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x16\n" +
+	"\x06target\x18\x03 \x01(\fR\x06target\x12\x12\n" +
+	"\x04mode\x18\x04 \x01(\rR\x04mode\x12\x10\n" +
+	"\x03uid\x18\x05 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\x06 \x01(\rR\x03gid\x12\x1d\n" +
+	"\n" +
+	"modified_s\x18\a \x01(\x03R\tmodifiedS\x12\x1f\n" +
+	"\vmodified_ns\x18\b \x01(\rR\n" +
+	"modifiedNs\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\t \x03(\fR\n" +
+	"attributes\x12\x12\n" +
+	"\x04size\x18\n" +
+	" \x01(\x03R\x04size\x12\x1b\n" +
+	"\thas_holes\x18\v \x01(\bR\bhasHoles\"X\n" +
+	"\x04Kind\x12\b\n" +
+	"\x04MAKE\x10\x00\x12\r\n" +
+	"\tHARD_LINK\x10\x01\x12\n" +
+	"\n" +
+	"\x06REMOVE\x10\x02\x12\t\n" +
+	"\x05EMPTY\x10\x03\x12\n" +
+	"\n" +
+	"\x06DETACH\x10\x04\x12\b\n" +
+	"\x04MOVE\x10\x05\x12\n" +
+	"\n" +
+	"\x06DEVICE\x10\x06B3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
 
 var (
 	file_node_v1_manifest_proto_rawDescOnce sync.Once
@@ -166,18 +414,22 @@ func file_node_v1_manifest_proto_rawDescGZIP() []byte {
 	return file_node_v1_manifest_proto_rawDescData
 }
 
-var file_node_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_node_v1_manifest_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_node_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_node_v1_manifest_proto_goTypes = []any{
-	(*ImageManifest)(nil), // 0: swarmbox.node.v1.ImageManifest
-	(*ImageBlob)(nil),     // 1: swarmbox.node.v1.ImageBlob
+	(ImageEntry_Kind)(0),  // 0: swarmbox.node.v1.ImageEntry.Kind
+	(*ImageManifest)(nil), // 1: swarmbox.node.v1.ImageManifest
+	(*ImageLayer)(nil),    // 2: swarmbox.node.v1.ImageLayer
+	(*ImageEntry)(nil),    // 3: swarmbox.node.v1.ImageEntry
 }
 var file_node_v1_manifest_proto_depIdxs = []int32{
-	1, // 0: swarmbox.node.v1.ImageManifest.blobs:type_name -> swarmbox.node.v1.ImageBlob
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: swarmbox.node.v1.ImageManifest.layers:type_name -> swarmbox.node.v1.ImageLayer
+	0, // 1: swarmbox.node.v1.ImageEntry.kind:type_name -> swarmbox.node.v1.ImageEntry.Kind
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_manifest_proto_init() }
@@ -190,13 +442,14 @@ func file_node_v1_manifest_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_manifest_proto_rawDesc), len(file_node_v1_manifest_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   2,
+			NumEnums:      1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_node_v1_manifest_proto_goTypes,
 		DependencyIndexes: file_node_v1_manifest_proto_depIdxs,
+		EnumInfos:         file_node_v1_manifest_proto_enumTypes,
 		MessageInfos:      file_node_v1_manifest_proto_msgTypes,
 	}.Build()
 	File_node_v1_manifest_proto = out.File

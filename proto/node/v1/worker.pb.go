@@ -484,7 +484,7 @@ const file_node_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"executable\x18\x02 \x01(\bR\n" +
 	"executable\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\fR\acontent2\xd5\b\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent2\xd8\b\n" +
 	"\x06Worker\x12J\n" +
 	"\x05Place\x12\x1e.swarmbox.node.v1.PlaceRequest\x1a\x1f.swarmbox.node.v1.PlaceResponse0\x01\x127\n" +
 	"\x04Kill\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x12.swarmbox.v1.Empty\x12K\n" +
@@ -504,8 +504,8 @@ const file_node_v1_worker_proto_rawDesc = "" +
 	"\bReadFile\x12\x1c.swarmbox.v1.ReadFileRequest\x1a\x1b.swarmbox.node.v1.FilePiece0\x01\x12>\n" +
 	"\tWriteFile\x12\x1d.swarmbox.v1.WriteFileRequest\x1a\x12.swarmbox.v1.Empty\x12@\n" +
 	"\x04Dial\x12\x19.swarmbox.node.v1.Traffic\x1a\x19.swarmbox.node.v1.Traffic(\x010\x01\x126\n" +
-	"\x05Drain\x12\x19.swarmbox.v1.DrainRequest\x1a\x12.swarmbox.v1.Empty\x12Q\n" +
-	"\tReadImage\x12\".swarmbox.node.v1.ReadImageRequest\x1a\x1e.swarmbox.node.v1.ReadResponse0\x01B3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
+	"\x05Drain\x12\x19.swarmbox.v1.DrainRequest\x1a\x12.swarmbox.v1.Empty\x12T\n" +
+	"\tReadLayer\x12\".swarmbox.node.v1.ReadLayerRequest\x1a#.swarmbox.node.v1.ReadLayerResponseB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
 
 var (
 	file_node_v1_worker_proto_rawDescOnce sync.Once
@@ -545,13 +545,13 @@ var file_node_v1_worker_proto_goTypes = []any{
 	(*v1.ReadFileRequest)(nil),       // 20: swarmbox.v1.ReadFileRequest
 	(*v1.WriteFileRequest)(nil),      // 21: swarmbox.v1.WriteFileRequest
 	(*v1.DrainRequest)(nil),          // 22: swarmbox.v1.DrainRequest
-	(*ReadImageRequest)(nil),         // 23: swarmbox.node.v1.ReadImageRequest
+	(*ReadLayerRequest)(nil),         // 23: swarmbox.node.v1.ReadLayerRequest
 	(*v1.Empty)(nil),                 // 24: swarmbox.v1.Empty
 	(*StatusResponse)(nil),           // 25: swarmbox.node.v1.StatusResponse
 	(*v1.ExecEvent)(nil),             // 26: swarmbox.v1.ExecEvent
 	(*v1.WriteStdinResponse)(nil),    // 27: swarmbox.v1.WriteStdinResponse
 	(*v1.Details)(nil),               // 28: swarmbox.v1.Details
-	(*ReadResponse)(nil),             // 29: swarmbox.node.v1.ReadResponse
+	(*ReadLayerResponse)(nil),        // 29: swarmbox.node.v1.ReadLayerResponse
 }
 var file_node_v1_worker_proto_depIdxs = []int32{
 	6,  // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
@@ -576,7 +576,7 @@ var file_node_v1_worker_proto_depIdxs = []int32{
 	21, // 19: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
 	4,  // 20: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
 	22, // 21: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	23, // 22: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	23, // 22: swarmbox.node.v1.Worker.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
 	3,  // 23: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
 	24, // 24: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
 	25, // 25: swarmbox.node.v1.Worker.Fenced:output_type -> swarmbox.node.v1.StatusResponse
@@ -592,7 +592,7 @@ var file_node_v1_worker_proto_depIdxs = []int32{
 	24, // 35: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
 	4,  // 36: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
 	24, // 37: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	29, // 38: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	29, // 38: swarmbox.node.v1.Worker.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
 	23, // [23:39] is the sub-list for method output_type
 	7,  // [7:23] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name

@@ -37,7 +37,7 @@ const (
 	Worker_WriteFile_FullMethodName      = "/swarmbox.node.v1.Worker/WriteFile"
 	Worker_Dial_FullMethodName           = "/swarmbox.node.v1.Worker/Dial"
 	Worker_Drain_FullMethodName          = "/swarmbox.node.v1.Worker/Drain"
-	Worker_ReadImage_FullMethodName      = "/swarmbox.node.v1.Worker/ReadImage"
+	Worker_ReadLayer_FullMethodName      = "/swarmbox.node.v1.Worker/ReadLayer"
 )
 
 // WorkerClient is the client API for Worker service.
@@ -64,8 +64,8 @@ type WorkerClient interface {
 	// Dial carries one TCP connection to a port inside a sandbox.
 	Dial(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Traffic, Traffic], error)
 	Drain(ctx context.Context, in *v1.DrainRequest, opts ...grpc.CallOption) (*v1.Empty, error)
-	// ReadImage sends a cached image to another worker. It refuses if it is sending too many.
-	ReadImage(ctx context.Context, in *ReadImageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error)
+	// ReadLayer sends parts of a cached layer to another worker. It refuses if it is sending too much.
+	ReadLayer(ctx context.Context, in *ReadLayerRequest, opts ...grpc.CallOption) (*ReadLayerResponse, error)
 }
 
 type workerClient struct {
@@ -265,24 +265,15 @@ func (c *workerClient) Drain(ctx context.Context, in *v1.DrainRequest, opts ...g
 	return out, nil
 }
 
-func (c *workerClient) ReadImage(ctx context.Context, in *ReadImageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error) {
+func (c *workerClient) ReadLayer(ctx context.Context, in *ReadLayerRequest, opts ...grpc.CallOption) (*ReadLayerResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Worker_ServiceDesc.Streams[5], Worker_ReadImage_FullMethodName, cOpts...)
+	out := new(ReadLayerResponse)
+	err := c.cc.Invoke(ctx, Worker_ReadLayer_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[ReadImageRequest, ReadResponse]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
-	return x, nil
+	return out, nil
 }
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Worker_ReadImageClient = grpc.ServerStreamingClient[ReadResponse]
 
 // WorkerServer is the server API for Worker service.
 // All implementations must embed UnimplementedWorkerServer
@@ -308,8 +299,8 @@ type WorkerServer interface {
 	// Dial carries one TCP connection to a port inside a sandbox.
 	Dial(grpc.BidiStreamingServer[Traffic, Traffic]) error
 	Drain(context.Context, *v1.DrainRequest) (*v1.Empty, error)
-	// ReadImage sends a cached image to another worker. It refuses if it is sending too many.
-	ReadImage(*ReadImageRequest, grpc.ServerStreamingServer[ReadResponse]) error
+	// ReadLayer sends parts of a cached layer to another worker. It refuses if it is sending too much.
+	ReadLayer(context.Context, *ReadLayerRequest) (*ReadLayerResponse, error)
 	mustEmbedUnimplementedWorkerServer()
 }
 
@@ -365,8 +356,8 @@ func (UnimplementedWorkerServer) Dial(grpc.BidiStreamingServer[Traffic, Traffic]
 func (UnimplementedWorkerServer) Drain(context.Context, *v1.DrainRequest) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Drain not implemented")
 }
-func (UnimplementedWorkerServer) ReadImage(*ReadImageRequest, grpc.ServerStreamingServer[ReadResponse]) error {
-	return status.Error(codes.Unimplemented, "method ReadImage not implemented")
+func (UnimplementedWorkerServer) ReadLayer(context.Context, *ReadLayerRequest) (*ReadLayerResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLayer not implemented")
 }
 func (UnimplementedWorkerServer) mustEmbedUnimplementedWorkerServer() {}
 func (UnimplementedWorkerServer) testEmbeddedByValue()                {}
@@ -620,16 +611,23 @@ func _Worker_Drain_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Worker_ReadImage_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(ReadImageRequest)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
+func _Worker_ReadLayer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadLayerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
 	}
-	return srv.(WorkerServer).ReadImage(m, &grpc.GenericServerStream[ReadImageRequest, ReadResponse]{ServerStream: stream})
+	if interceptor == nil {
+		return srv.(WorkerServer).ReadLayer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Worker_ReadLayer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServer).ReadLayer(ctx, req.(*ReadLayerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Worker_ReadImageServer = grpc.ServerStreamingServer[ReadResponse]
 
 // Worker_ServiceDesc is the grpc.ServiceDesc for Worker service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -678,6 +676,10 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Drain",
 			Handler:    _Worker_Drain_Handler,
 		},
+		{
+			MethodName: "ReadLayer",
+			Handler:    _Worker_ReadLayer_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -705,11 +707,6 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Worker_Dial_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
-		},
-		{
-			StreamName:    "ReadImage",
-			Handler:       _Worker_ReadImage_Handler,
-			ServerStreams: true,
 		},
 	},
 	Metadata: "node/v1/worker.proto",

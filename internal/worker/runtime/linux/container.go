@@ -11,11 +11,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/images/server"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
-	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // A container is a sandbox that has an image. This is the worker's side of helper/src/container.c.
@@ -86,31 +84,32 @@ type mountedImage struct {
 	disk *server.File
 }
 
-func (r *linuxRuntime) MountImage(image *nodev1.ImageFile, pack *os.File) (unmount func(), failure func() error, err error) {
-	c := &r.containers
+func (r *linuxRuntime) MountImage(source *server.Source) (*server.Mount, error) {
+	c, sum := &r.containers, string(source.Image.Sha256)
 	// This shows that a container can be given all that it needs, before one is accepted.
 	disk, err := c.scratch.take(sandbox.DefaultDiskMiB, 0)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	c.scratch.keep(disk)
-	file, err := c.server.Open(pack, images.Sum(image.Sha256))
+	file, err := c.server.Open(source)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer file.Close()
 	volume, err := openVolume(file.File, "erofs", "ro")
 	if err != nil {
 		file.Forget()
-		return nil, nil, err
+		return nil, err
 	}
+	volume.fetches = &file.Waits
 	mounted := &mountedImage{volume, file}
-	c.images.Store(string(image.Sha256), mounted)
-	return func() {
-		c.images.CompareAndDelete(string(image.Sha256), mounted)
+	c.images.Store(sum, mounted)
+	return &server.Mount{Root: volume.root, Failure: file.Failure, Unmount: func() {
+		c.images.CompareAndDelete(sum, mounted)
 		mounted.root.Close()
 		file.Forget()
-	}, file.Failure, nil
+	}}, nil
 }
 
 type container struct {

@@ -155,9 +155,11 @@ func (c *cgroups) threadsSince(earlier map[int]threadTimes) (all map[int]threadT
 }
 
 // hasRunnableThread sees a wait that is not over, which the kernel has yet to count.
-func (c *cgroups) hasRunnableThread() bool {
+func (c *cgroups) hasRunnableThread() bool { return c.hasThreadIn("R") }
+
+func (c *cgroups) hasThreadIn(state string) bool {
 	for _, tid := range c.threads() {
-		if status, _ := readStart(fmt.Sprint("/proc/", tid, "/status")); strings.Contains(status, "\nState:\tR") {
+		if status, _ := readStart(fmt.Sprint("/proc/", tid, "/status")); strings.Contains(status, "\nState:\t"+state) {
 			return true
 		}
 	}

@@ -1,7 +1,6 @@
 package linux_test
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"os/exec"
@@ -11,14 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/swarmbox/swarmbox/internal/images/convert"
 	"github.com/swarmbox/swarmbox/internal/lab/imagetest"
+	"github.com/swarmbox/swarmbox/internal/lab/imagetest/local"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
-	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // smallDisk returns a directory with a filesystem of its own.
@@ -52,22 +50,7 @@ func fill(t *testing.T, dir string) (free func()) {
 func mountBusybox(t *testing.T, r runtime.Runtime) (pinned []byte) {
 	layer, err := imagetest.Busybox()
 	require.NoError(t, err)
-	var files [2]*os.File
-	for i := range files {
-		files[i], err = os.CreateTemp(t.TempDir(), "")
-		require.NoError(t, err)
-		defer files[i].Close()
-	}
-	tree := convert.New(files[0], 1<<30)
-	require.NoError(t, tree.Apply(t.Context(), bytes.NewReader(layer)))
-	require.NoError(t, tree.Finish("/"))
-	pack, err := tree.Pack()
-	require.NoError(t, err)
-	_, err = pack.WriteTo(files[1])
-	require.NoError(t, err)
-
-	image := &nodev1.Image{File: &nodev1.ImageFile{Sha256: pack.Sum[:]}, Config: &apiv1.ImageConfig{WorkingDir: "/"}}
-	unmount, _, err := r.MountImage(image.File, files[1])
+	image, unmount, err := local.Mount(t.TempDir(), layer, r.MountImage)
 	require.NoError(t, err)
 	t.Cleanup(unmount)
 	pinned, err = image.MarshalVT()

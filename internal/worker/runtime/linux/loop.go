@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/images/server"
 )
 
 const loopControl = "/dev/loop-control"
@@ -26,6 +28,9 @@ type volume struct {
 	stalls   atomic.Int64
 	overdue  atomic.Int64 // how much longer its requests have taken than the slowest sound disk's would
 	measured deviceWork
+
+	fetches    *server.Waits // nil unless it is an image
+	fetchedFor time.Duration
 }
 
 // The slowest sound disk takes so long for each request, and for each of its sectors: 8 MiB a second.
@@ -61,6 +66,9 @@ func (v *volume) measure() {
 func (v *volume) noticeDelays(now deviceWork) {
 	last := v.measured
 	v.measured = now
+	if v.hasFetched() {
+		return
+	}
 	if now.waiting && last.waiting && now.requests == last.requests {
 		v.stalls.Add(1)
 	}

@@ -211,7 +211,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 		return err
 	}
 	p.usageBefore = p.berth.beginUsage()
-	p.stalls.begin(p.berth, spec.CpuMillis, p.usageBefore.cpu, p.storage().newDiskWait())
+	p.stalls.begin(p.berth, spec.CpuMillis, p.usageBefore.cpu, p.storage().newDiskWait(), p.container.newImageWait())
 	p.earlierBuffers = p.berth.cgroups.bufferBytes()
 	network, err := egress.NewPlan(spec.AllowNetwork)
 	if err != nil {

@@ -40,6 +40,7 @@ type stallMeter struct {
 	mu         sync.Mutex
 	cgroups    *cgroups // nil if it has none, or has ended
 	disk       *diskWait
+	image      *imageWait
 	limitCores float64
 	timer      *time.Timer
 	due        time.Time
@@ -67,6 +68,7 @@ type timeout struct {
 	began         time.Time
 	stalledBefore time.Duration
 	extended      time.Duration
+	forImage      time.Duration
 	// leastExcess is the lowest that its stall, less starvedFraction of its age, has been. The worst stretch begins there.
 	leastExcess time.Duration
 	starved     bool
@@ -78,13 +80,15 @@ func (t *timeout) noteStall(stalled time.Duration, now time.Time) {
 	t.starved = t.starved || excess-t.leastExcess > starvedAfter
 }
 
-func (t *timeout) stallAllowed() time.Duration { return max(maxStallRatio*t.length, minStallAllowed) }
+func (t *timeout) stallAllowed() time.Duration {
+	return max(maxStallRatio*t.length, minStallAllowed) + t.forImage
+}
 
 // begin is called before the sandbox has a process.
-func (m *stallMeter) begin(b *berth, cpuMillis uint32, used time.Duration, disk *diskWait) {
+func (m *stallMeter) begin(b *berth, cpuMillis uint32, used time.Duration, disk *diskWait, image *imageWait) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	m.cgroups, m.disk, m.limitCores = b.cgroups, disk, float64(cpuMillis)/1000
+	m.cgroups, m.disk, m.image, m.limitCores = b.cgroups, disk, image, float64(cpuMillis)/1000
 	m.lookedAt, m.used, m.throttles = time.Now(), used, b.throttles
 }
 
@@ -92,6 +96,7 @@ func (m *stallMeter) begin(b *berth, cpuMillis uint32, used time.Duration, disk 
 func (m *stallMeter) end() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.catchUp()
 	if m.rate > 0 && m.cgroups != nil { // it may have slept since the last look, and its threads are gone
 		used, _ := m.cgroups.cpuUsed()
 		m.stalled += m.projected(time.Now(), used)
@@ -127,6 +132,7 @@ func (m *stallMeter) restart(t *timeout, length time.Duration) {
 }
 
 func (m *stallMeter) restartLocked(t *timeout, length time.Duration) {
+	m.catchUp()
 	now := time.Now()
 	t.length, t.began, t.stalledBefore, t.extended, t.leastExcess = length, now, m.total(now), 0, 0
 	if m.cgroups == nil {
@@ -160,6 +166,7 @@ func (m *stallMeter) during(t *timeout, now time.Time) time.Duration {
 func (m *stallMeter) since(t *timeout) time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.catchUp()
 	if t == nil {
 		return m.total(time.Now())
 	}
@@ -183,6 +190,7 @@ func (m *stallMeter) starved(t *timeout) bool {
 func (m *stallMeter) cutShort(t *timeout, at time.Time) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.catchUp()
 	if t == nil {
 		return false
 	}
@@ -251,7 +259,7 @@ func (m *stallMeter) measure(now time.Time) {
 	if err != nil {
 		return
 	}
-	diskStall := m.disk.stall()
+	diskStall := m.disk.stall() + m.imageStall(used != m.used)
 	if used == m.used && diskStall == 0 && m.rate == 0 && m.uncounted == 0 && m.nextGap(now) >= usualLookGap {
 		m.lookedAt = now
 		return

@@ -245,6 +245,8 @@ def _settings(job: Job, run: str) -> pb.CreateRequest:
         request.cpu_request_millis = job.cpu_request_millis
         request.disk_request_mib = job.disk_request_mib
         request.max_processes = job.max_processes
+    if job.whole_image:
+        request.whole_image = True
     if job.idle or job.allow_network:
         request.idle = job.idle
         request.allow_network.extend(job.allow_network)

@@ -80,6 +80,8 @@ class Job:
     """The quota for what is written to the image. Default 4096."""
     disk_request_mib: int = 0
     """The disk that is reserved for it. Default `disk_mib`."""
+    whole_image: bool = False
+    """Start only once the worker has all of the image, so that no read waits for the network."""
     root: str = ""
     """A named root filesystem that workers were given."""
     writable_root: bool = False

@@ -93,7 +93,7 @@ class File(_message.Message):
     def __init__(self, path: _Optional[str] = ..., content: _Optional[bytes] = ..., executable: bool = ...) -> None: ...
 
 class CreateRequest(_message.Message):
-    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root", "tag", "idle", "allow_network", "image", "registry_auth", "user", "disk_mib", "pinned_image", "first_attempt", "cpu_request_millis", "disk_request_mib", "max_processes", "date")
+    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root", "tag", "idle", "allow_network", "image", "registry_auth", "user", "disk_mib", "pinned_image", "whole_image", "first_attempt", "cpu_request_millis", "disk_request_mib", "max_processes", "date")
     class EnvEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -130,6 +130,7 @@ class CreateRequest(_message.Message):
     USER_FIELD_NUMBER: _ClassVar[int]
     DISK_MIB_FIELD_NUMBER: _ClassVar[int]
     PINNED_IMAGE_FIELD_NUMBER: _ClassVar[int]
+    WHOLE_IMAGE_FIELD_NUMBER: _ClassVar[int]
     FIRST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     CPU_REQUEST_MILLIS_FIELD_NUMBER: _ClassVar[int]
     DISK_REQUEST_MIB_FIELD_NUMBER: _ClassVar[int]
@@ -157,12 +158,13 @@ class CreateRequest(_message.Message):
     user: str
     disk_mib: int
     pinned_image: bytes
+    whole_image: bool
     first_attempt: bool
     cpu_request_millis: int
     disk_request_mib: int
     max_processes: int
     date: Date
-    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ..., tag: _Optional[bytes] = ..., idle: bool = ..., allow_network: _Optional[_Iterable[str]] = ..., image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., user: _Optional[str] = ..., disk_mib: _Optional[int] = ..., pinned_image: _Optional[bytes] = ..., first_attempt: bool = ..., cpu_request_millis: _Optional[int] = ..., disk_request_mib: _Optional[int] = ..., max_processes: _Optional[int] = ..., date: _Optional[_Union[Date, _Mapping]] = ...) -> None: ...
+    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ..., tag: _Optional[bytes] = ..., idle: bool = ..., allow_network: _Optional[_Iterable[str]] = ..., image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., user: _Optional[str] = ..., disk_mib: _Optional[int] = ..., pinned_image: _Optional[bytes] = ..., whole_image: bool = ..., first_attempt: bool = ..., cpu_request_millis: _Optional[int] = ..., disk_request_mib: _Optional[int] = ..., max_processes: _Optional[int] = ..., date: _Optional[_Union[Date, _Mapping]] = ...) -> None: ...
 
 class RegistryAuth(_message.Message):
     __slots__ = ("username", "password")

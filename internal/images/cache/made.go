@@ -1,0 +1,209 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/images"
+	"github.com/swarmbox/swarmbox/internal/images/convert"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A collector has keepTimeout to write a root or take a piece of a layer. To store one it also has the time of its bytes at a slow store's rate.
+const keepTimeout, slowStoreBytesPerS = 10 * time.Second, 2 << 20
+
+// MakeLayer writes a new layer, which stays on the disk until release is called.
+func (c *Cache) MakeLayer(write func(*convert.LayerWriter) error) (_ *nodev1.ImageLayer, release func(), _ error) {
+	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+		return nil, nil, err
+	}
+	file, err := os.CreateTemp(c.Dir, temporaryPrefix)
+	if err != nil {
+		return nil, nil, err
+	}
+	out := &reservingWriter{cache: c, to: file}
+	defer func() {
+		file.Close()
+		_ = os.Remove(file.Name()) // if all has gone well, it has been renamed
+		c.account(-out.reserved)
+	}()
+	writer := convert.NewLayerWriter(out, sandbox.MaxDiskMiB<<20)
+	if err := write(writer); err != nil {
+		return nil, nil, err
+	}
+	name, err := writer.CloseUnique()
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := os.Rename(file.Name(), filepath.Join(c.Dir, fileNameOf(name))); err != nil {
+		return nil, nil, err
+	}
+	l, release, err := c.pinLayer(name)
+	if err != nil {
+		return nil, nil, err
+	}
+	l.measure()
+	if err := l.loadIndex(c.ctx, &progress{}); err != nil {
+		release()
+		return nil, nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, chunk := range l.all() {
+		l.setPresent(chunk, true)
+	}
+	l.isPrepared.Store(true)
+	return name, release, nil
+}
+
+type reservingWriter struct {
+	cache    *Cache
+	to       io.Writer
+	reserved int64
+}
+
+func (w *reservingWriter) Write(data []byte) (int, error) {
+	if err := w.cache.reserve(int64(len(data))); err != nil {
+		return 0, err
+	}
+	w.reserved += int64(len(data))
+	return w.to.Write(data)
+}
+
+func (c *Cache) pinLayer(name *nodev1.ImageLayer) (_ *layer, release func(), _ error) {
+	l, err := c.openLayer(name)
+	if err != nil {
+		return nil, nil, err
+	}
+	pin := func(change int) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		l.pins += change
+	}
+	pin(+1)
+	return l, sync.OnceFunc(func() {
+		pin(-1)
+		l.close()
+	}), nil
+}
+
+// Load returns once an image is mounted. The programs that have been started in its parent can then be started in it at once.
+func (c *Cache) Load(ctx context.Context, image *nodev1.Image) error {
+	for {
+		c.mu.Lock()
+		e, err := c.want(image, func(*entry) {})
+		var busy <-chan struct{}
+		if e != nil {
+			if busy = e.busy; busy == nil {
+				c.inheritNeeds(e)
+			}
+		}
+		c.mu.Unlock()
+		if err != nil || e != nil && busy == nil {
+			return err
+		}
+		select {
+		case <-busy:
+		case <-time.After(firstPause):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// inheritNeeds is called with mu held. The new layer is all here, and what a start reads of the others is what it read in the parent.
+func (c *Cache) inheritNeeds(e *entry) {
+	manifest, err := images.ManifestOf(e.image.File)
+	if err != nil || len(manifest.Layers) == 0 {
+		return
+	}
+	manifest.Layers = manifest.Layers[:len(manifest.Layers)-1]
+	if parent := c.entries[string(images.FileOf(manifest).Sha256)]; parent != nil && parent.mount != nil && len(e.needs) == 0 {
+		e.needs = maps.Clone(parent.needs)
+		maps.DeleteFunc(e.needs, func(_ need, met bool) bool { return !met })
+		if len(e.needs) > 0 {
+			e.needs[need{}] = true
+		}
+	}
+}
+
+// Store puts the layers of an image in the store, and then a root that keeps them there until some time.
+// It goes on trying until ctx ends, unless the request is at fault.
+func (c *Cache) Store(ctx context.Context, image *nodev1.Image, root string, until time.Time) error {
+	req := &nodev1.KeepImageRequest{Root: root, Image: image, UntilS: until.Unix()}
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		collectors := joined(collectorsOf(image), c.ranked(c.Self.Address, ownCollectors))
+		err := c.callAny(ctx, collectors, sandbox.MaxTimeout, func(ctx context.Context, collector nodev1.CollectorClient) error {
+			return c.storeThrough(ctx, collector, req)
+		})
+		if err == nil || codeOf(err) == apiv1.Error_bad_request || !ctxtime.Sleep(ctx, pause/2+rand.N(pause)) {
+			return err
+		}
+	}
+}
+
+func (c *Cache) storeThrough(ctx context.Context, collector nodev1.CollectorClient, req *nodev1.KeepImageRequest) error {
+	for range 2 {
+		keepCtx, cancel := context.WithTimeout(ctx, keepTimeout)
+		resp, err := collector.KeepImage(keepCtx, req)
+		cancel()
+		if err != nil || len(resp.Missing) == 0 {
+			return err
+		}
+		for _, name := range resp.Missing {
+			if err := c.upload(ctx, collector, name, req.Image); err != nil {
+				return err
+			}
+		}
+	}
+	return errors.New("the store lacks layers that it has taken")
+}
+
+// upload first fetches whatever this worker lacks of the layer, which may be of a snapshot that another made.
+func (c *Cache) upload(ctx context.Context, collector nodev1.CollectorClient, name *nodev1.ImageLayer, image *nodev1.Image) error {
+	l, release, err := c.pinLayer(name)
+	if err != nil {
+		return err
+	}
+	defer release()
+	l.image.CompareAndSwap(nil, image)
+	if err := l.prepare(ctx, true, &progress{}); err != nil {
+		return err
+	}
+	if err := l.fetchAll(ctx, l.all(), fetchesAtOnce, &progress{}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(keepTimeout, cancel)
+	defer silence.Stop()
+	stream, err := collector.StoreLayer(ctx)
+	if err != nil {
+		return err
+	}
+	for at, size := int64(0), images.FileBytes(name); at < size; at += images.MaxReadBytes {
+		piece := &nodev1.StoreLayerRequest{Layer: name, Data: make([]byte, min(images.MaxReadBytes, size-at))}
+		if _, err := l.data.ReadAt(piece.Data, at); err != nil {
+			return err
+		}
+		if stream.Send(piece) != nil {
+			break // and the answer says why
+		}
+		silence.Reset(keepTimeout)
+	}
+	silence.Reset(keepTimeout + time.Duration(images.FileBytes(name)/slowStoreBytesPerS)*time.Second)
+	if _, err = stream.CloseAndRecv(); err == nil {
+		l.isStored.Store(true)
+	}
+	return err
+}

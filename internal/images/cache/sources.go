@@ -1,0 +1,265 @@
+package cache
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/images"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// How long a call may take before the next source is tried. A collector's read is also allowed the time of its bytes on a slow link.
+	findTimeout, workerTimeout, collectorTimeout = time.Second, 2 * time.Second, 5 * time.Second
+	slowLinkBytesPerS                            = 64 << 10
+	// A source that has failed is tried last for so long, and one that lacked a part of a layer is for that layer.
+	avoidFailedFor, avoidLackingFor = 30 * time.Second, 2 * time.Second
+	// A worker reads through ownCollectors of the cluster's, which bounds its connections. A layer has trackers of them.
+	ownCollectors, trackers = 4, 2
+	// findEvery is how often a layer that is being fetched looks for holders, and reportEvery how often it reports damage.
+	findEvery, reportEvery = 2 * time.Second, 2 * time.Second
+)
+
+var fetchedBytesMetric = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "swarmbox_image_fetched_bytes_total", Help: "Bytes of images that a worker has received from other workers or the store, as sent.",
+})
+
+type source struct {
+	*nodev1.Peer
+	isWorker bool
+}
+
+func collectorsOf(image *nodev1.Image) (collectors []*nodev1.Peer) {
+	for _, address := range image.GetCollectors() {
+		collectors = append(collectors, &nodev1.Peer{Cell: image.Cell, Address: address})
+	}
+	return collectors
+}
+
+// ranked returns nothing until a collector has named the others.
+func (c *Cache) ranked(key string, few int) []*nodev1.Peer {
+	if all := c.collectors.Load(); all != nil {
+		return images.Rank(*all, key, few)
+	}
+	return nil
+}
+
+// joined has each collector once.
+func joined(first, second []*nodev1.Peer) []*nodev1.Peer {
+	for _, peer := range second {
+		if !slices.ContainsFunc(first, func(other *nodev1.Peer) bool { return other.Address == peer.Address }) {
+			first = append(first, peer)
+		}
+	}
+	return first
+}
+
+// callAny tries collectors in turn, and those that have failed lately last.
+func (c *Cache) callAny(ctx context.Context, collectors []*nodev1.Peer, timeout time.Duration, call func(context.Context, nodev1.CollectorClient) error) error {
+	slices.SortStableFunc(collectors, func(a, b *nodev1.Peer) int { return c.failures.Compare(a.Address, b.Address) })
+	err := errors.New("no collector is known")
+	for _, collector := range collectors {
+		callCtx, cancel := context.WithTimeout(ctx, timeout)
+		err = call(callCtx, c.Collector(collector))
+		cancel()
+		if err == nil || ctx.Err() != nil || codeOf(err) == apiv1.Error_bad_request {
+			break
+		}
+		c.failures.Note(collector.Address, avoidFailedFor)
+	}
+	return err
+}
+
+func codeOf(err error) apiv1.Error_Code { return apiv1.ErrorOf(err).GetCode() }
+
+// useImage reports whether a collector has answered.
+func (c *Cache) useImage(ctx context.Context, image *nodev1.Image, req *nodev1.UseImageRequest) bool {
+	timeout := collectorTimeout
+	if req.File == nil { // it only asks for the collectors
+		timeout = findTimeout
+	}
+	collectors := joined(collectorsOf(image), c.ranked(c.Self.Address, ownCollectors))
+	return c.callAny(ctx, collectors, timeout, func(ctx context.Context, collector nodev1.CollectorClient) error {
+		resp, err := collector.UseImage(ctx, req)
+		if len(resp.GetCollectors()) > 0 {
+			c.collectors.Store(&resp.Collectors)
+		}
+		return err
+	}) == nil
+}
+
+// track returns nil if no tracker answers. The store then has more to send.
+func (l *layer) track(ctx context.Context, req *nodev1.FindLayerRequest) (resp *nodev1.FindLayerResponse) {
+	req.Sha256 = l.name.Sha256
+	collectors := l.cache.ranked(hex.EncodeToString(req.Sha256), trackers)
+	if len(collectors) == 0 {
+		collectors = images.Rank(collectorsOf(l.image.Load()), hex.EncodeToString(req.Sha256), trackers)
+	}
+	_ = l.cache.callAny(ctx, collectors, findTimeout, func(ctx context.Context, collector nodev1.CollectorClient) (err error) {
+		resp, err = collector.FindLayer(ctx, req)
+		return err
+	})
+	return resp
+}
+
+func (l *layer) find(ctx context.Context) *nodev1.FindLayerResponse {
+	resp := l.track(ctx, &nodev1.FindLayerRequest{})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.foundAt = time.Now(); len(resp.GetHolders()) > 0 {
+		l.holders = resp.Holders
+	}
+	return resp
+}
+
+func (l *layer) announce() {
+	l.track(l.ctx, &nodev1.FindLayerRequest{Holder: &nodev1.LayerHolder{Worker: l.cache.Self, HasAll: l.missing.Load() == 0}})
+}
+
+func (l *layer) reportReads(mount uint64, chunks []uint32) {
+	if l.fetched.Load() && l.missing.Load() > 0 { // or else it was small, or was here already
+		l.track(l.ctx, &nodev1.FindLayerRequest{Reads: &nodev1.StartupReads{Mount: mount, Chunks: chunks}})
+	}
+}
+
+// sources lists some workers that have lately had the layer, and then collectors.
+func (l *layer) sources() (sources []source) {
+	c, image := l.cache, l.image.Load()
+	var workers []*nodev1.Peer
+	l.mu.Lock()
+	if time.Since(l.foundAt) > findEvery {
+		l.foundAt = time.Now()
+		go l.find(l.ctx)
+	}
+	for _, holder := range l.holders {
+		workers = append(workers, holder.Worker)
+	}
+	l.mu.Unlock()
+	if l.name.MadeHere && image.GetMaker() != nil {
+		workers = joined(workers, []*nodev1.Peer{image.Maker})
+	}
+	for _, worker := range workers {
+		if worker.Address != c.Self.Address {
+			sources = append(sources, source{worker, true})
+		}
+	}
+	own := c.ranked(c.Self.Address, ownCollectors)
+	rand.Shuffle(len(own), func(i, j int) { own[i], own[j] = own[j], own[i] })
+	for _, collector := range joined(own, collectorsOf(image)) {
+		sources = append(sources, source{Peer: collector})
+	}
+	slices.SortStableFunc(sources, func(a, b source) int {
+		return cmp.Or(c.failures.Compare(a.Address, b.Address), l.lacking.Compare(a.Address, b.Address))
+	})
+	return sources
+}
+
+// read returns what the first source that has them gives for some calls, joined. It goes round again only while one is busy.
+func (l *layer) read(ctx context.Context, calls [][]*nodev1.ByteRange, isRight func([]byte) bool) ([]byte, error) {
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		failure, busy, storeIsWrong := errors.New("it has no source"), false, false
+		for _, s := range l.sources() {
+			data, err := l.readFrom(ctx, s, calls)
+			if err == nil && !isRight(data) {
+				err = images.ErrDamaged
+			}
+			switch {
+			case err == nil || ctx.Err() != nil:
+				return data, err
+			case codeOf(err) == apiv1.Error_refused:
+				busy = true
+			case codeOf(err) == apiv1.Error_not_found || err == images.ErrDamaged:
+				storeIsWrong = storeIsWrong || !s.isWorker
+				l.lacking.Note(s.Address, avoidLackingFor)
+			default:
+				l.cache.failures.Note(s.Address, avoidFailedFor)
+			}
+			failure = err
+		}
+		if storeIsWrong {
+			go l.reportDamage(calls[0])
+		}
+		if !busy || !ctxtime.Sleep(ctx, pause/2+rand.N(pause)) {
+			return nil, failure
+		}
+	}
+}
+
+func (l *layer) readFrom(ctx context.Context, s source, calls [][]*nodev1.ByteRange) ([]byte, error) {
+	parts := make([][]byte, len(calls))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(fetchesAtOnce)
+	for i, ranges := range calls {
+		group.Go(func() (err error) {
+			parts[i], err = l.call(ctx, s, &nodev1.ReadLayerRequest{Layer: l.name, Ranges: ranges})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil || len(parts) == 1 {
+		return parts[0], err
+	}
+	return slices.Concat(parts...), nil
+}
+
+func (l *layer) call(ctx context.Context, s source, req *nodev1.ReadLayerRequest) ([]byte, error) {
+	bytes, err := images.CheckRead(req)
+	if err != nil {
+		return nil, err
+	}
+	read, timeout := l.cache.Collector(s.Peer).ReadLayer, collectorTimeout+time.Duration(bytes)*time.Second/slowLinkBytesPerS
+	if s.isWorker {
+		read = l.cache.Worker(s.Peer).ReadLayer
+	}
+	if s.isWorker && !l.mayBeOnlyHere() {
+		timeout = workerTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	resp, err := read(ctx, req)
+	fetchedBytesMetric.Add(float64(len(resp.GetData())))
+	if err == nil && len(resp.Data) != bytes {
+		return nil, images.ErrDamaged
+	}
+	return resp.GetData(), err
+}
+
+// mayBeOnlyHere is true of a layer that a worker made, until the store is known to have it.
+func (l *layer) mayBeOnlyHere() bool { return l.name.MadeHere && !l.isStored.Load() }
+
+func (l *layer) isInStore(ctx context.Context) bool {
+	end := &nodev1.ReadLayerRequest{Layer: l.name, Ranges: []*nodev1.ByteRange{{Offset: uint64(images.FileBytes(l.name)) - 1, Bytes: 1}}}
+	_ = l.cache.callAny(ctx, collectorsOf(l.image.Load()), findTimeout, func(ctx context.Context, collector nodev1.CollectorClient) error {
+		_, err := collector.ReadLayer(ctx, end)
+		if err == nil {
+			l.isStored.Store(true)
+		} else if codeOf(err) == apiv1.Error_not_found {
+			return nil
+		}
+		return err
+	})
+	return l.isStored.Load()
+}
+
+func (l *layer) reportDamage(ranges []*nodev1.ByteRange) {
+	l.mu.Lock()
+	due := time.Since(l.reportedAt) > reportEvery
+	if due {
+		l.reportedAt = time.Now()
+	}
+	l.mu.Unlock()
+	if image := l.image.Load(); due && !l.name.MadeHere {
+		req := &nodev1.UseImageRequest{File: image.File, Failed: &nodev1.ReadLayerRequest{Layer: l.name, Ranges: ranges}}
+		l.cache.useImage(l.cache.ctx, image, req)
+	}
+}

@@ -1,0 +1,234 @@
+package library
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A sweep marks the layers that live records name, and deletes those that have stayed unmarked for sweepGrace.
+//
+// The store has no transactions, so it races with whoever is about to name a layer. The sweep writes the layer's doom, and then
+// reads the holds. The other writes a hold, and then reads the doom (adopt). So one of them sees the other, and gives way.
+// A doom lapses by itself, long after its sweep has stopped deleting, so a dead sweeper blocks nobody, and any number may run.
+const (
+	sweepEvery, sweepTimeout = time.Hour, time.Hour
+	// sweepGrace outlasts a scheduler's memory of an image, and gives workers time to renew their holds after an outage.
+	sweepGrace = 3 * time.Hour
+	// The gap between these is how far clocks may differ.
+	deleteWithin, doomLasts = 5 * time.Minute, 15 * time.Minute
+	doomedAtOnce            = 256
+	sweepCallsAtOnce        = 16
+
+	doomPrefix, sweeperName = "doomed-", "sweeper"
+)
+
+// A sweeper remembers since when each layer and other object has seemed to be garbage.
+type sweeper struct {
+	*shelf
+	garbageSince map[string]time.Time
+}
+
+func (s *shelf) sweepLoop(ctx context.Context, self string, logger *slog.Logger) {
+	for w := (&sweeper{shelf: s}); ctxtime.Sleep(ctx, sweepEvery+rand.N(sweepEvery/4)); {
+		ours, err := s.claimSweeps(ctx, self)
+		if ours {
+			err = w.sweep(ctx)
+		}
+		if err != nil {
+			logger.Warn("cannot sweep the store for unused images", "error", err)
+		}
+		if !ours {
+			w.garbageSince = nil
+		}
+	}
+}
+
+// claimSweeps only saves work: the collector that swept last goes on, unless it has long been silent.
+func (s *shelf) claimSweeps(ctx context.Context, self string) (ours bool, err error) {
+	claim, err := s.readOnce(ctx, sweeperName, maxRecordBytes)
+	if err != nil && err != errDamaged {
+		return false, err
+	}
+	var atS int64
+	var holder string
+	if _, err := fmt.Sscan(string(claim), &atS, &holder); err == nil && holder != self && age(atS).Abs() < 3*sweepEvery {
+		return false, nil
+	}
+	err = s.write(ctx, sweeperName, fmt.Appendln(nil, time.Now().Unix(), self))
+	return err == nil, err
+}
+
+// isLive takes a record that may be nil.
+func isLive(record *nodev1.ImageRecord) bool {
+	if record.GetUntilS() != 0 {
+		return age(record.UntilS) < 0
+	}
+	return age(record.GetUsedS()) <= keepFor
+}
+
+func (s *shelf) checkNotDoomed(ctx context.Context, key string) error {
+	doom, err := s.readOnce(ctx, doomPrefix+key, maxRecordBytes)
+	if err == errDamaged { // a sweep that is still writing it has yet to read the holds
+		return nil
+	}
+	var atS int64
+	if _, scanErr := fmt.Sscan(string(doom), &atS); scanErr == nil && age(atS) < doomLasts {
+		return errDoomed
+	}
+	return err
+}
+
+func (w *sweeper) sweep(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
+	defer cancel()
+	before := w.garbageSince
+	w.garbageSince = map[string]time.Time{} // so a sweep that cannot mark starts the grace again
+	isDue := func(name string) bool {
+		since, ok := before[name]
+		if !ok {
+			since = time.Now()
+		}
+		w.garbageSince[name] = since
+		return time.Since(since) >= sweepGrace
+	}
+	names, err := w.find(ctx, "")
+	if err != nil {
+		return err
+	}
+	var records, litter []string
+	layers := map[string][]string{} // the objects of each
+	for _, name := range names {
+		if rest, ok := strings.CutPrefix(name, layerPrefix); ok {
+			key, _, _ := strings.Cut(rest, "-")
+			layers[key] = append(layers[key], name)
+		} else if strings.HasPrefix(name, recordPrefix) {
+			records = append(records, name)
+		}
+	}
+	for _, name := range names {
+		if key, isDoom := strings.CutPrefix(name, doomPrefix); isDoom && layers[key] == nil || strings.HasPrefix(name, probePrefix) {
+			litter = append(litter, name)
+		}
+	}
+	marked, dead, err := w.mark(ctx, records, layers)
+	if err != nil {
+		return err
+	}
+	var due []string
+	for key := range layers {
+		if !marked[key] && isDue(key) {
+			due = append(due, key)
+		}
+	}
+	litter = slices.DeleteFunc(append(litter, dead...), func(name string) bool { return !isDue(name) })
+	err = each(ctx, litter, func(ctx context.Context, name string) error {
+		if record, ok := strings.CutPrefix(name, recordPrefix); ok && !strings.HasPrefix(record, convertedPrefix) {
+			if now, err := w.readRecord(ctx, record); err != nil || isLive(now) { // it has been used since the marking
+				return err
+			}
+		}
+		return w.remove(ctx, name)
+	})
+	for some := range slices.Chunk(due, doomedAtOnce) {
+		if err == nil {
+			err = w.deleteLayers(ctx, some, layers)
+		}
+	}
+	return err
+}
+
+// mark returns the layers that some records keep, and the records that are of no more use.
+func (w *sweeper) mark(ctx context.Context, records []string, stored map[string][]string) (marked map[string]bool, dead []string, err error) {
+	var mu sync.Mutex
+	marked = map[string]bool{}
+	err = each(ctx, records, func(ctx context.Context, name string) error {
+		record, err := w.readRecord(ctx, strings.TrimPrefix(name, recordPrefix))
+		layers := layersOf(record.GetImage().GetFile())
+		mu.Lock()
+		defer mu.Unlock()
+		switch isConverted := strings.HasPrefix(name, recordPrefix+convertedPrefix); {
+		case isConverted && len(layers) > 0 && stored[layerKey(layers[0])] != nil:
+		case isConverted || !isLive(record):
+			dead = append(dead, name)
+		default:
+			for _, layer := range layers {
+				marked[layerKey(layer)] = true
+			}
+			for _, sum := range record.Held {
+				marked[hex.EncodeToString(sum)] = true
+			}
+		}
+		return err
+	})
+	return marked, dead, err
+}
+
+func (w *sweeper) deleteLayers(ctx context.Context, keys []string, objects map[string][]string) error {
+	ctx, cancel := context.WithTimeout(ctx, deleteWithin)
+	defer cancel()
+	nowS := time.Now().Unix()
+	var doomed sync.Map
+	err := each(ctx, keys, func(ctx context.Context, key string) error {
+		switch err := w.checkNotDoomed(ctx, key); err {
+		case nil:
+			doomed.Store(key, true)
+			return w.write(ctx, doomPrefix+key, fmt.Append(nil, nowS))
+		case errDoomed: // another sweep has it, and a rewrite would hide that for a moment
+			return nil
+		default:
+			return err
+		}
+	})
+	if err != nil {
+		return err
+	}
+	holds, err := w.find(ctx, recordPrefix+holdPrefix)
+	if err != nil {
+		return err
+	}
+	held, _, err := w.mark(ctx, holds, nil)
+	if err != nil {
+		return err
+	}
+	return each(ctx, keys, func(ctx context.Context, key string) error {
+		if _, ours := doomed.Load(key); !ours || held[key] {
+			return nil
+		}
+		for _, name := range append([]string{objectOf(key, 0)}, objects[key]...) {
+			if age(nowS) > deleteWithin { // by the wall clock, which runs on while a machine is suspended
+				return context.DeadlineExceeded
+			}
+			if err := w.remove(ctx, name); err != nil {
+				return fmt.Errorf("deleting %s: %w", name, err)
+			}
+		}
+		return nil
+	})
+}
+
+// each stops at the first error.
+func each(ctx context.Context, names []string, do func(ctx context.Context, name string) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(sweepCallsAtOnce)
+	for _, name := range names {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return do(ctx, name)
+		})
+	}
+	return group.Wait()
+}

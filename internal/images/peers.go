@@ -1,0 +1,74 @@
+package images
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// One call of ReadLayer asks for at most so much.
+const MaxReadBytes, MaxReadRanges = 1 << 20, 64
+
+// CheckRead returns how many bytes a call of ReadLayer asks for, if it is valid.
+func CheckRead(req *nodev1.ReadLayerRequest) (bytes int, err error) {
+	valid := IsValid(req.Layer) && len(req.Ranges) <= MaxReadRanges
+	for _, r := range req.Ranges {
+		bytes += int(r.Bytes)
+		valid = valid && r.Offset <= MaxDiskBytes && int64(r.Offset)+int64(r.Bytes) <= FileBytes(req.Layer)
+	}
+	if !valid || bytes > MaxReadBytes {
+		return 0, sandbox.BadRequest("a read must be of at most %d bytes, in %d ranges of a layer", MaxReadBytes, MaxReadRanges)
+	}
+	return bytes, nil
+}
+
+// Rank returns the first few collectors for a key, by rendezvous hashing. So nodes agree on them without asking each other.
+func Rank(collectors []*nodev1.Peer, key string, few int) []*nodev1.Peer {
+	type ranked struct {
+		hash uint64
+		peer *nodev1.Peer
+	}
+	all := make([]ranked, len(collectors))
+	for i, peer := range collectors {
+		all[i] = ranked{xxhash.Sum64String(peer.Address + key), peer}
+	}
+	slices.SortFunc(all, func(a, b ranked) int { return cmp.Compare(a.hash, b.hash) })
+	first := make([]*nodev1.Peer, min(few, len(all)))
+	for i := range first {
+		first[i] = all[i].peer
+	}
+	return first
+}
+
+// Failures remembers who has failed lately, so that others are tried first. It is ready as it is, and safe for concurrent use.
+type Failures struct {
+	mu    sync.Mutex
+	until map[string]time.Time
+}
+
+// Note has an address count as failing for a while.
+func (f *Failures) Note(address string, while time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.until == nil {
+		f.until = map[string]time.Time{}
+	}
+	now := time.Now()
+	maps.DeleteFunc(f.until, func(_ string, until time.Time) bool { return until.Before(now) })
+	f.until[address] = now.Add(while)
+}
+
+// Compare puts those that are not failing first, and then those that will be for the shortest time.
+func (f *Failures) Compare(a, b string) int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	return cmp.Compare(max(f.until[a].Sub(now), 0), max(f.until[b].Sub(now), 0))
+}

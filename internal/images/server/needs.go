@@ -1,0 +1,122 @@
+package server
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+var sending sync.Mutex
+
+// send fails only if the other process has gone.
+func send(to io.Writer, need *nodev1.ChunksNeeded) {
+	sending.Lock()
+	defer sending.Unlock()
+	_, _ = protodelim.MarshalTo(to, need)
+}
+
+// receive returns when the other process has gone.
+func receive(from io.Reader, each func(*nodev1.ChunksNeeded)) {
+	for reader := bufio.NewReader(from); ; {
+		need := &nodev1.ChunksNeeded{}
+		if protodelim.UnmarshalFrom(reader, need) != nil {
+			return
+		}
+		each(need)
+	}
+}
+
+// An asker is the server's side.
+type asker struct {
+	to      io.Writer
+	asked   atomic.Uint64
+	waiting sync.Map // of chan string, by ID
+}
+
+func (a *asker) ask(need *nodev1.ChunksNeeded) error {
+	answer := make(chan string, 1)
+	need.Id = a.asked.Add(1)
+	a.waiting.Store(need.Id, answer)
+	send(a.to, need)
+	if why := <-answer; why != "" {
+		return errors.New(why)
+	}
+	return nil
+}
+
+func (a *asker) readAnswers(from io.Reader) {
+	receive(from, func(need *nodev1.ChunksNeeded) {
+		if answer, ok := a.waiting.LoadAndDelete(need.Id); ok {
+			answer.(chan string) <- need.Error
+		}
+	})
+}
+
+// meetNeeds is the worker's side. At most maxReads are in progress.
+func (p *process) meetNeeds(needs *os.File) {
+	defer needs.Close()
+	receive(needs, func(need *nodev1.ChunksNeeded) {
+		go func() {
+			answer := &nodev1.ChunksNeeded{Id: need.Id}
+			if err := p.meet(need); err != nil {
+				answer.Error = strings.ToValidUTF8(err.Error(), "?")
+			}
+			if !need.WereRead {
+				send(p.lifeline, answer)
+			}
+		}()
+	})
+}
+
+func (p *process) meet(need *nodev1.ChunksNeeded) error {
+	found, ok := p.files.Load(need.Disk)
+	if !ok {
+		return errors.New("the image is no longer mounted")
+	}
+	file := found.(*File)
+	if need.WereRead {
+		file.source.NoteReads(int(need.Layer), need.Chunks)
+		return nil
+	}
+	file.count(+1)
+	defer file.count(-1)
+	return file.source.Fetch(int(need.Layer), need.Chunks)
+}
+
+// Waits is a clock that runs while any read of a disk waits for a fetch.
+type Waits struct {
+	mu      sync.Mutex
+	waiting int
+	began   time.Time // when waiting was last 0
+	earlier time.Duration
+}
+
+func (w *Waits) count(change int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.waiting == 0 {
+		w.began = time.Now()
+	}
+	if w.waiting += change; w.waiting == 0 {
+		w.earlier += time.Since(w.began)
+	}
+}
+
+// Waited returns the clock's time, and for how long it has now been running without a break.
+func (w *Waits) Waited() (total, unbroken time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.waiting > 0 {
+		unbroken = time.Since(w.began)
+	}
+	return w.earlier + unbroken, unbroken
+}

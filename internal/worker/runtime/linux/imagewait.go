@@ -1,0 +1,64 @@
+package linux
+
+import (
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/images/server"
+)
+
+// Sandboxes share an image's pages, so the kernel does not say whose read is waiting for a fetch. A wait is counted for each
+// sandbox of the image that may have been behind it: one that has a thread waiting for I/O, or that ran between short waits.
+
+// longImageWait is far more than a fetch takes from a source that is well.
+const longImageWait = 250 * time.Millisecond
+
+// An imageWait measures the stalls of one sandbox's image. It is nil for a sandbox that has none.
+type imageWait struct {
+	clock       *server.Waits
+	seen, stall time.Duration // at the last look
+}
+
+func (c *container) newImageWait() *imageWait {
+	if c == nil || c.image == nil {
+		return nil
+	}
+	seen, _ := c.image.disk.Waited()
+	return &imageWait{clock: &c.image.disk.Waits, seen: seen}
+}
+
+// imageStall counts from the last call. No bound applies to it, so that an outage of the store loses no sandbox.
+func (m *stallMeter) imageStall(hasRun bool) time.Duration {
+	w := m.image
+	if w == nil {
+		return 0
+	}
+	total, unbroken := w.clock.Waited()
+	w.stall, w.seen = total-w.seen, total
+	if w.stall > 0 && !(hasRun && unbroken < longImageWait) && !m.cgroups.hasThreadIn("D") {
+		w.stall = 0
+	}
+	for _, t := range m.timeouts {
+		t.forImage += w.stall
+	}
+	return w.stall
+}
+
+// catchUp measures between looks if the image has kept anybody waiting, since a brief command can spend most of its time so.
+func (m *stallMeter) catchUp() {
+	if m.image == nil || m.cgroups == nil {
+		return
+	}
+	if total, _ := m.image.clock.Waited(); total > m.image.seen || m.image.stall > 0 {
+		m.measure(time.Now())
+	}
+}
+
+// hasFetched reports whether a read has waited for a fetch since the last call. That is no fault of the host's disk.
+func (v *volume) hasFetched() bool {
+	if v.fetches == nil {
+		return false
+	}
+	before := v.fetchedFor
+	v.fetchedFor, _ = v.fetches.Waited()
+	return v.fetchedFor > before
+}

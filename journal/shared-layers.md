@@ -1,0 +1,1 @@
+# Shared layers, read on demand

@@ -1,0 +1,202 @@
+package images
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/lab/imagetest"
+	"github.com/swarmbox/swarmbox/internal/timing"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// randomLayer has one file. sum is what sha256sum says of that.
+func randomLayer(name string, mib int) (layer []byte, sum string) {
+	content := make([]byte, mib<<20)
+	rand.Read(content)
+	return imagetest.Layer(imagetest.File(name, 0o644, string(content))), fmt.Sprintf("%x  -\n", sha256.Sum256(content))
+}
+
+func (l lab) cachedMiB(t *testing.T) int { return int(bytesOnDisk(t, l.cluster.Dir, "*.layer") >> 20) }
+
+func (l lab) takeStoreAway(t *testing.T) (bringBack func()) {
+	store := l.cluster.DefaultStore()
+	require.NoError(t, os.Rename(store, store+".away"))
+	return func() { require.NoError(t, os.Rename(store+".away", store)) }
+}
+
+func TestALayerIsDownloadedStoredAndCachedOnce(t *testing.T) {
+	config := workers(2, 8)
+	config.Cells = 2
+	l := start(t, config)
+	base, sum := randomLayer("base", 16)
+	var requests []*apiv1.CreateRequest
+	for i := range 6 {
+		own, _ := randomLayer("own", 1)
+		req := shell(l.push(t, fmt.Sprintf("project%d:v1", i), v1.Config{}, busybox(t), base, own), "sleep 3600")
+		req.WholeImage, requests = true, append(requests, req)
+	}
+	for _, answer := range l.CreateBatch(t.Context(), requests) {
+		require.NoError(t, answer.Err)
+		defer func() { require.Equal(t, sum, session{l, t, answer.Sandbox.Id}.sh("sha256sum < /base")) }()
+	}
+	require.EqualValues(t, 6*3+2, l.registry.Downloads.Load(), "each has a manifest, a config and a layer of its own")
+	require.Less(t, bytesOnDisk(t, l.cluster.DefaultStore(), "layer-*"), int64(16+6+2)<<20)
+	require.Less(t, l.cachedMiB(t), 2*(16+6+2))
+	l.takeStoreAway(t) // which sandboxes that asked for all of their images do without
+}
+
+func TestAnImageIsReadOnDemandAndThenFetchedWhole(t *testing.T) {
+	l := start(t, workers(1, 2))
+	first, firstSum := randomLayer("first", 6)
+	rest, restSum := randomLayer("rest", 24)
+	image := l.push(t, "lazy:v1", v1.Config{}, busybox(t), first, rest)
+	s := l.open(t, &apiv1.CreateRequest{Image: image})
+	require.Less(t, l.cachedMiB(t), 3)
+	require.Equal(t, firstSum, s.sh("sha256sum < /first"))
+
+	within(t, "the rest", func() bool { return l.cachedMiB(t) >= 31 })
+	l.open(t, &apiv1.CreateRequest{Image: image, WholeImage: true})
+	l.takeStoreAway(t)
+	require.Equal(t, restSum, s.sh("sha256sum < /rest"))
+}
+
+func TestWhatWasReadFirstIsFetchedBeforeALaterStart(t *testing.T) {
+	l := start(t, workers(1, 1))
+	large, _ := randomLayer("large", 24)
+	image := l.push(t, "recorded:v1", v1.Config{}, busybox(t), large)
+	const script = "head -c 3000000 /large | sha256sum"
+	want := l.output(t, shell(image, script))
+	within(t, "the record", func() bool { return bytesOnDisk(t, l.cluster.DefaultStore(), "layer-*-startup") > 0 })
+	l.cluster.Role(cluster.Worker)[0].Kill()
+	require.NoError(t, os.RemoveAll(filepath.Join(l.cluster.Role(cluster.Worker)[0].Dir, "images")))
+	l.restart(t, cluster.Collector)
+
+	s := l.open(t, &apiv1.CreateRequest{Image: image})
+	require.Less(t, l.cachedMiB(t), 8)
+	l.takeStoreAway(t)
+	require.Equal(t, want, s.sh(script))
+}
+
+func TestAnOutageOfTheStoreIsAStallAndNoTimeout(t *testing.T) {
+	l := start(t, workers(1, 3))
+	large, sum := randomLayer("large", 8)
+	padding := make([]byte, 5<<20)
+	rand.Read(padding)
+	program := imagetest.Layer(imagetest.File("bin/program", 0o755, "#!/bin/sh\necho ran; exit\n"+string(padding)))
+	image := l.push(t, "outage:v1", v1.Config{}, busybox(t), large, program)
+	reader, neighbour := l.open(t, &apiv1.CreateRequest{Image: image}), l.open(t, &apiv1.CreateRequest{Image: image})
+	bringBack := l.takeStoreAway(t)
+
+	var out bytes.Buffer
+	var exit *apiv1.ExecEvent_Exit
+	ended := make(chan error)
+	go func() {
+		var err error
+		exit, err = l.Exec(t.Context(), &apiv1.ExecRequest{Id: reader.id, Command: []string{"sh", "-c", "sha256sum < /large"}, TimeoutS: 3}, &out, &out)
+		ended <- err
+	}()
+	slept, err := l.Exec(t.Context(), &apiv1.ExecRequest{Id: neighbour.id, Command: []string{"sleep", "100"}, TimeoutS: 7}, io.Discard, io.Discard)
+	require.NoError(t, err)
+	require.Equal(t, apiv1.Reason_timeout, slept.Reason, "it has waited for nothing")
+	_, err = connect(t, l.cluster, l.cluster.URLs()[0]).WithPatience(patience, -1).Create(t.Context(), &apiv1.CreateRequest{Image: image, Command: []string{"program"}})
+	require.ErrorIs(t, err, client.ErrRefused, "its start could not wait")
+
+	bringBack()
+	require.NoError(t, <-ended)
+	require.Equal(t, sum, out.String())
+	require.Greater(t, exit.Usage.StalledS, 3.0)
+	require.Equal(t, "ran\n", l.output(t, &apiv1.CreateRequest{Image: image, Command: []string{"program"}}))
+}
+
+func TestTheFenceKillsASandboxWhoseReadHangs(t *testing.T) {
+	l := start(t, workers(1, 1))
+	name := rand.Text()
+	large, _ := randomLayer(name, 8)
+	s := l.open(t, &apiv1.CreateRequest{Image: l.push(t, "hung:v1", v1.Config{}, busybox(t), large)})
+	l.takeStoreAway(t)
+	s.sh("/bin/cat /" + name + " > /dev/null 2>&1 &")
+	isReading := func() bool {
+		paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+		for _, path := range paths {
+			if command, _ := os.ReadFile(path); string(command) == "/bin/cat\x00/"+name+"\x00" {
+				return true
+			}
+		}
+		return false
+	}
+	within(t, "the reader", isReading)
+	time.Sleep(200 * time.Millisecond)
+	worker := l.cluster.Role(cluster.Worker)[0].PID()
+	require.NoError(t, syscall.Kill(worker, syscall.SIGSTOP))
+	defer syscall.Kill(worker, syscall.SIGCONT)
+	time.Sleep(timing.FenceWithin)
+	require.False(t, isReading())
+}
+
+func TestKnowingALayersDigestDoesNotGetIt(t *testing.T) {
+	l := start(t, workers(1, 1))
+	secret := imagetest.Layer(imagetest.File("note", 0o644, "secret"))
+	digest, _, _ := v1.SHA256(bytes.NewReader(secret))
+	l.output(t, shell(l.push(t, "private:v1", v1.Config{}, busybox(t), secret), "true"))
+	other, err := imagetest.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	defer other.Close()
+	for _, registry := range []*imagetest.Registry{l.registry, other} {
+		image, err := registry.Push(t.Context(), "claim:v1", imagetest.Image(v1.Config{}, busybox(t), secret))
+		require.NoError(t, err)
+		registry.Tamper(func(w http.ResponseWriter, r *http.Request) bool { // the other says that it has the layer, and cannot send it
+			lacks := strings.HasSuffix(r.URL.Path, digest.String()) && (registry == l.registry || r.Method == http.MethodGet)
+			if lacks {
+				http.NotFound(w, r)
+			}
+			return lacks
+		})
+		_, err = l.Create(t.Context(), shell(image, "cat /note"))
+		require.ErrorIs(t, err, client.ErrBadRequest)
+	}
+}
+
+func TestADownloadThatBreaksIsResumed(t *testing.T) {
+	l := start(t, workers(1, 1))
+	large, sum := randomLayer("large", 3)
+	digest, _, _ := v1.SHA256(bytes.NewReader(large))
+	var sent atomic.Int64
+	l.registry.Tamper(func(w http.ResponseWriter, r *http.Request) bool {
+		if !strings.HasSuffix(r.URL.Path, digest.String()) {
+			return false
+		}
+		http.ServeContent(&breakingWriter{w, 1 << 20, &sent}, r, "", time.Time{}, bytes.NewReader(large))
+		return true
+	})
+	require.Equal(t, sum, l.output(t, shell(l.push(t, "broken:v1", v1.Config{}, busybox(t), large), "sha256sum < /large")))
+	require.EqualValues(t, len(large), sent.Load())
+}
+
+type breakingWriter struct {
+	http.ResponseWriter
+	left int
+	sent *atomic.Int64
+}
+
+func (w *breakingWriter) Write(data []byte) (int, error) {
+	n, err := w.ResponseWriter.Write(data[:min(len(data), w.left)])
+	w.left -= n
+	w.sent.Add(int64(n))
+	return n, err
+}
