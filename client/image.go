@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -9,6 +11,9 @@ import (
 
 // progressEvery is how often PrepareImage hears how far an image has got.
 const progressEvery = 500 * time.Millisecond
+
+// storeWait is how long a call may take that reads many records of the store.
+const storeWait = 30 * time.Second
 
 // PrepareImage returns once sandboxes can be created in an image. A create waits for its image by itself,
 // so this is for getting ahead, or for seeing a tag that has just been pushed. auth may be nil.
@@ -21,6 +26,26 @@ func (c *Client) PrepareImage(ctx context.Context, name string, auth *apiv1.Regi
 		}
 		c.showImage(image)
 	}
+}
+
+// ListImages returns the names that have been pulled, in order. A pull of a tag also adds its repository with its digest.
+func (c *Client) ListImages(ctx context.Context) (images []*apiv1.StoredImage, err error) {
+	for token := ""; ; {
+		page, err := call(ctx, c, (*scheduler).ListImages, &apiv1.ListImagesRequest{PageToken: token}, manner{wait: storeWait})
+		if err != nil {
+			return nil, err
+		}
+		if images, token = append(images, page.Images...), page.NextPageToken; token == "" {
+			slices.SortFunc(images, func(a, b *apiv1.StoredImage) int { return strings.Compare(a.Name, b.Name) })
+			return images, nil
+		}
+	}
+}
+
+// RemoveImage forgets a name that was pulled with some credentials, which may be nil. Its sandboxes go on.
+func (c *Client) RemoveImage(ctx context.Context, name string, auth *apiv1.RegistryAuth) error {
+	_, err := call(ctx, c, (*scheduler).RemoveImage, &apiv1.RemoveImageRequest{Image: name, RegistryAuth: auth}, manner{wait: storeWait})
+	return err
 }
 
 func (c *Client) showImage(image *apiv1.Image) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -10,7 +11,7 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-func init() { root.AddCommand(pullCommand()) }
+func init() { root.AddCommand(pullCommand(), imagesCommand()) }
 
 // registryFlags have no flag for the password, which would show in process listings.
 type registryFlags struct{ username string }
@@ -24,6 +25,33 @@ func (r *registryFlags) auth() *apiv1.RegistryAuth {
 		return nil
 	}
 	return &apiv1.RegistryAuth{Username: r.username, Password: os.Getenv("SWARMBOX_REGISTRY_PASSWORD")}
+}
+
+func imagesCommand() *cobra.Command {
+	list := &cobra.Command{Use: "images", Short: "List the images that have been pulled, or remove some", Args: cobra.NoArgs}
+	remove := &cobra.Command{
+		Use:   "rm [flags] IMAGE...",
+		Short: "Forget images",
+		Long: `Forget each name. Its sandboxes go on, and a later create pulls it again.
+
+Layers that no other image, snapshot or sandbox has are deleted within a day.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	var registry registryFlags
+	registry.add(remove.Flags())
+	list.AddCommand(withSession(remove, func(ctx context.Context, s session, names []string) (err error) {
+		for _, name := range names {
+			err = errors.Join(err, s.RemoveImage(ctx, name, registry.auth()))
+		}
+		return err
+	}))
+	return withSession(withJSON(list), func(ctx context.Context, s session, _ []string) error {
+		images, err := s.ListImages(ctx)
+		if err == nil {
+			s.show.Images(images)
+		}
+		return err
+	})
 }
 
 func pullCommand() *cobra.Command {

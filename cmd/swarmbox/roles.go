@@ -272,7 +272,7 @@ func collectorCommand() *cobra.Command {
 		cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.listener, n.ledgers, n.cell, n.network, n.logger
 		cfg.Advertise, cfg.Images.MaxBytes = n.advertised(cfg.Advertise), int64(maxImageMiB)<<20
 		if err := cfg.Images.Check(); err != nil {
-			return fmt.Errorf("--registry-realm: %w", err)
+			return fmt.Errorf("--registry-realm or --registry-mirror: %w", err)
 		}
 		cfg.Zone = n.zone
 		return collector.Run(ctx, cfg)
@@ -281,6 +281,7 @@ func collectorCommand() *cobra.Command {
 	cmd.Flags().StringVar(&cfg.Advertise, "advertise", "", advertiseHelp)
 	cmd.Flags().Uint32Var(&maxImageMiB, "max-image-mib", library.DefaultMaxBytes>>20, "the largest image, unpacked; it is converted in $TMPDIR")
 	cmd.Flags().StringSliceVar(&cfg.Images.InsecureRegistries, "insecure-registry", nil, "HOST:PORT of a registry that may be plain HTTP or on loopback; without credentials, any on loopback may")
+	cmd.Flags().StringSliceVar(&cfg.Images.Mirrors, "registry-mirror", nil, "[REGISTRY=]URL of a mirror to ask first, for images without credentials; the default REGISTRY is Docker Hub")
 	cmd.Flags().StringSliceVar(&cfg.Images.Realms, "registry-realm", nil, "REGISTRY=HOST lets a registry have its tokens on another host, as Docker Hub and GitLab may already")
 	_ = cmd.MarkFlagRequired("store")
 	return cmd

@@ -59,6 +59,14 @@ func (c *collector) PrepareImage(_ context.Context, req *nodev1.PrepareImageRequ
 	return c.library.Prepare(req), nil
 }
 
+func (c *collector) ListImages(ctx context.Context, req *apiv1.ListImagesRequest) (*apiv1.ListImagesResponse, error) {
+	return c.library.List(ctx, req)
+}
+
+func (c *collector) RemoveImage(ctx context.Context, req *apiv1.RemoveImageRequest) (*apiv1.Empty, error) {
+	return &apiv1.Empty{}, c.library.Remove(ctx, req)
+}
+
 func (c *collector) ConvertLayer(req *nodev1.ConvertLayerRequest, stream grpc.ServerStreamingServer[nodev1.ConvertLayerProgress]) error {
 	return c.library.ConvertLayer(stream.Context(), req, stream.Send)
 }

@@ -78,6 +78,6 @@ func derive(parent *nodev1.Image, file *nodev1.ImageFile, config *apiv1.ImageCon
 	both, _ := proto.MarshalOptions{Deterministic: true}.MarshalAppend(slices.Clone(file.Sha256), config) // text that is not UTF-8 is still encoded
 	return &nodev1.Image{
 		Digest: fmt.Sprintf("sha256:%x", sha256.Sum256(both)), Config: config, File: file,
-		Cell: parent.Cell, Collectors: parent.Collectors, HighNames: parent.HighNames,
+		Cell: parent.Cell, Collectors: parent.Collectors, HighNames: parent.HighNames, Point: parent.Point,
 	}
 }

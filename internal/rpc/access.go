@@ -80,6 +80,8 @@ var callers = map[string][]credentials.Role{
 	nodev1.Collector_Read_FullMethodName:   {scheduler},
 
 	nodev1.Collector_PrepareImage_FullMethodName: {scheduler},
+	nodev1.Collector_ListImages_FullMethodName:   {scheduler},
+	nodev1.Collector_RemoveImage_FullMethodName:  {scheduler},
 	nodev1.Collector_ConvertLayer_FullMethodName: {collector},
 	nodev1.Collector_FindLayer_FullMethodName:    {worker},
 	nodev1.Collector_ReadLayer_FullMethodName:    {worker},

@@ -31,6 +31,17 @@ func (s *Scheduler) PrepareImage(ctx context.Context, req *apiv1.PrepareImageReq
 	return s.images.Prepare(ctx, req)
 }
 
+func (s *Scheduler) ListImages(ctx context.Context, req *apiv1.ListImagesRequest) (*apiv1.ListImagesResponse, error) {
+	return s.images.List(ctx, req)
+}
+
+func (s *Scheduler) RemoveImage(ctx context.Context, req *apiv1.RemoveImageRequest) (*apiv1.Empty, error) {
+	if err := sandbox.CheckImage(req.Image, req.RegistryAuth); err != nil {
+		return nil, err
+	}
+	return &apiv1.Empty{}, s.images.Remove(ctx, req)
+}
+
 // pinImages blocks the creates whose images cannot be had now. Their keys are still looked up, so that a
 // retry finds its sandbox whatever has become of the image.
 func (s *Scheduler) pinImages(ctx context.Context, creates []*dispatch.Create) {

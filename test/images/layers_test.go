@@ -188,6 +188,53 @@ func TestADownloadThatBreaksIsResumed(t *testing.T) {
 	require.EqualValues(t, len(large), sent.Load())
 }
 
+func TestImagesAreListedAndRemoved(t *testing.T) {
+	l := start(t, workers(1, 2))
+	listed := func() (names []string) {
+		images, err := l.ListImages(t.Context())
+		require.NoError(t, err)
+		for _, image := range images {
+			require.NotZero(t, image.StoredBytes)
+			names = append(names, strings.TrimPrefix(strings.TrimSuffix(image.Name, image.Digest), l.registry.Host))
+		}
+		return names
+	}
+	require.Empty(t, listed())
+	kept, removed := l.busybox(t, "kept:v1", "kept"), l.busybox(t, "removed:v1", "removed")
+	for _, image := range []string{kept, removed} {
+		_, err := l.PrepareImage(t.Context(), image, nil)
+		require.NoError(t, err)
+	}
+	s := l.open(t, &apiv1.CreateRequest{Image: removed})
+	require.Equal(t, []string{"/kept:v1", "/kept@", "/removed:v1", "/removed@"}, listed())
+
+	require.NoError(t, l.RemoveImage(t.Context(), removed, nil))
+	require.Equal(t, []string{"/kept:v1", "/kept@"}, listed())
+	require.ErrorIs(t, l.RemoveImage(t.Context(), removed, nil), client.ErrNotFound)
+	require.Equal(t, "removed", s.sh("cat /note"))
+	require.Equal(t, "removed", l.output(t, shell(removed, "cat /note")))
+}
+
+func TestAMirrorIsAskedFirstAndGetsNoCredentials(t *testing.T) {
+	var registries [2]*imagetest.Registry
+	for i := range registries {
+		var err error
+		registries[i], err = imagetest.Listen("127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(registries[i].Close)
+	}
+	origin, mirror, config := lab{registry: registries[0]}, lab{registry: registries[1]}, workers(1, 1)
+	config.Flags = map[cluster.Role][]string{cluster.Collector: {"--registry-mirror", origin.registry.Host + "=http://" + mirror.registry.Host + "/proxy"}}
+	l := start(t, config)
+	mirror.busybox(t, "proxy/both:v1", "mirrored")
+	req := shell(origin.busybox(t, "both:v1", "original"), "cat /note")
+	require.Equal(t, "mirrored", l.output(t, req.CloneVT()))
+	require.Zero(t, origin.registry.Requests.Load())
+	require.Equal(t, "not mirrored", l.output(t, shell(origin.busybox(t, "one:v1", "not mirrored"), "cat /note")))
+	req.RegistryAuth = &apiv1.RegistryAuth{Username: imagetest.Username, Password: "password"}
+	require.Equal(t, "original", l.output(t, req))
+}
+
 type breakingWriter struct {
 	http.ResponseWriter
 	left int

@@ -3,6 +3,8 @@ package console
 import (
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/term"
@@ -20,6 +22,20 @@ func (c Console) Image(image *apiv1.Image) {
 		return
 	}
 	fmt.Fprintln(c.Out, image.Name, image.Digest)
+}
+
+// Images shows a digest by itself only if no tag of its repository stands for it.
+func (c Console) Images(images []*apiv1.StoredImage) {
+	tagged := map[string]bool{}
+	for _, image := range images {
+		if tag := strings.LastIndexByte(image.Name, ':'); tag >= 0 && !strings.Contains(image.Name, "@") {
+			tagged[image.Name[:tag]+"@"+image.Digest] = true
+		}
+	}
+	images = slices.DeleteFunc(images, func(image *apiv1.StoredImage) bool { return tagged[image.Name] })
+	table(c, images, "IMAGE DIGEST MIB USED", func(image *apiv1.StoredImage) []any {
+		return []any{image.Name, fmt.Sprintf("%.19s", image.Digest), fmt.Sprintf("%.1f", float64(image.StoredBytes)/(1<<20)), time.UnixMicro(image.UsedUs).Format(time.DateOnly)}
+	})
 }
 
 // Progress shows, apart from the output, how far an image has got.

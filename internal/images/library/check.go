@@ -68,7 +68,7 @@ func (l *Library) resolve(n *name) (movedTo string, rest time.Duration, err erro
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	n.learn(&nodev1.Image{Digest: image.Digest, Config: image.Config, File: image.File, HighNames: image.HighNames, ConfirmedMs: askedMs})
+	n.learn(&nodev1.Image{Digest: image.Digest, Config: image.Config, File: image.File, HighNames: image.HighNames, Point: image.Point, ConfirmedMs: askedMs})
 	return "", 0, err
 }
 
@@ -154,15 +154,15 @@ func (l *Library) tryToRecord(n *name) (done bool) {
 	l.mu.Lock()
 	image, recorded := n.latest, n.recorded
 	l.mu.Unlock()
-	records := []string{n.record()}
+	records := []listed{{n.record(), n.source.Name()}}
 	if image.File != nil {
-		records = append(records, recordOfDigest(n.source, image.Digest))
+		records = append(records, listed{record: recordOfDigest(n.source, image.Digest)})
 	}
 	// So the digest that a pull prints needs no registry either. Its record keeps the credentials that fetched it.
 	if image.File != nil && !n.source.IsDigest() {
-		records = append(records, n.recordOfPinned(l, image.Digest))
+		records = append(records, listed{n.recordOfPinned(l, image.Digest), n.source.Repository() + "@" + image.Digest})
 	}
-	err := l.shelf.keep(l.ctx, n.source.Name(), image, records...)
+	err := l.shelf.keep(l.ctx, image, records...)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err == nil {

@@ -99,7 +99,7 @@ func (l *Library) ConvertLayer(ctx context.Context, req *nodev1.ConvertLayerRequ
 		if layer, err := c.run(ctx); err != nil {
 			ended <- &nodev1.ConvertLayerProgress{Error: source.Explain(fmt.Errorf("layer %d: %w", req.Number, err))}
 		} else {
-			ended <- &nodev1.ConvertLayerProgress{Layer: layer, DownloadedBytes: req.Bytes}
+			ended <- &nodev1.ConvertLayerProgress{Layer: layer, DownloadedBytes: req.Bytes, Point: l.tracker.nextPoint(layer)}
 		}
 	}()
 	for tick := time.Tick(progressEvery); err == nil; {

@@ -44,6 +44,7 @@ const (
 	passwordRounds = 100_000
 	// packFormat is in the name of every record. So an image in an earlier format is converted again, and then swept away.
 	packFormat = "3-"
+	namePrefix = "name-" + packFormat
 )
 
 // Config is what a library needs.
@@ -56,13 +57,17 @@ type Config struct {
 	CloseLoopback bool
 	// Realms let registries have their tokens on other hosts, as REGISTRY=HOST.
 	Realms []string
+	// Mirrors are asked before their registries, as [REGISTRY=]URL.
+	Mirrors []string
 	// Self is this collector's address, and Dial reaches another.
 	Self string
 	Dial func(*nodev1.Peer) nodev1.CollectorClient
 }
 
 // Check is for a Config that an operator has written.
-func (c Config) Check() error { return registry.CheckRealms(c.Realms) }
+func (c Config) Check() error {
+	return cmp.Or(registry.CheckRealms(c.Realms), registry.CheckMirrors(c.Mirrors))
+}
 
 // A Library is safe for concurrent use.
 type Library struct {
@@ -112,7 +117,7 @@ type name struct {
 // New returns a library that works until ctx ends. folder returns the cell's folder in the store.
 func New(ctx context.Context, config Config, objects store.Store, folder func() (string, error), logger *slog.Logger) *Library {
 	l := &Library{
-		ctx: ctx, maxBytes: cmp.Or(config.MaxBytes, DefaultMaxBytes), registry: registry.NewClient(config.InsecureRegistries, !config.CloseLoopback, config.Realms...),
+		ctx: ctx, maxBytes: cmp.Or(config.MaxBytes, DefaultMaxBytes), registry: registry.NewClient(config.InsecureRegistries, !config.CloseLoopback, config.Realms...).WithMirrors(config.Mirrors),
 		shelf: newShelf(objects, folder), logger: logger,
 		self: config.Self, dial: config.Dial, pulling: &places{count: maxPulls}, composing: &places{count: maxConversions},
 		reading: make(chan struct{}, maxReads), receiving: make(chan struct{}, maxReceives),
@@ -238,7 +243,7 @@ func (l *Library) recordOfName(image string, auth *apiv1.RegistryAuth) string {
 		defer func() { <-l.hashing }()
 	}
 	sum, _ := pbkdf2.Key(sha256.New, auth.GetPassword(), []byte(image+"\x00"+auth.GetUsername()), rounds, sha256.Size) // the length is valid
-	return "name-" + packFormat + hex.EncodeToString(sum)
+	return namePrefix + hex.EncodeToString(sum)
 }
 
 // recordOfDigest differs for each repository. A registry can claim any digest, and its word must not get it

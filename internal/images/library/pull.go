@@ -139,13 +139,14 @@ func (l *Library) convert(ctx context.Context, source *registry.Source, p *pull,
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(layersAtOnce)
 	var unpacked atomic.Int64
+	points := make([]uint64, len(remote.Layers))
 	for i, layer := range remote.Layers {
 		req := &nodev1.ConvertLayerRequest{Image: source.Name(), RegistryAuth: source.Auth(), Digest: layer.Digest.String(), Bytes: layer.Size, Number: uint32(i + 1)}
 		group.Go(func() (err error) {
 			var counted int64
 			manifest.Layers[i], err = l.obtainLayer(groupCtx, req, func(progress *nodev1.ConvertLayerProgress) {
 				p.done.Add(progress.DownloadedBytes - counted)
-				counted = progress.DownloadedBytes
+				counted, points[i] = progress.DownloadedBytes, progress.Point
 				tick(progress.InTheWay)
 			})
 			if err == nil && unpacked.Add(int64(manifest.Layers[i].UnpackedBytes)) > l.maxBytes {
@@ -159,12 +160,12 @@ func (l *Library) convert(ctx context.Context, source *registry.Source, p *pull,
 	}
 
 	p.begin("storing", 0)
-	image := &nodev1.Image{Digest: p.digest, Config: remote.Config, File: images.FileOf(manifest)}
+	image := &nodev1.Image{Digest: p.digest, Config: remote.Config, File: images.FileOf(manifest), Point: choosePoint(manifest.Layers, points)}
 	if err := l.inspect(ctx, source, image, manifest); err != nil {
 		return nil, err
 	}
 	return image, registry.AsOutage(insist(ctx, func() error {
-		return l.shelf.writeRecord(ctx, p.record, &nodev1.ImageRecord{Image: image, Name: source.Name()})
+		return l.shelf.writeRecord(ctx, p.record, &nodev1.ImageRecord{Image: image})
 	}))
 }
 

@@ -170,21 +170,24 @@ func (s *shelf) lookUp(ctx context.Context, name string) (*nodev1.Image, error) 
 	return record.GetImage(), err
 }
 
+// A listed is a record, and the name that a list shows for it.
+type listed struct{ record, name string }
+
 // keep records that some names stand for an image, and that it is in use. It leaves a later record as it is.
 // The first name's record gets the time of each check, so that the next collector's comes after it whatever their clocks say.
-func (s *shelf) keep(ctx context.Context, asked string, image *nodev1.Image, names ...string) error {
+func (s *shelf) keep(ctx context.Context, image *nodev1.Image, names ...listed) error {
 	for i, name := range names {
-		old, err := s.readRecord(ctx, name)
+		old, err := s.readRecord(ctx, name.record)
 		hasTime := i > 0 || old.GetImage().GetConfirmedMs() >= image.ConfirmedMs
 		switch {
 		case err != nil:
 		case isSameImage(old.GetImage(), image) && age(old.UsedS) <= touchEvery && hasTime:
 		case old.GetImage().GetConfirmedMs() > image.ConfirmedMs:
 			if isSameImage(old.Image, image) {
-				err = s.writeRecord(ctx, name, old)
+				err = s.writeRecord(ctx, name.record, old)
 			}
 		default:
-			err = s.writeRecord(ctx, name, &nodev1.ImageRecord{Image: image, Name: asked})
+			err = s.writeRecord(ctx, name.record, &nodev1.ImageRecord{Image: image, Name: name.name})
 		}
 		if err != nil {
 			return err

@@ -114,11 +114,11 @@ func TestASweepDeletesOnlyWhatNothingNamesOrUses(t *testing.T) {
 			return layer
 		}
 		base, named, unused, snapshot, underSnapshot, running := put(), put(), put(), put(), put(), put()
-		require.NoError(t, s.keep(ctx, "", imageOf(base, unused, underSnapshot, running), "name-of-unused"))
+		require.NoError(t, s.keep(ctx, imageOf(base, unused, underSnapshot, running), listed{record: "name-of-unused"}))
 		require.NoError(t, (&Library{shelf: s}).KeepRoot(ctx, "snapshot", imageOf(underSnapshot, snapshot), time.Now().Add(30*24*time.Hour)))
 		w := &sweeper{shelf: s}
 		for range 8 * 24 {
-			require.NoError(t, s.keep(ctx, "", imageOf(base, named), "name-of-used"))
+			require.NoError(t, s.keep(ctx, imageOf(base, named), listed{record: "name-of-used"}))
 			require.NoError(t, s.hold(ctx, []*nodev1.ImageLayer{running.ImageLayer}))
 			require.NoError(t, w.sweep(ctx))
 			time.Sleep(sweepEvery)

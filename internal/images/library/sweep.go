@@ -29,7 +29,7 @@ const (
 	// The gap between these is how far clocks may differ.
 	deleteWithin, doomLasts = 5 * time.Minute, 15 * time.Minute
 	doomedAtOnce            = 256
-	sweepCallsAtOnce        = 16
+	sweepCallsAtOnce        = 64
 
 	doomPrefix, sweeperName = "doomed-", "sweeper"
 )

@@ -35,6 +35,8 @@ type tracked struct {
 	holders         []*nodev1.LayerHolder // oldest first
 	reports         []*nodev1.StartupReads
 	saving, unsaved bool
+	point           uint64 // see points.go
+	imagesAtPoint   int
 }
 
 // FindLayer names some workers that have a layer, and its start-up set. Or else it notes what the caller has, or has read.

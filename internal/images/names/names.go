@@ -287,9 +287,7 @@ func (c *Cache) ask(req *nodev1.PrepareImageRequest, timeout time.Duration) answ
 		req.Collectors = all
 	}
 	why := "no collector is known"
-	ranked := images.Rank(all, req.Image, collectorsOfName)
-	slices.SortStableFunc(ranked, func(a, b *nodev1.Peer) int { return c.failures.Compare(a.Address, b.Address) })
-	for _, peer := range ranked[:min(collectorsAsked, len(ranked))] {
+	for _, peer := range c.choose(all, req.Image) {
 		cell, address := peer.Cell, peer.Address
 		if req.Known = known; known.GetCell() != cell { // whose store may be another
 			req.Known = nil
@@ -321,6 +319,13 @@ func (c *Cache) ask(req *nodev1.PrepareImageRequest, timeout time.Duration) answ
 		}
 	}
 	return answer{err: sandbox.Unavailable("image %s cannot be prepared now: %s", req.Image, why)}
+}
+
+// choose returns the collectors to ask about a name, in order.
+func (c *Cache) choose(all []*nodev1.Peer, image string) []*nodev1.Peer {
+	ranked := images.Rank(all, image, collectorsOfName)
+	slices.SortStableFunc(ranked, func(a, b *nodev1.Peer) int { return c.failures.Compare(a.Address, b.Address) })
+	return ranked[:min(collectorsAsked, len(ranked))]
 }
 
 func (c *Cache) collectors() (all []*nodev1.Peer) {

@@ -31,8 +31,13 @@ type Layer struct {
 	sum  hash.Hash
 }
 
-// Layer greets the registry, and does not yet ask for the layer.
+// Layer greets the registry, or the first of its mirrors that has the layer.
 func (s *Source) Layer(ctx context.Context, digest string, bytes int64) (*Layer, error) {
+	for _, mirror := range s.mirrors {
+		if layer, err := mirror.Layer(ctx, digest, bytes); err == nil && layer.CheckAccess() == nil {
+			return layer, nil
+		}
+	}
 	repository := s.ref.Context()
 	authorized, err := transport.NewWithContext(ctx, repository.Registry, s.authenticator(), transport.NewUserAgent(s.transport, "swarmbox"),
 		[]string{repository.Scope(transport.PullScope)})

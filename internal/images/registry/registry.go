@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/google/go-containerregistry/pkg/authn"
 	"github.com/google/go-containerregistry/pkg/name"
@@ -45,6 +46,8 @@ var platform = v1.Platform{OS: "linux", Architecture: runtime.GOARCH}
 type Client struct {
 	transport    guard
 	openLoopback bool
+	mirrors      []mirror
+	limits       rateLimits
 }
 
 // NewClient returns a client that uses plain HTTP and local addresses only for the listed registries, and for
@@ -52,7 +55,7 @@ type Client struct {
 func NewClient(insecure []string, openLoopback bool, realms ...string) *Client {
 	transport := newGuard(insecure)
 	transport.realms = slices.Concat(wellKnownRealms, realms)
-	return &Client{transport, openLoopback}
+	return &Client{transport: transport, openLoopback: openLoopback}
 }
 
 // A Source is one image's name, and one client's credentials for it. It is not safe for concurrent use.
@@ -61,6 +64,7 @@ type Source struct {
 	ref       name.Reference
 	auth      *apiv1.RegistryAuth
 	puller    *remote.Puller // keeps the registry's token
+	mirrors   []*Source
 }
 
 // Source checks a name, and does not yet ask the registry.
@@ -73,10 +77,18 @@ func (c *Client) Source(image string, auth *apiv1.RegistryAuth) (*Source, error)
 	if err != nil { // which would repeat the name, and a wrong one may have a password in it
 		return nil, sandbox.BadRequest("image must be [HOST[:PORT]/]NAME[:TAG|@DIGEST], with NAME in lower case")
 	}
+	source := c.source(ref, auth)
+	if auth == nil { // a mirror is never sent credentials, nor asked to judge them
+		source.mirrors = c.mirrorsOf(ref)
+	}
+	return source, nil
+}
+
+func (c *Client) source(ref name.Reference, auth *apiv1.RegistryAuth) *Source {
 	transport := c.transport
 	transport.local = c.openLoopback && isLoopback(&url.URL{Host: ref.Context().RegistryStr()})
-	transport.registry, transport.limit = strings.TrimSuffix(ref.Context().RegistryStr(), ":443"), &rateLimit{}
-	return &Source{transport: transport, ref: ref, auth: auth}, nil
+	transport.registry, transport.limit = strings.TrimSuffix(ref.Context().RegistryStr(), ":443"), c.limits.of(ref.Context().Name(), auth)
+	return &Source{transport: transport, ref: ref, auth: auth}
 }
 
 // Name returns the name in full.
@@ -119,6 +131,14 @@ func (s *Source) newPuller() *remote.Puller {
 // An error says that the name is withdrawn only if the registry itself refused it. Any other may come from
 // a proxy, from DNS or from an expired certificate, and says nothing about the name.
 func (s *Source) Digest(ctx context.Context) (digest string, withdrawn bool, err error) {
+	for _, mirror := range s.mirrors {
+		ctx, cancel := context.WithTimeout(ctx, mirrorsPatience/time.Duration(len(s.mirrors)))
+		digest, _, err := mirror.Digest(ctx)
+		cancel()
+		if err == nil {
+			return digest, false, nil
+		}
+	}
 	if s.puller == nil {
 		s.puller = s.newPuller()
 	}
@@ -190,6 +210,11 @@ type Image struct {
 
 // Open reads the manifest with a digest, and its config. It may be called while Digest is.
 func (s *Source) Open(ctx context.Context, digest string) (*Image, error) {
+	for _, mirror := range s.mirrors {
+		if image, err := mirror.Open(ctx, digest); err == nil {
+			return image, nil
+		}
+	}
 	image, err := s.findImage(ctx, digest)
 	if err != nil {
 		return nil, err
@@ -228,13 +253,25 @@ func (s *Source) findImage(ctx context.Context, digest string) (v1.Image, error)
 		if err != nil {
 			return nil, err
 		}
-		i := slices.IndexFunc(index.Manifests, func(d v1.Descriptor) bool { return d.Platform == nil || d.Platform.Satisfies(platform) })
+		i := choose(index.Manifests)
 		if i < 0 {
 			return nil, fmt.Errorf("its index has no image for %s", platform)
 		}
 		digest = index.Manifests[i].Digest.String()
 	}
 	return nil, fmt.Errorf("it is more than %d indexes deep", maxIndexes)
+}
+
+// choose prefers an image for this platform to one that names none, as containerd does. It passes over those for later
+// variants of the architecture, such as amd64/v3, which some workers may be unable to run.
+func choose(manifests []v1.Descriptor) int {
+	i := slices.IndexFunc(manifests, func(d v1.Descriptor) bool {
+		return d.Platform != nil && d.Platform.Satisfies(platform) && slices.Contains([]string{"", "v1", "8", "v8", "v8.0"}, d.Platform.Variant)
+	})
+	if i < 0 {
+		return slices.IndexFunc(manifests, func(d v1.Descriptor) bool { return d.Platform == nil })
+	}
+	return i
 }
 
 func configOf(image v1.Image) (*apiv1.ImageConfig, error) {

@@ -97,6 +97,8 @@ var limits = map[string]limit{
 	"AbandonCall":    {route: "POST /v1/sandboxes/{id}/abandon", long: true},
 	"WriteFile":      {route: "PUT /v1/sandboxes/{id}/file", bytes: maxBodyBytes},
 	"PrepareImage":   {route: "POST /v1/images:prepare", long: true},
+	"ListImages":     {route: "GET /v1/images", long: true},
+	"RemoveImage":    {route: "POST /v1/images:remove", long: true},
 	"ReadFeed":       {route: "GET /v1/runs/{run}/results", long: true},
 	"ReadFeedStream": {long: true},
 }

@@ -13,7 +13,7 @@ import (
 
 // Workers do not say which images they have. Instead, every scheduler sends an image's creates to the same
 // workers, by consistent hashing with bounded loads: all workers stand on a ring, and an image's arc begins
-// at the hash of its name. The nearer a worker is to the start, the likelier it is to have the image.
+// at its point, which a few images of one base share. The nearer a worker is to the start, the likelier it is to have the image.
 //
 // An arc is as long as it needs to be for some of its workers to have plenty of room. So it reaches new
 // workers, and has them fetch the image, while those that have it can still take its creates.
@@ -121,7 +121,11 @@ func (s *Search) offerOnArc(now time.Time, specs []*sandbox.Spec, lastResort boo
 	for _, c := range v.cells {
 		c.keepRoom()
 	}
-	start, _ := slices.BinarySearchFunc(v.ring, pointOf(spec.Image), func(p ringPlace, point uint64) int { return cmp.Compare(p.point, point) })
+	point := sandbox.PinnedImage(spec).GetPoint()
+	if point == 0 {
+		point = pointOf(spec.Image)
+	}
+	start, _ := slices.BinarySearchFunc(v.ring, point, func(p ringPlace, point uint64) int { return cmp.Compare(p.point, point) })
 	limit := len(v.ring)
 	fetching, narrowed := s.fetchers[spec.Image]
 	if narrowed {

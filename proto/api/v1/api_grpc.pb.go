@@ -46,6 +46,8 @@ const (
 	Swarmbox_ReadFeed_FullMethodName       = "/swarmbox.v1.Swarmbox/ReadFeed"
 	Swarmbox_ReadFeedStream_FullMethodName = "/swarmbox.v1.Swarmbox/ReadFeedStream"
 	Swarmbox_PrepareImage_FullMethodName   = "/swarmbox.v1.Swarmbox/PrepareImage"
+	Swarmbox_ListImages_FullMethodName     = "/swarmbox.v1.Swarmbox/ListImages"
+	Swarmbox_RemoveImage_FullMethodName    = "/swarmbox.v1.Swarmbox/RemoveImage"
 	Swarmbox_GetFleet_FullMethodName       = "/swarmbox.v1.Swarmbox/GetFleet"
 	Swarmbox_Drain_FullMethodName          = "/swarmbox.v1.Swarmbox/Drain"
 	Swarmbox_AcceptKeyLoss_FullMethodName  = "/swarmbox.v1.Swarmbox/AcceptKeyLoss"
@@ -117,6 +119,10 @@ type SwarmboxClient interface {
 	// PrepareImage fetches an image from its registry and converts it, unless that has been done, and
 	// says how far it has got. A create does the same, so this is only needed to show progress or to get ahead.
 	PrepareImage(ctx context.Context, in *PrepareImageRequest, opts ...grpc.CallOption) (*Image, error)
+	// ListImages returns a page of the names that have been pulled, in no order.
+	ListImages(ctx context.Context, in *ListImagesRequest, opts ...grpc.CallOption) (*ListImagesResponse, error)
+	// RemoveImage forgets a name. Sandboxes go on, and a later create pulls it again. Layers that nothing else has are deleted within a day.
+	RemoveImage(ctx context.Context, in *RemoveImageRequest, opts ...grpc.CallOption) (*Empty, error)
 	// GetFleet returns this scheduler's cached view of the cluster.
 	GetFleet(ctx context.Context, in *GetFleetRequest, opts ...grpc.CallOption) (*Fleet, error)
 	// Drain tells a worker to accept nothing more, finish its work, hand on its duties and exit.
@@ -429,6 +435,26 @@ func (c *swarmboxClient) PrepareImage(ctx context.Context, in *PrepareImageReque
 	return out, nil
 }
 
+func (c *swarmboxClient) ListImages(ctx context.Context, in *ListImagesRequest, opts ...grpc.CallOption) (*ListImagesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListImagesResponse)
+	err := c.cc.Invoke(ctx, Swarmbox_ListImages_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *swarmboxClient) RemoveImage(ctx context.Context, in *RemoveImageRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Swarmbox_RemoveImage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *swarmboxClient) GetFleet(ctx context.Context, in *GetFleetRequest, opts ...grpc.CallOption) (*Fleet, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Fleet)
@@ -525,6 +551,10 @@ type SwarmboxServer interface {
 	// PrepareImage fetches an image from its registry and converts it, unless that has been done, and
 	// says how far it has got. A create does the same, so this is only needed to show progress or to get ahead.
 	PrepareImage(context.Context, *PrepareImageRequest) (*Image, error)
+	// ListImages returns a page of the names that have been pulled, in no order.
+	ListImages(context.Context, *ListImagesRequest) (*ListImagesResponse, error)
+	// RemoveImage forgets a name. Sandboxes go on, and a later create pulls it again. Layers that nothing else has are deleted within a day.
+	RemoveImage(context.Context, *RemoveImageRequest) (*Empty, error)
 	// GetFleet returns this scheduler's cached view of the cluster.
 	GetFleet(context.Context, *GetFleetRequest) (*Fleet, error)
 	// Drain tells a worker to accept nothing more, finish its work, hand on its duties and exit.
@@ -616,6 +646,12 @@ func (UnimplementedSwarmboxServer) ReadFeedStream(*ReadFeedRequest, grpc.ServerS
 }
 func (UnimplementedSwarmboxServer) PrepareImage(context.Context, *PrepareImageRequest) (*Image, error) {
 	return nil, status.Error(codes.Unimplemented, "method PrepareImage not implemented")
+}
+func (UnimplementedSwarmboxServer) ListImages(context.Context, *ListImagesRequest) (*ListImagesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListImages not implemented")
+}
+func (UnimplementedSwarmboxServer) RemoveImage(context.Context, *RemoveImageRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveImage not implemented")
 }
 func (UnimplementedSwarmboxServer) GetFleet(context.Context, *GetFleetRequest) (*Fleet, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetFleet not implemented")
@@ -1062,6 +1098,42 @@ func _Swarmbox_PrepareImage_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Swarmbox_ListImages_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListImagesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).ListImages(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_ListImages_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).ListImages(ctx, req.(*ListImagesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Swarmbox_RemoveImage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveImageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).RemoveImage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_RemoveImage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).RemoveImage(ctx, req.(*RemoveImageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Swarmbox_GetFleet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetFleetRequest)
 	if err := dec(in); err != nil {
@@ -1202,6 +1274,14 @@ var Swarmbox_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PrepareImage",
 			Handler:    _Swarmbox_PrepareImage_Handler,
+		},
+		{
+			MethodName: "ListImages",
+			Handler:    _Swarmbox_ListImages_Handler,
+		},
+		{
+			MethodName: "RemoveImage",
+			Handler:    _Swarmbox_RemoveImage_Handler,
 		},
 		{
 			MethodName: "GetFleet",

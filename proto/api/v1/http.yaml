@@ -25,6 +25,8 @@ http:
     - {selector: swarmbox.v1.Swarmbox.KillRun, delete: "/v1/runs/{run}"}
     - {selector: swarmbox.v1.Swarmbox.ReadFeed, get: "/v1/runs/{run}/results"}
     - {selector: swarmbox.v1.Swarmbox.PrepareImage, post: "/v1/images:prepare", body: "*"}
+    - {selector: swarmbox.v1.Swarmbox.ListImages, get: "/v1/images"}
+    - {selector: swarmbox.v1.Swarmbox.RemoveImage, post: "/v1/images:remove", body: "*"}
     - {selector: swarmbox.v1.Swarmbox.GetFleet, get: /v1/fleet}
     - {selector: swarmbox.v1.Swarmbox.Drain, post: "/v1/workers/{worker}/drain"}
     - {selector: swarmbox.v1.Swarmbox.AcceptKeyLoss, post: "/v1/cells/{cell}/accept-key-loss"}

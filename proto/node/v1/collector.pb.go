@@ -941,12 +941,15 @@ const file_node_v1_collector_proto_rawDesc = "" +
 	"\rRecallRequest\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.swarmbox.node.v1.ExtentR\aextents\"$\n" +
 	"\x0eRecallResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x03(\fR\x04data2\xbf\x06\n" +
+	"\x04data\x18\x01 \x03(\fR\x04data2\xd2\a\n" +
 	"\tCollector\x12E\n" +
 	"\x04Ship\x12\x1d.swarmbox.node.v1.ShipRequest\x1a\x1e.swarmbox.node.v1.ShipResponse\x12@\n" +
 	"\x04Read\x12\x18.swarmbox.node.v1.Extent\x1a\x1e.swarmbox.node.v1.ReadResponse\x12K\n" +
 	"\x06Recall\x12\x1f.swarmbox.node.v1.RecallRequest\x1a .swarmbox.node.v1.RecallResponse\x12]\n" +
-	"\fPrepareImage\x12%.swarmbox.node.v1.PrepareImageRequest\x1a&.swarmbox.node.v1.PrepareImageResponse\x12_\n" +
+	"\fPrepareImage\x12%.swarmbox.node.v1.PrepareImageRequest\x1a&.swarmbox.node.v1.PrepareImageResponse\x12M\n" +
+	"\n" +
+	"ListImages\x12\x1e.swarmbox.v1.ListImagesRequest\x1a\x1f.swarmbox.v1.ListImagesResponse\x12B\n" +
+	"\vRemoveImage\x12\x1f.swarmbox.v1.RemoveImageRequest\x1a\x12.swarmbox.v1.Empty\x12_\n" +
 	"\fConvertLayer\x12%.swarmbox.node.v1.ConvertLayerRequest\x1a&.swarmbox.node.v1.ConvertLayerProgress0\x01\x12T\n" +
 	"\tFindLayer\x12\".swarmbox.node.v1.FindLayerRequest\x1a#.swarmbox.node.v1.FindLayerResponse\x12T\n" +
 	"\tReadLayer\x12\".swarmbox.node.v1.ReadLayerRequest\x1a#.swarmbox.node.v1.ReadLayerResponse\x12Q\n" +
@@ -969,34 +972,37 @@ func file_node_v1_collector_proto_rawDescGZIP() []byte {
 
 var file_node_v1_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_node_v1_collector_proto_goTypes = []any{
-	(*Shipment)(nil),             // 0: swarmbox.node.v1.Shipment
-	(*ShipRequest)(nil),          // 1: swarmbox.node.v1.ShipRequest
-	(*ShipResponse)(nil),         // 2: swarmbox.node.v1.ShipResponse
-	(*Segment)(nil),              // 3: swarmbox.node.v1.Segment
-	(*Notes)(nil),                // 4: swarmbox.node.v1.Notes
-	(*SeqSet)(nil),               // 5: swarmbox.node.v1.SeqSet
-	(*Segments)(nil),             // 6: swarmbox.node.v1.Segments
-	(*Extent)(nil),               // 7: swarmbox.node.v1.Extent
-	(*ReadResponse)(nil),         // 8: swarmbox.node.v1.ReadResponse
-	(*RecallRequest)(nil),        // 9: swarmbox.node.v1.RecallRequest
-	(*RecallResponse)(nil),       // 10: swarmbox.node.v1.RecallResponse
-	(*Notes_Incarnation)(nil),    // 11: swarmbox.node.v1.Notes.Incarnation
-	(*Change)(nil),               // 12: swarmbox.node.v1.Change
-	(*Panel)(nil),                // 13: swarmbox.node.v1.Panel
-	(*PrepareImageRequest)(nil),  // 14: swarmbox.node.v1.PrepareImageRequest
-	(*ConvertLayerRequest)(nil),  // 15: swarmbox.node.v1.ConvertLayerRequest
-	(*FindLayerRequest)(nil),     // 16: swarmbox.node.v1.FindLayerRequest
-	(*ReadLayerRequest)(nil),     // 17: swarmbox.node.v1.ReadLayerRequest
-	(*UseImageRequest)(nil),      // 18: swarmbox.node.v1.UseImageRequest
-	(*StoreLayerRequest)(nil),    // 19: swarmbox.node.v1.StoreLayerRequest
-	(*KeepImageRequest)(nil),     // 20: swarmbox.node.v1.KeepImageRequest
-	(*PrepareImageResponse)(nil), // 21: swarmbox.node.v1.PrepareImageResponse
-	(*ConvertLayerProgress)(nil), // 22: swarmbox.node.v1.ConvertLayerProgress
-	(*FindLayerResponse)(nil),    // 23: swarmbox.node.v1.FindLayerResponse
-	(*ReadLayerResponse)(nil),    // 24: swarmbox.node.v1.ReadLayerResponse
-	(*UseImageResponse)(nil),     // 25: swarmbox.node.v1.UseImageResponse
-	(*v1.Empty)(nil),             // 26: swarmbox.v1.Empty
-	(*KeepImageResponse)(nil),    // 27: swarmbox.node.v1.KeepImageResponse
+	(*Shipment)(nil),              // 0: swarmbox.node.v1.Shipment
+	(*ShipRequest)(nil),           // 1: swarmbox.node.v1.ShipRequest
+	(*ShipResponse)(nil),          // 2: swarmbox.node.v1.ShipResponse
+	(*Segment)(nil),               // 3: swarmbox.node.v1.Segment
+	(*Notes)(nil),                 // 4: swarmbox.node.v1.Notes
+	(*SeqSet)(nil),                // 5: swarmbox.node.v1.SeqSet
+	(*Segments)(nil),              // 6: swarmbox.node.v1.Segments
+	(*Extent)(nil),                // 7: swarmbox.node.v1.Extent
+	(*ReadResponse)(nil),          // 8: swarmbox.node.v1.ReadResponse
+	(*RecallRequest)(nil),         // 9: swarmbox.node.v1.RecallRequest
+	(*RecallResponse)(nil),        // 10: swarmbox.node.v1.RecallResponse
+	(*Notes_Incarnation)(nil),     // 11: swarmbox.node.v1.Notes.Incarnation
+	(*Change)(nil),                // 12: swarmbox.node.v1.Change
+	(*Panel)(nil),                 // 13: swarmbox.node.v1.Panel
+	(*PrepareImageRequest)(nil),   // 14: swarmbox.node.v1.PrepareImageRequest
+	(*v1.ListImagesRequest)(nil),  // 15: swarmbox.v1.ListImagesRequest
+	(*v1.RemoveImageRequest)(nil), // 16: swarmbox.v1.RemoveImageRequest
+	(*ConvertLayerRequest)(nil),   // 17: swarmbox.node.v1.ConvertLayerRequest
+	(*FindLayerRequest)(nil),      // 18: swarmbox.node.v1.FindLayerRequest
+	(*ReadLayerRequest)(nil),      // 19: swarmbox.node.v1.ReadLayerRequest
+	(*UseImageRequest)(nil),       // 20: swarmbox.node.v1.UseImageRequest
+	(*StoreLayerRequest)(nil),     // 21: swarmbox.node.v1.StoreLayerRequest
+	(*KeepImageRequest)(nil),      // 22: swarmbox.node.v1.KeepImageRequest
+	(*PrepareImageResponse)(nil),  // 23: swarmbox.node.v1.PrepareImageResponse
+	(*v1.ListImagesResponse)(nil), // 24: swarmbox.v1.ListImagesResponse
+	(*v1.Empty)(nil),              // 25: swarmbox.v1.Empty
+	(*ConvertLayerProgress)(nil),  // 26: swarmbox.node.v1.ConvertLayerProgress
+	(*FindLayerResponse)(nil),     // 27: swarmbox.node.v1.FindLayerResponse
+	(*ReadLayerResponse)(nil),     // 28: swarmbox.node.v1.ReadLayerResponse
+	(*UseImageResponse)(nil),      // 29: swarmbox.node.v1.UseImageResponse
+	(*KeepImageResponse)(nil),     // 30: swarmbox.node.v1.KeepImageResponse
 }
 var file_node_v1_collector_proto_depIdxs = []int32{
 	12, // 0: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
@@ -1016,24 +1022,28 @@ var file_node_v1_collector_proto_depIdxs = []int32{
 	7,  // 14: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
 	9,  // 15: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
 	14, // 16: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
-	15, // 17: swarmbox.node.v1.Collector.ConvertLayer:input_type -> swarmbox.node.v1.ConvertLayerRequest
-	16, // 18: swarmbox.node.v1.Collector.FindLayer:input_type -> swarmbox.node.v1.FindLayerRequest
-	17, // 19: swarmbox.node.v1.Collector.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
-	18, // 20: swarmbox.node.v1.Collector.UseImage:input_type -> swarmbox.node.v1.UseImageRequest
-	19, // 21: swarmbox.node.v1.Collector.StoreLayer:input_type -> swarmbox.node.v1.StoreLayerRequest
-	20, // 22: swarmbox.node.v1.Collector.KeepImage:input_type -> swarmbox.node.v1.KeepImageRequest
-	2,  // 23: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	8,  // 24: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	10, // 25: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	21, // 26: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	22, // 27: swarmbox.node.v1.Collector.ConvertLayer:output_type -> swarmbox.node.v1.ConvertLayerProgress
-	23, // 28: swarmbox.node.v1.Collector.FindLayer:output_type -> swarmbox.node.v1.FindLayerResponse
-	24, // 29: swarmbox.node.v1.Collector.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
-	25, // 30: swarmbox.node.v1.Collector.UseImage:output_type -> swarmbox.node.v1.UseImageResponse
-	26, // 31: swarmbox.node.v1.Collector.StoreLayer:output_type -> swarmbox.v1.Empty
-	27, // 32: swarmbox.node.v1.Collector.KeepImage:output_type -> swarmbox.node.v1.KeepImageResponse
-	23, // [23:33] is the sub-list for method output_type
-	13, // [13:23] is the sub-list for method input_type
+	15, // 17: swarmbox.node.v1.Collector.ListImages:input_type -> swarmbox.v1.ListImagesRequest
+	16, // 18: swarmbox.node.v1.Collector.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
+	17, // 19: swarmbox.node.v1.Collector.ConvertLayer:input_type -> swarmbox.node.v1.ConvertLayerRequest
+	18, // 20: swarmbox.node.v1.Collector.FindLayer:input_type -> swarmbox.node.v1.FindLayerRequest
+	19, // 21: swarmbox.node.v1.Collector.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
+	20, // 22: swarmbox.node.v1.Collector.UseImage:input_type -> swarmbox.node.v1.UseImageRequest
+	21, // 23: swarmbox.node.v1.Collector.StoreLayer:input_type -> swarmbox.node.v1.StoreLayerRequest
+	22, // 24: swarmbox.node.v1.Collector.KeepImage:input_type -> swarmbox.node.v1.KeepImageRequest
+	2,  // 25: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	8,  // 26: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	10, // 27: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	23, // 28: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	24, // 29: swarmbox.node.v1.Collector.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	25, // 30: swarmbox.node.v1.Collector.RemoveImage:output_type -> swarmbox.v1.Empty
+	26, // 31: swarmbox.node.v1.Collector.ConvertLayer:output_type -> swarmbox.node.v1.ConvertLayerProgress
+	27, // 32: swarmbox.node.v1.Collector.FindLayer:output_type -> swarmbox.node.v1.FindLayerResponse
+	28, // 33: swarmbox.node.v1.Collector.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
+	29, // 34: swarmbox.node.v1.Collector.UseImage:output_type -> swarmbox.node.v1.UseImageResponse
+	25, // 35: swarmbox.node.v1.Collector.StoreLayer:output_type -> swarmbox.v1.Empty
+	30, // 36: swarmbox.node.v1.Collector.KeepImage:output_type -> swarmbox.node.v1.KeepImageResponse
+	25, // [25:37] is the sub-list for method output_type
+	13, // [13:25] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name

@@ -26,6 +26,8 @@ const (
 	Collector_Read_FullMethodName         = "/swarmbox.node.v1.Collector/Read"
 	Collector_Recall_FullMethodName       = "/swarmbox.node.v1.Collector/Recall"
 	Collector_PrepareImage_FullMethodName = "/swarmbox.node.v1.Collector/PrepareImage"
+	Collector_ListImages_FullMethodName   = "/swarmbox.node.v1.Collector/ListImages"
+	Collector_RemoveImage_FullMethodName  = "/swarmbox.node.v1.Collector/RemoveImage"
 	Collector_ConvertLayer_FullMethodName = "/swarmbox.node.v1.Collector/ConvertLayer"
 	Collector_FindLayer_FullMethodName    = "/swarmbox.node.v1.Collector/FindLayer"
 	Collector_ReadLayer_FullMethodName    = "/swarmbox.node.v1.Collector/ReadLayer"
@@ -47,6 +49,8 @@ type CollectorClient interface {
 	Recall(ctx context.Context, in *RecallRequest, opts ...grpc.CallOption) (*RecallResponse, error)
 	// PrepareImage begins to fetch and convert an image if need be, and says how far that has got.
 	PrepareImage(ctx context.Context, in *PrepareImageRequest, opts ...grpc.CallOption) (*PrepareImageResponse, error)
+	ListImages(ctx context.Context, in *v1.ListImagesRequest, opts ...grpc.CallOption) (*v1.ListImagesResponse, error)
+	RemoveImage(ctx context.Context, in *v1.RemoveImageRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	// ConvertLayer puts a registry's layer in the store, unless it is there. It stops if the caller goes.
 	ConvertLayer(ctx context.Context, in *ConvertLayerRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ConvertLayerProgress], error)
 	// FindLayer names some workers that have lately had a layer, and the chunks to fetch before a start.
@@ -103,6 +107,26 @@ func (c *collectorClient) PrepareImage(ctx context.Context, in *PrepareImageRequ
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PrepareImageResponse)
 	err := c.cc.Invoke(ctx, Collector_PrepareImage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *collectorClient) ListImages(ctx context.Context, in *v1.ListImagesRequest, opts ...grpc.CallOption) (*v1.ListImagesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.ListImagesResponse)
+	err := c.cc.Invoke(ctx, Collector_ListImages_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *collectorClient) RemoveImage(ctx context.Context, in *v1.RemoveImageRequest, opts ...grpc.CallOption) (*v1.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Empty)
+	err := c.cc.Invoke(ctx, Collector_RemoveImage_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -194,6 +218,8 @@ type CollectorServer interface {
 	Recall(context.Context, *RecallRequest) (*RecallResponse, error)
 	// PrepareImage begins to fetch and convert an image if need be, and says how far that has got.
 	PrepareImage(context.Context, *PrepareImageRequest) (*PrepareImageResponse, error)
+	ListImages(context.Context, *v1.ListImagesRequest) (*v1.ListImagesResponse, error)
+	RemoveImage(context.Context, *v1.RemoveImageRequest) (*v1.Empty, error)
 	// ConvertLayer puts a registry's layer in the store, unless it is there. It stops if the caller goes.
 	ConvertLayer(*ConvertLayerRequest, grpc.ServerStreamingServer[ConvertLayerProgress]) error
 	// FindLayer names some workers that have lately had a layer, and the chunks to fetch before a start.
@@ -227,6 +253,12 @@ func (UnimplementedCollectorServer) Recall(context.Context, *RecallRequest) (*Re
 }
 func (UnimplementedCollectorServer) PrepareImage(context.Context, *PrepareImageRequest) (*PrepareImageResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PrepareImage not implemented")
+}
+func (UnimplementedCollectorServer) ListImages(context.Context, *v1.ListImagesRequest) (*v1.ListImagesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListImages not implemented")
+}
+func (UnimplementedCollectorServer) RemoveImage(context.Context, *v1.RemoveImageRequest) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveImage not implemented")
 }
 func (UnimplementedCollectorServer) ConvertLayer(*ConvertLayerRequest, grpc.ServerStreamingServer[ConvertLayerProgress]) error {
 	return status.Error(codes.Unimplemented, "method ConvertLayer not implemented")
@@ -335,6 +367,42 @@ func _Collector_PrepareImage_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CollectorServer).PrepareImage(ctx, req.(*PrepareImageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Collector_ListImages_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.ListImagesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CollectorServer).ListImages(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Collector_ListImages_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CollectorServer).ListImages(ctx, req.(*v1.ListImagesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Collector_RemoveImage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.RemoveImageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CollectorServer).RemoveImage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Collector_RemoveImage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CollectorServer).RemoveImage(ctx, req.(*v1.RemoveImageRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -451,6 +519,14 @@ var Collector_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PrepareImage",
 			Handler:    _Collector_PrepareImage_Handler,
+		},
+		{
+			MethodName: "ListImages",
+			Handler:    _Collector_ListImages_Handler,
+		},
+		{
+			MethodName: "RemoveImage",
+			Handler:    _Collector_RemoveImage_Handler,
 		},
 		{
 			MethodName: "FindLayer",

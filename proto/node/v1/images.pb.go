@@ -41,7 +41,9 @@ type Image struct {
 	// The names in it whose numbers no sandbox has: USER or :GROUP.
 	HighNames []string `protobuf:"bytes,9,rep,name=high_names,json=highNames,proto3" json:"high_names,omitempty"`
 	// The worker that made its last layer, if one did. Others read from there until the store has it.
-	Maker         *Peer `protobuf:"bytes,10,opt,name=maker,proto3" json:"maker,omitempty"`
+	Maker *Peer `protobuf:"bytes,10,opt,name=maker,proto3" json:"maker,omitempty"`
+	// Where its arc begins on the ring of workers, which a few images of one base share. 0 leaves that to its name.
+	Point         uint64 `protobuf:"fixed64,15,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +139,13 @@ func (x *Image) GetMaker() *Peer {
 		return x.Maker
 	}
 	return nil
+}
+
+func (x *Image) GetPoint() uint64 {
+	if x != nil {
+		return x.Point
+	}
+	return 0
 }
 
 // ImageFile is an image's filesystem.
@@ -508,9 +517,11 @@ type ConvertLayerProgress struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	DownloadedBytes int64                  `protobuf:"varint,1,opt,name=downloaded_bytes,json=downloadedBytes,proto3" json:"downloaded_bytes,omitempty"`
 	// Other conversions are waiting for this one.
-	InTheWay      bool        `protobuf:"varint,2,opt,name=in_the_way,json=inTheWay,proto3" json:"in_the_way,omitempty"`
-	Layer         *ImageLayer `protobuf:"bytes,3,opt,name=layer,proto3" json:"layer,omitempty"`
-	Error         *v1.Error   `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	InTheWay bool        `protobuf:"varint,2,opt,name=in_the_way,json=inTheWay,proto3" json:"in_the_way,omitempty"`
+	Layer    *ImageLayer `protobuf:"bytes,3,opt,name=layer,proto3" json:"layer,omitempty"`
+	Error    *v1.Error   `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// With a layer: the point for the image, if this is its base.
+	Point         uint64 `protobuf:"fixed64,5,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +582,13 @@ func (x *ConvertLayerProgress) GetError() *v1.Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *ConvertLayerProgress) GetPoint() uint64 {
+	if x != nil {
+		return x.Point
+	}
+	return 0
 }
 
 type FindLayerRequest struct {
@@ -1419,7 +1437,7 @@ var File_node_v1_images_proto protoreflect.FileDescriptor
 
 const file_node_v1_images_proto_rawDesc = "" +
 	"\n" +
-	"\x14node/v1/images.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x16node/v1/manifest.proto\"\xc8\x02\n" +
+	"\x14node/v1/images.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x16node/v1/manifest.proto\"\xde\x02\n" +
 	"\x05Image\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.swarmbox.v1.ImageConfigR\x06config\x12/\n" +
@@ -1433,7 +1451,8 @@ const file_node_v1_images_proto_rawDesc = "" +
 	"\n" +
 	"high_names\x18\t \x03(\tR\thighNames\x12,\n" +
 	"\x05maker\x18\n" +
-	" \x01(\v2\x16.swarmbox.node.v1.PeerR\x05makerJ\x04\b\b\x10\t\"a\n" +
+	" \x01(\v2\x16.swarmbox.node.v1.PeerR\x05maker\x12\x14\n" +
+	"\x05point\x18\x0f \x01(\x06R\x05pointJ\x04\b\b\x10\t\"a\n" +
 	"\tImageFile\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1a\n" +
@@ -1461,13 +1480,14 @@ const file_node_v1_images_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\tR\x06digest\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\rR\x06number\x12\x14\n" +
-	"\x05again\x18\x06 \x01(\bR\x05again\"\xbd\x01\n" +
+	"\x05again\x18\x06 \x01(\bR\x05again\"\xd3\x01\n" +
 	"\x14ConvertLayerProgress\x12)\n" +
 	"\x10downloaded_bytes\x18\x01 \x01(\x03R\x0fdownloadedBytes\x12\x1c\n" +
 	"\n" +
 	"in_the_way\x18\x02 \x01(\bR\binTheWay\x122\n" +
 	"\x05layer\x18\x03 \x01(\v2\x1c.swarmbox.node.v1.ImageLayerR\x05layer\x12(\n" +
-	"\x05error\x18\x04 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\"\x97\x01\n" +
+	"\x05error\x18\x04 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12\x14\n" +
+	"\x05point\x18\x05 \x01(\x06R\x05point\"\x97\x01\n" +
 	"\x10FindLayerRequest\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x125\n" +
 	"\x06holder\x18\x02 \x01(\v2\x1d.swarmbox.node.v1.LayerHolderR\x06holder\x124\n" +

@@ -33,6 +33,7 @@ func (m *Image) CloneVT() *Image {
 	r.ConfirmedMs = m.ConfirmedMs
 	r.Recorded = m.Recorded
 	r.Maker = m.Maker.CloneVT()
+	r.Point = m.Point
 	if rhs := m.Config; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ImageConfig }); ok {
 			r.Config = vtpb.CloneVT()
@@ -208,6 +209,7 @@ func (m *ConvertLayerProgress) CloneVT() *ConvertLayerProgress {
 	r.DownloadedBytes = m.DownloadedBytes
 	r.InTheWay = m.InTheWay
 	r.Layer = m.Layer.CloneVT()
+	r.Point = m.Point
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -592,6 +594,12 @@ func (m *Image) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Point != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Point))
+		i--
+		dAtA[i] = 0x79
 	}
 	if m.Maker != nil {
 		size, err := m.Maker.MarshalToSizedBufferVT(dAtA[:i])
@@ -1089,6 +1097,12 @@ func (m *ConvertLayerProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Point != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Point))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.Error != nil {
 		if vtmsg, ok := interface{}(m.Error).(interface {
@@ -2013,6 +2027,9 @@ func (m *Image) SizeVT() (n int) {
 		l = m.Maker.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Point != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2194,6 +2211,9 @@ func (m *ConvertLayerProgress) SizeVT() (n int) {
 			l = proto.Size(m.Error)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Point != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2799,6 +2819,16 @@ func (m *Image) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Point", wireType)
+			}
+			m.Point = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Point = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3856,6 +3886,16 @@ func (m *ConvertLayerProgress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Point", wireType)
+			}
+			m.Point = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Point = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6121,6 +6161,16 @@ func (m *Image) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Point", wireType)
+			}
+			m.Point = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Point = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7188,6 +7238,16 @@ func (m *ConvertLayerProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Point", wireType)
+			}
+			m.Point = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Point = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

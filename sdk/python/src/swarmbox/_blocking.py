@@ -226,5 +226,7 @@ class Client(_Block[AsyncClient]):
     attach = _returning(Sandbox._of, AsyncClient.attach)
     start = _starting(Sandbox._of, AsyncClient.start, _undo_start)
     pull = _blocking(AsyncClient.pull)
+    images = _blocking(AsyncClient.images)
+    remove_image = _blocking(AsyncClient.remove_image)
     read_feed = _blocking(AsyncClient.read_feed)
     close = _blocking(AsyncClient.close)

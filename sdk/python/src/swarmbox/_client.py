@@ -22,6 +22,7 @@ from ._transport import Transport, reading
 from ._types import Job, Page, from_result
 
 IDLE = Job([], idle=True)
+_STORE_WAIT_S = 30
 _PULL_WAIT_S = 0.5
 
 
@@ -113,6 +114,24 @@ class AsyncClient:
                 if status.ready:
                     return status.digest
                 line.show(describe_progress(status))
+
+    async def images(self) -> dict[str, str]:
+        """Return the digest of each image that has been pulled, by its full name."""
+        request, digests = pb.ListImagesRequest(), {}
+        while True:
+            how = reading(_STORE_WAIT_S)
+            page = await self._transport.call("ListImages", request, pb.ListImagesResponse, how)
+            digests.update({image.name: image.digest for image in page.images})
+            if not page.next_page_token:
+                return dict(sorted(digests.items()))
+            request.page_token = page.next_page_token
+
+    async def remove_image(self, image: str, registry_auth: tuple[str, str] | None = None) -> None:
+        """Forget an image. Its sandboxes go on, and a later job pulls it again."""
+        request = pb.RemoveImageRequest(image=image)
+        if registry_auth:
+            request.registry_auth.username, request.registry_auth.password = registry_auth
+        await self._transport.call("RemoveImage", request, pb.Empty, reading(_STORE_WAIT_S))
 
     def attach(self, sandbox_id: str) -> AsyncSandbox:
         """Use a sandbox that was started elsewhere."""

@@ -204,6 +204,40 @@ class Image(_message.Message):
     name: str
     def __init__(self, ready: bool = ..., digest: _Optional[str] = ..., step: _Optional[str] = ..., done_bytes: _Optional[int] = ..., total_bytes: _Optional[int] = ..., config: _Optional[_Union[ImageConfig, _Mapping]] = ..., name: _Optional[str] = ...) -> None: ...
 
+class ListImagesRequest(_message.Message):
+    __slots__ = ("page_token",)
+    PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    page_token: str
+    def __init__(self, page_token: _Optional[str] = ...) -> None: ...
+
+class ListImagesResponse(_message.Message):
+    __slots__ = ("images", "next_page_token")
+    IMAGES_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    images: _containers.RepeatedCompositeFieldContainer[StoredImage]
+    next_page_token: str
+    def __init__(self, images: _Optional[_Iterable[_Union[StoredImage, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
+
+class StoredImage(_message.Message):
+    __slots__ = ("name", "digest", "stored_bytes", "used_us")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    DIGEST_FIELD_NUMBER: _ClassVar[int]
+    STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    USED_US_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    digest: str
+    stored_bytes: int
+    used_us: int
+    def __init__(self, name: _Optional[str] = ..., digest: _Optional[str] = ..., stored_bytes: _Optional[int] = ..., used_us: _Optional[int] = ...) -> None: ...
+
+class RemoveImageRequest(_message.Message):
+    __slots__ = ("image", "registry_auth")
+    IMAGE_FIELD_NUMBER: _ClassVar[int]
+    REGISTRY_AUTH_FIELD_NUMBER: _ClassVar[int]
+    image: str
+    registry_auth: RegistryAuth
+    def __init__(self, image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ...) -> None: ...
+
 class ImageConfig(_message.Message):
     __slots__ = ("command", "env", "working_dir", "user", "entrypoint_words")
     class EnvEntry(_message.Message):

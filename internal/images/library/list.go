@@ -1,0 +1,72 @@
+package library
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// A page is the names whose records begin with one of these, since the store can list only by prefix.
+const pageTokens = "0123456789abcdef"
+
+// List returns a page of the names in the store.
+func (l *Library) List(ctx context.Context, req *apiv1.ListImagesRequest) (*apiv1.ListImagesResponse, error) {
+	token := cmp.Or(req.PageToken, pageTokens[:1])
+	_, later, valid := strings.Cut(pageTokens, token)
+	if !valid || len(token) != 1 {
+		return nil, sandbox.BadRequest("page_token must be the next_page_token of a list of images")
+	}
+	records, err := l.shelf.find(ctx, recordPrefix+namePrefix+token)
+	if err == nil && len(records) == 0 { // a store that has vanished has none either, but fails a read
+		_, err = l.shelf.readOnce(ctx, sweeperName, maxRecordBytes)
+	}
+	if err != nil && err != errDamaged {
+		return nil, unavailable(err)
+	}
+	var mu sync.Mutex
+	resp := &apiv1.ListImagesResponse{NextPageToken: later[:min(len(later), 1)]}
+	err = each(ctx, records, func(ctx context.Context, name string) error {
+		record, err := l.shelf.readRecord(ctx, strings.TrimPrefix(name, recordPrefix))
+		if record.GetImage().GetFile() != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			resp.Images = append(resp.Images, &apiv1.StoredImage{
+				Name: record.Name, Digest: record.Image.Digest, StoredBytes: record.Image.File.Bytes, UsedUs: time.Unix(record.UsedS, 0).UnixMicro(),
+			})
+		}
+		return err
+	})
+	return resp, unavailable(err)
+}
+
+// Remove deletes the records that a pull of a name wrote. The name's own goes last, so that a call which fails can be repeated.
+func (l *Library) Remove(ctx context.Context, req *apiv1.RemoveImageRequest) error {
+	source, err := l.registry.Source(req.Image, req.RegistryAuth)
+	if err != nil {
+		return err
+	}
+	names := []string{req.Image}
+	image, err := l.shelf.lookUp(ctx, l.recordOfName(req.Image, req.RegistryAuth))
+	if err != nil {
+		return unavailable(err)
+	}
+	if image.GetFile() == nil {
+		return sandbox.NotFound("image %s has not been pulled, or was pulled with other credentials", req.Image)
+	}
+	err = l.shelf.remove(ctx, recordPrefix+recordOfDigest(source, image.Digest))
+	for _, name := range slices.Backward(append(names, source.Repository()+"@"+image.Digest)) {
+		l.mu.Lock()
+		delete(l.names, sandbox.ImageKeyOf(name, req.RegistryAuth))
+		l.mu.Unlock()
+		if err == nil {
+			err = l.shelf.remove(ctx, recordPrefix+l.recordOfName(name, req.RegistryAuth))
+		}
+	}
+	return unavailable(err)
+}

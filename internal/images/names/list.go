@@ -1,0 +1,48 @@
+package names
+
+import (
+	"context"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// storeTimeout is how long one collector has to list or remove.
+const storeTimeout = 15 * time.Second
+
+// List returns a page of the names that the store has.
+func (c *Cache) List(ctx context.Context, req *apiv1.ListImagesRequest) (page *apiv1.ListImagesResponse, err error) {
+	err = c.callAny(ctx, "", func(ctx context.Context, collector nodev1.CollectorClient) (err error) {
+		page, err = collector.ListImages(ctx, req)
+		return err
+	})
+	return page, err
+}
+
+// Remove has this scheduler, the name's collector and the store forget a name.
+func (c *Cache) Remove(ctx context.Context, req *apiv1.RemoveImageRequest) error {
+	req = &apiv1.RemoveImageRequest{Image: canonical(req.Image), RegistryAuth: req.RegistryAuth}
+	c.mu.Lock()
+	delete(c.names, sandbox.ImageKeyOf(req.Image, req.RegistryAuth))
+	c.mu.Unlock()
+	return c.callAny(ctx, req.Image, func(ctx context.Context, collector nodev1.CollectorClient) error {
+		_, err := collector.RemoveImage(ctx, req)
+		return err
+	})
+}
+
+func (c *Cache) callAny(ctx context.Context, image string, call func(context.Context, nodev1.CollectorClient) error) (err error) {
+	err = sandbox.Unavailable("no collector is known")
+	for _, peer := range c.choose(c.collectors(), image) {
+		callCtx, cancel := context.WithTimeout(ctx, storeTimeout)
+		err = call(callCtx, c.fleet.Dial(peer.Cell, peer.Address))
+		cancel()
+		if err == nil || !apiv1.ErrorOf(err).Retryable || ctx.Err() != nil {
+			break
+		}
+		c.failures.Note(peer.Address, avoidFor)
+	}
+	return err
+}
