@@ -10,14 +10,12 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/swarmbox/swarmbox/internal/wal"
 )
 
 const (
 	suffix, temporaryPrefix = ".layer", "new-"
-	// spareDiskBytes are left free on the disk, for results.
-	spareDiskBytes = 1 << 30
+	// spareDiskBytes are left free on the disk, for results, or this fraction of a small one.
+	spareDiskBytes, spareFraction = 1 << 30, 32
 	// maxOpen bounds the descriptors of mounts and layers, unless sandboxes use more. An image that is unmounted keeps its files.
 	maxOpen = 256
 )
@@ -79,7 +77,7 @@ func (l *layer) measure() {
 func (c *Cache) reserve(bytes int64) error {
 	c.evicting.Lock()
 	defer c.evicting.Unlock()
-	for emptied := map[*layer]bool{}; !c.evictUnusedFor(bytes, bytes+spareDiskBytes, 0); {
+	for emptied := map[*layer]bool{}; !c.evictUnusedFor(bytes, bytes, 0); {
 		if !c.emptyOldest(emptied) {
 			return errFull
 		}
@@ -91,7 +89,9 @@ func (c *Cache) reserve(bytes int64) error {
 // evictUnusedFor reports whether it has made room for so many bytes in the cache, and on the disk. It is called with evicting held.
 func (c *Cache) evictUnusedFor(bytes, onDisk int64, unusedFor time.Duration) bool {
 	for {
-		free, err := wal.OS.FreeBytes(filepath.Dir(c.Dir))
+		var disk unix.Statfs_t
+		err := unix.Statfs(filepath.Dir(c.Dir), &disk)
+		free := int64(disk.Bavail)*disk.Bsize - min(spareDiskBytes, int64(disk.Blocks)*disk.Bsize/spareFraction)
 		c.mu.Lock()
 		fits := c.bytes+bytes <= c.MaxBytes && (err != nil || free >= onDisk) // the write will say what is wrong
 		c.mu.Unlock()
