@@ -27,10 +27,12 @@ type containers struct {
 	lacksDisks error    // why it cannot have scratch disks
 	images     sync.Map // of *mountedImage, by SHA-256
 	scratch    scratchPool
+	bases      basePool
 	server     server.Server
 }
 
 func (c *containers) close() error {
+	c.bases.close()
 	c.server.Close()
 	return c.scratch.close()
 }
@@ -39,6 +41,7 @@ func (r *linuxRuntime) openContainers(config Config) {
 	c := &r.containers
 	c.scratch.dir, c.scratch.slots = config.Dir, config.Slots
 	c.scratch.maxFree, c.scratch.inUse = min(config.Slots+spareDisks, int(r.spareFiles.unusedDisks())), map[*container]uint32{}
+	c.bases.limit, c.bases.idle = c.scratch.maxFree, map[*berth]*base{}
 	c.lacksDisks = r.checkForDisks()
 	c.unable = cmp.Or(c.lacksDisks, r.checkForImages())
 	r.undo = append(r.undo, c.close)
@@ -116,6 +119,8 @@ type container struct {
 	pool       *scratchPool
 	image      *mountedImage // nil for a writable root's: see upper.go
 	disk       *scratchDisk
+	bases      *basePool
+	base       *base // once it has a berth
 	user       string
 	workingDir string
 	overlay    *os.File // its root, from when that is mounted until its result is known
@@ -135,7 +140,7 @@ func (c *containers) newContainer(spec *sandbox.Spec) (*container, error) {
 	if err != nil {
 		return nil, err
 	}
-	made := &container{pool: &c.scratch, image: mounted.(*mountedImage), disk: disk, user: spec.User, workingDir: image.Config.GetWorkingDir()}
+	made := &container{pool: &c.scratch, bases: &c.bases, image: mounted.(*mountedImage), disk: disk, user: spec.User, workingDir: image.Config.GetWorkingDir()}
 	c.scratch.beginUse(made, sandbox.DiskRequestMiB(spec))
 	return made, nil
 }
@@ -189,6 +194,7 @@ func (c *container) releaseOverlay() {
 func (c *container) close(sound bool) {
 	if c != nil {
 		c.releaseOverlay()
+		c.bases.give(c.base, sound)
 		c.pool.endUse(c)
 		c.pool.give(c.disk, sound)
 	}
@@ -205,21 +211,29 @@ func (p *process) uidOf(b *berth) (uid int64, err error) {
 	return b.firstID, err
 }
 
+// takesDetachedLayers says that an overlay's layer need not be in the caller's mount namespace, which saves each start a mount.
+var takesDetachedLayers = kernelIsAtLeast(6, 15)
+
 // container writes what enter_container reads, after a flag that says whether to call it.
-func (q *request) container(c *container, showsRoot bool) error {
+func (q *request) container(c *container) error {
 	q.flag(c != nil)
 	if c == nil {
 		return nil
 	}
-	for _, v := range []*volume{c.image.volume, c.disk.volume} {
-		mount, err := v.mount()
-		if err != nil {
-			return err
-		}
-		q.file(mount)
+	image, err := c.image.mount()
+	if err != nil {
+		return err
 	}
-	q.text(c.disk.directory())
-	q.flag(showsRoot)
+	q.file(image)
+	if takesDetachedLayers {
+		q.file(duplicate(c.disk.root))
+	} else if disk, err := c.disk.mount(); err == nil {
+		q.file(disk)
+	} else {
+		return err
+	}
+	q.flag(!takesDetachedLayers)
+	q.text(scratchDirectory)
 	q.text(c.workingDir)
 	return nil
 }

@@ -35,12 +35,14 @@ const (
 
 // hasDataOnlyLayers reports whether an overlay can have a layer that it never looks into. It then shows the host's own
 // inode numbers. Before Linux 6.5 it does that only if the empty layer is on the root's filesystem.
-func hasDataOnlyLayers() bool {
+func hasDataOnlyLayers() bool { return kernelIsAtLeast(6, 5) }
+
+func kernelIsAtLeast(wantMajor, wantMinor int) bool {
 	var name unix.Utsname
 	_ = unix.Uname(&name) // it cannot fail
 	var major, minor int
 	_, _ = fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &major, &minor)
-	return major > 6 || major == 6 && minor >= 5
+	return major > wantMajor || major == wantMajor && minor >= wantMinor
 }
 
 func viewOptions() string {

@@ -275,8 +275,9 @@ func (p *process) describeNamespaces(q *request, spec *sandbox.Spec, uid int64, 
 		q.number(int64(root.number))
 		q.text(p.berth.cgroups.berthName())
 		q.keptView(p, p.container == nil && root.view != nil)
+		q.base(p, spec.Root != "")
 	}
-	if err := q.container(p.container, spec.Root != ""); err != nil {
+	if err := q.container(p.container); err != nil {
 		return err
 	}
 	q.flag(p.initKey != initKey{})
@@ -323,6 +324,8 @@ func (p *process) awaitStart(q *request, socketCount int) (started frame, socket
 			return frame{}, sockets, errNoDescriptor
 		case f.kind == frameListener && len(sockets) < socketCount:
 			sockets = append(sockets, f.file)
+		case f.kind == frameBase && p.container != nil && f.value >= 0 && f.value < filesPerBase:
+			p.container.base.replace(f, p.root.beganNs)
 		case f.kind == frameOverlay && p.container != nil:
 			p.container.overlay = f.file
 		default:

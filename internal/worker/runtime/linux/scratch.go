@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -46,15 +45,13 @@ type scratchDisk struct {
 	file        *os.File // it has no name
 	loop        *os.File // the device, kept open for its errors
 	sizeMiB     uint32
-	uses        int
 	pool        *scratchPool
 	reservedMiB uint32 // of its file, from the start
 	timesKept   int    // guarded by the pool's mu
 }
 
-// directory names the present sandbox's files on the disk. It is new each time, since the kernel may still be
-// taking the last sandbox's overlay apart.
-func (d *scratchDisk) directory() string { return strconv.Itoa(d.uses) }
+// scratchDirectory has all of a sandbox's files on the disk. ext4 would spread directories at the top over its groups of blocks.
+const scratchDirectory = "layers"
 
 // checkMetadata reports, once, that a write of the filesystem's own blocks has failed. It asks about a range
 // beyond the device's end, so that it writes nothing and waits for nothing.
@@ -76,17 +73,27 @@ func (d *scratchDisk) empty() bool {
 	if inside.Blocks-inside.Bfree > inside.Blocks/maxReusedFraction {
 		return false
 	}
-	return os.RemoveAll(d.path()) == nil && d.prepare() == nil
+	// What overlayfs itself leaves is removed by name, which costs a third as much as finding it.
+	_ = unix.Unlinkat(int(d.root.Fd()), scratchDirectory+"/work/work/incompat/volatile/dirty", 0)
+	for _, name := range []string{"/work/work/incompat/volatile", "/work/work/incompat", "/work/work", "/work", "/upper/mnt", "/upper/sys", "/upper"} {
+		_ = unix.Unlinkat(int(d.root.Fd()), scratchDirectory+name, unix.AT_REMOVEDIR)
+	}
+	left, err := os.ReadDir(d.path())
+	for _, entry := range left {
+		err = errors.Join(err, os.RemoveAll(d.path()+"/"+entry.Name()))
+	}
+	return err == nil && d.prepare() == nil
 }
 
 func (d *scratchDisk) path() string {
-	return fmt.Sprintf("/proc/self/fd/%d/%s", d.root.Fd(), d.directory())
+	return fmt.Sprintf("/proc/self/fd/%d/%s", d.root.Fd(), scratchDirectory)
 }
 
-// prepare makes the directories of the next sandbox's overlay. Its root gets the mode of the upper one.
+// prepare makes the directories of the next sandbox's overlay, whose root gets the mode of the upper one. They are
+// new each time, since the kernel may still be taking the last sandbox's overlay apart.
 func (d *scratchDisk) prepare() error {
-	d.uses++
-	return errors.Join(os.MkdirAll(d.path()+"/work", 0o700), os.Mkdir(d.path()+"/upper", 0o700), os.Chmod(d.path()+"/upper", 0o755))
+	root, upper := int(d.root.Fd()), scratchDirectory+"/upper"
+	return errors.Join(unix.Mkdirat(root, scratchDirectory+"/work", 0o700), unix.Mkdirat(root, upper, 0o700), unix.Fchmodat(root, upper, 0o755, 0))
 }
 
 func (d *scratchDisk) close() {
@@ -270,7 +277,7 @@ func (p *scratchPool) make(sizeMiB uint32) (*scratchDisk, error) {
 	}
 	d.loop, err = os.Open(d.device)
 	if err == nil {
-		err = d.prepare()
+		err = errors.Join(os.Mkdir(d.path(), 0o700), d.prepare())
 	}
 	if err != nil {
 		d.close()

@@ -27,7 +27,7 @@ const (
 	ownProcesses = 128
 
 	filesPerDisk      = 3 // its file, its loop device and its root
-	filesPerContainer = filesPerDisk + 1
+	filesPerContainer = filesPerDisk + filesPerBase + 1
 
 	// A worker leaves this fraction of its host's memory for itself and the kernel, and at least ownMemoryMiB.
 	ownMemoryFraction, ownMemoryMiB = 16, 256
@@ -40,7 +40,7 @@ type spareFiles int64
 
 func (f spareFiles) calls() int64       { return int64(f) / 3 / filesPerCall }
 func (f spareFiles) sandboxes() int64   { return int64(f)/2 - reservedFiles/4 }
-func (f spareFiles) unusedDisks() int64 { return int64(f) / 12 / filesPerDisk }
+func (f spareFiles) unusedDisks() int64 { return int64(f) / 12 / (filesPerDisk + filesPerBase) } // and as many bases
 
 func (r *linuxRuntime) Needs(spec *sandbox.Spec) admission.Supplies {
 	needs := admission.Supplies{

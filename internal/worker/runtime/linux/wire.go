@@ -105,6 +105,7 @@ const (
 	frameLastOutput    // a file that gets the rest of a command's stdout if the value is 0, and of its stderr if 1
 	frameDrained       // a command has been killed with its sandbox, and all its output that can be read has been sent
 	frameWantsBroker   // a program waits on the listener whose number in the init is the value; from a broker, it needs so many more threads
+	frameBase          // a namespace of a new base; the value is its place there
 	frameWatchedMounts // the body has their IDs
 	frameView          // a mount namespace for the berth's next sandbox; the value is when it was made
 	frameStays         // as frameGone, from an init that now waits for orderNext

@@ -1,5 +1,5 @@
 // The root of a sandbox that has an image: an overlay of its scratch disk on the image, owned by a user
-// namespace of its own. It is put together in a copy of a template, and then covers that.
+// namespace of its own. It covers a copy of its berth's base: see ../../bases.go.
 // ../../container.go is the other side.
 #include "helper.h"
 #include <limits.h>
@@ -8,11 +8,11 @@
 #include <sys/resource.h>
 #include <sys/sysmacros.h>
 
-// Directories that every template has. The overlay is mounted over the image.
+// Directories that every template has.
 #define IMAGE "/tmp"
-#define SCRATCH WORK_DIR
-#define ROOT IMAGE
+#define SCRATCH "/dev/shm"
 
+enum base_part { MOUNTS, PROGRAM_USERS, CLERK_USERS };
 enum { NAMESPACES = 2, MAKER_STACK_BYTES = 4096 };
 
 static int end_at_once(void *unused) { return unused != NULL; }
@@ -41,11 +41,43 @@ static int map_users(pid_t maker) {
     char path[64], map[64];
     snprintf(map, sizeof map, "0 %u %d", sandbox.uid, IDS_PER_CONTAINER);
     for (const char *kind = "ug"; *kind; kind++) {
-        snprintf(path, sizeof path, "/proc/%d/%cid_map", maker, *kind);
+        snprintf(path, sizeof path, "proc/%d/%cid_map", maker, *kind);
         write_text(AT_FDCWD, path, map);
     }
-    snprintf(path, sizeof path, "/proc/%d/ns/user", maker);
+    snprintf(path, sizeof path, "proc/%d/ns/user", maker);
     return must(open(path, O_RDONLY | O_CLOEXEC), path);
+}
+
+static void make_users(void) {
+    pid_t makers[NAMESPACES];
+    make_user_namespaces(makers);
+    send_parts(FRAME_BASE, PROGRAM_USERS, NULL, 0, sandbox.program_users = map_users(makers[0]));
+    send_parts(FRAME_BASE, CLERK_USERS, NULL, 0, sandbox.clerk_users = map_users(makers[1]));
+    for (int i = 0; i < NAMESPACES; i++) waitpid(makers[i], NULL, 0);
+}
+
+void take_base(int root, const char *berth, struct request *request) {
+    sandbox.shows_template = take_number(request);
+    int64_t made_ns = take_number(request);
+    int mounts = take_fd(request);
+    sandbox.program_users = take_fd(request);
+    sandbox.clerk_users = take_fd(request);
+    int proc = must(open("/proc", O_PATH | O_CLOEXEC), "/proc");
+    if (mounts >= 0) {
+        must(setns(mounts, CLONE_NEWNS), "enter the base");
+        close(mounts);
+    }
+    if (mounts < 0 || !sys_has_its_cgroups() || (sandbox.shows_template && !find_containers_view(root, made_ns))) {
+        clone_sys(berth, false);
+        enter_template(root);
+        must(unshare(CLONE_NEWNS), "make a mount namespace");
+        attach_sys();
+        bool is_whole = !sandbox.shows_template || mount_containers_view(root);
+        mounts = must(openat(proc, "self/ns/mnt", O_RDONLY | O_CLOEXEC), "open the mount namespace");
+        if (is_whole) send_parts(FRAME_BASE, MOUNTS, NULL, 0, mounts); // what has left the host may come back
+        close(mounts);
+    }
+    close(proc);
 }
 
 // The image may have a link or a file there, which is replaced and never followed.
@@ -59,18 +91,22 @@ static const char *mount_point(const char *path) {
 }
 
 // The overlay is volatile: nothing in it outlives the sandbox, so fsync has nothing to do.
-static void mount_overlay(int image, int scratch, const char *directory) {
+static void mount_overlay(int image, int scratch, bool attaches_scratch, const char *directory) {
     struct mount_attr owners = {.attr_set = MOUNT_ATTR_IDMAP, .userns_fd = sandbox.program_users};
     must(syscall(SYS_mount_setattr, image, "", AT_EMPTY_PATH, &owners, sizeof owners),
          "map the image's owners");
     attach(image, IMAGE);
-    attach(scratch, SCRATCH);
-    must(chdir(SCRATCH), SCRATCH);
+    must(fchdir(scratch), "enter the scratch disk");
+    if (attaches_scratch)
+        attach(scratch, SCRATCH);
+    else
+        close(scratch);
     must(chdir(directory), directory);
     must(chown("upper", sandbox.uid, sandbox.uid), "give the root to the sandbox");
     // A directory keeps its inode number only with xino. Package convert spaces the image's numbers to suit it.
     const char *options = "upperdir=upper,workdir=work,volatile,redirect_dir=on,xino=on,lowerdir=" IMAGE;
-    must(mount_on(ROOT, "overlay", "overlay", MS_NODEV, options), "mount an overlay");
+    must(mount_on("/", "overlay", "overlay", MS_NODEV, options), "mount an overlay");
+    must(chdir("/.."), "enter the overlay"); // "/" alone is still what it covers
 }
 
 // /dev is in memory. The container's root may add to it, as syslog does, but the devices belong to the host's root.
@@ -83,8 +119,8 @@ static void make_devices(void) {
     static const char *links[][2] = {{"ptmx", "pts/ptmx"},         {"fd", "/proc/self/fd"},
                                      {"stdin", "/proc/self/fd/0"}, {"stdout", "/proc/self/fd/1"},
                                      {"stderr", "/proc/self/fd/2"}};
-    mount_scratch(ROOT "/dev", 0);
-    must(chdir(ROOT "/dev"), "/dev");
+    mount_scratch("dev", 0);
+    must(chdir("dev"), "/dev");
     for (size_t i = 0; i < COUNT(devices); i++)
         must(mknod(devices[i].name, S_IFCHR | 0666, makedev(devices[i].major, devices[i].minor)),
              "make a device");
@@ -112,36 +148,32 @@ static void make_working_dir_in_memory(void) {
     }
 }
 
+static void mount_writable_proc(void) { must(mount_on("proc", "proc", "proc", MS_NOSUID | MS_NODEV | MS_NOEXEC, NULL), "mount /proc"); }
+
+// Until the chroot, a relative path is the container's, and an absolute one is the base's.
 void enter_container(struct request *request, int root) {
     int image = take_fd(request), scratch = take_fd(request);
+    bool attaches_scratch = take_number(request);
     const char *scratch_directory = take_string(request);
-    sandbox.shows_template = take_number(request);
     sandbox.working_dir = take_string(request);
-    int template = -1;
-    if (sandbox.shows_template)
-        template = must(open(mount_view(root), O_PATH | O_CLOEXEC), "open the named root");
-
-    long proc_flags = MS_NOSUID | MS_NODEV | MS_NOEXEC;
-    must(mount_on("/proc", "proc", "proc", proc_flags, NULL), "mount /proc");
-    pid_t makers[NAMESPACES];
-    make_user_namespaces(makers);
-    sandbox.program_users = map_users(makers[0]);
-    sandbox.clerk_users = map_users(makers[1]);
-    // The network namespace is not the container's own, so its root has no capability there.
-    write_text(AT_FDCWD, "/proc/" LOWEST_PORT_SETTING, "0");
+    if (sandbox.program_users < 0 || sandbox.clerk_users < 0) {
+        mount_writable_proc();
+        make_users();
+    }
+    if (sandbox.shows_template) begin_view(root);
 
     // The converter has made /dev and /proc plain directories: see package convert.
-    mount_overlay(image, scratch, scratch_directory);
-    if (sandbox.shows_template) attach(template, mount_point(ROOT "/mnt"));
+    mount_overlay(image, scratch, attaches_scratch, scratch_directory);
+    if (sandbox.shows_template) must(mount_on(mount_point("mnt"), WORK_DIR, NULL, MS_MOVE, NULL), "move the named root");
+    must(mount_on(mount_point("sys"), "/sys", NULL, MS_MOVE, NULL), "move /sys");
+    must(chroot("."), "enter the root"); // what it covers cannot be reached, even by leaving a chroot
+    mount_writable_proc();
     make_devices();
     make_working_dir_in_memory();
-    must(mount_on(ROOT "/proc", "/proc", NULL, MS_MOVE, NULL), "move /proc");
-    must(mount_on(mount_point(ROOT "/sys"), "/sys", NULL, MS_MOVE, NULL), "move /sys");
-    cover_root(ROOT);
+    must(chdir("/"), "enter the root");
     sandbox.proc = must(open("/proc", O_PATH | O_CLOEXEC), "/proc");
     // The worker asks the overlay whether any write to the scratch disk has failed.
     int overlay = must(open("/", O_RDONLY | O_CLOEXEC), "open the root");
     send_parts(FRAME_OVERLAY, 0, NULL, 0, overlay);
     close(overlay);
-    for (int i = 0; i < NAMESPACES; i++) waitpid(makers[i], NULL, 0);
 }

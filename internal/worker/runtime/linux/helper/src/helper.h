@@ -89,6 +89,7 @@ enum frame_kind {
     FRAME_LAST_OUTPUT,
     FRAME_DRAINED,
     FRAME_WANTS_BROKER,
+    FRAME_BASE,
     FRAME_WATCHED_MOUNTS,
     FRAME_VIEW,
     FRAME_STAYS
@@ -237,7 +238,9 @@ void attach_sys(void); // what has been cloned
 // ---- private.c: a sandbox's own view of a read-only root ----
 
 int prepare_views(struct request *setup); // returns the fanotify group that watches them, or -1
-const char *mount_view(int root); // for a container, in a copy of the template; returns where it is
+// A container has its view at WORK_DIR, in a copy of the template.
+bool mount_containers_view(int root); // returns whether it is whole
+bool find_containers_view(int root, int64_t made_ns); // returns whether it is current
 // Any other sandbox enters a mount namespace whose root is the view, copies that, and then begins to use it.
 void take_view(int root, const char *berth, struct request *);
 void begin_view(int root);
@@ -248,6 +251,7 @@ void cover_root(const char *new_root);
 
 // ---- container.c ----
 
+void take_base(int root, const char *berth, struct request *); // whose mount namespace the caller must then copy
 void enter_container(struct request *, int root);
 
 // ---- network.c ----

@@ -46,9 +46,10 @@ static void enter_root(struct request *request) {
     sandbox.shares_root = root != WRITABLE_ROOT;
     const char *berth = take_string(request);
     bool has_view = take_number(request);
-    if (has_view) {
-        take_view(root, berth, request);
-    } else {
+    if (has_view) take_view(root, berth, request);
+    if (root != WRITABLE_ROOT && take_number(request)) {
+        take_base(root, berth, request);
+    } else if (!has_view) {
         clone_sys(berth, root == WRITABLE_ROOT);
         if (root != WRITABLE_ROOT) enter_template(root);
     }

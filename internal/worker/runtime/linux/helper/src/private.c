@@ -85,16 +85,6 @@ int prepare_views(struct request *setup) {
     return opens;
 }
 
-const char *mount_view(int root) {
-    const struct view *view = &views[root];
-    int32_t watched[view->step_count];
-    int count = 0;
-    for (const struct view_step *step = view->steps; step < view->steps + view->step_count; step++)
-        if (follow(step) && step->is_watched) watched[count++] = watch(step->target);
-    send_frame(FRAME_WATCHED_MOUNTS, 0, watched, count * sizeof *watched);
-    return view->steps[0].target;
-}
-
 void watch_writable_root(struct request *request) {
     int count = take_number(request);
     int32_t watched[count];
@@ -105,9 +95,13 @@ void watch_writable_root(struct request *request) {
     if (views) send_frame(FRAME_WATCHED_MOUNTS, 0, watched, sizeof watched);
 }
 
-// Where a step's mount is once the view is the root.
+static const char *view_at = ""; // unless it is a container's
+
+// Where a step's mount is once the view is in place. The next call overwrites it.
 static const char *path_of(const struct view *view, const struct view_step *step) {
-    return step->target + strlen(view->steps[0].target);
+    static char path[PATH_MAX];
+    snprintf(path, sizeof path, "%s%s", view_at, step->target + strlen(view->steps[0].target));
+    return path;
 }
 
 // A file's time can be a tick behind the clock.
@@ -201,6 +195,23 @@ bool refresh_view(void) {
 
 void close_views(void) {
     if (opens >= 0) close(opens);
+}
+
+bool mount_containers_view(int root) {
+    const struct view *view = &views[root];
+    bool is_whole = true;
+    for (int i = 0; i < view->step_count; i++) is_whole &= follow(&view->steps[i]);
+    must(chdir(view->steps[0].target), "enter the root");
+    must(chdir(".."), "find the view's parts");
+    must(mount_on(view_at = WORK_DIR, view->steps[0].target, NULL, MS_MOVE, NULL), "move the named root");
+    must(syscall(SYS_umount2, ".", UMOUNT_DETACH), "detach the view's parts");
+    must(chdir("/"), "leave the view's parts");
+    return is_whole;
+}
+
+bool find_containers_view(int root, int64_t made_ns) {
+    view_at = WORK_DIR;
+    return is_current(&views[root], made_ns);
 }
 
 // pivot_root would look at every thread of the host. What is covered here cannot be reached, even by leaving a chroot.
