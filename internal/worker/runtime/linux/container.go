@@ -42,6 +42,7 @@ func (r *linuxRuntime) openContainers(config Config) {
 	c.scratch.dir, c.scratch.slots = config.Dir, config.Slots
 	c.scratch.maxFree, c.scratch.inUse = min(config.Slots+spareDisks, int(r.spareFiles.unusedDisks())), map[*container]uint32{}
 	c.bases.limit, c.bases.idle = c.scratch.maxFree, map[*berth]*base{}
+	c.scratch.ahead = min(config.Spares, config.Slots) / disksAheadFraction
 	c.lacksDisks = r.checkForDisks()
 	c.unable = cmp.Or(c.lacksDisks, r.checkForImages())
 	r.undo = append(r.undo, c.close)

@@ -60,10 +60,10 @@ func TestAnInitThatHasStayedShowsNothingOfItsLastSandbox(t *testing.T) {
 	}
 	_, want := after("pass")
 	for program, stays := range map[string]bool{
-		"print('x' * 99999, flush=True); time.sleep(0.1)":                              true,
-		"open('out', 'w').write('x'); os.mkdir('/tmp/d'); os.mkfifo('/dev/shm/f')":     true,
-		"os.symlink('x', '/tmp/l'); os.remove('/tmp/l')":                               true,
-		"os.open('/dev/shm', os.O_TMPFILE | os.O_RDWR)":                                true,
+		"print('x' * 99999, flush=True); time.sleep(0.1)":                          true,
+		"open('out', 'w').write('x'); os.mkdir('/tmp/d'); os.mkfifo('/dev/shm/f')": true,
+		"os.symlink('x', '/tmp/l'); os.remove('/tmp/l')":                           true,
+		"os.open('/dev/shm', os.O_TMPFILE | os.O_RDWR)":                            true,
 		"os.chmod('.', 0)":                                                             true,
 		"os.utime('.', (1, 2))":                                                        true,
 		"c.setxattr(b'.', b'user.a', b'b', 1, 0)":                                      true,

@@ -3,6 +3,7 @@ package linux
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -103,25 +104,46 @@ func attachLoop(file *os.File) (*os.File, error) {
 	defer control.Close()
 	config := unix.LoopConfig{Fd: uint32(file.Fd()), Size: 4096, Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR | unix.LO_FLAGS_DIRECT_IO}}
 	for {
-		number, err := unix.IoctlRetInt(int(control.Fd()), unix.LOOP_CTL_GET_FREE)
+		lowest, err := unix.IoctlRetInt(int(control.Fd()), unix.LOOP_CTL_GET_FREE)
 		if err != nil {
 			return nil, err
 		}
-		device, err := os.OpenFile(fmt.Sprint("/dev/loop", number), os.O_RDWR, 0)
-		if errors.Is(err, unix.ENXIO) { // it is being detached
-			continue
-		} else if err != nil {
-			return nil, err
+		// The kernel names the same device to all who ask until one has it, which takes milliseconds. So the others spread out.
+		const longestStep = 128
+		for number, step := lowest, 2; ; number, step = number+1+rand.N(step), min(2*step, longestStep) {
+			device, err := tryLoop(control, number, &config)
+			if errors.Is(err, os.ErrNotExist) && number != lowest { // a container's /dev may show no new devices
+				time.Sleep(time.Millisecond)
+				break
+			}
+			if err != unix.EBUSY {
+				return device, err
+			}
 		}
-		err = unix.IoctlLoopConfigure(int(device.Fd()), &config)
-		if err == nil {
+	}
+}
+
+// tryLoop makes the device if need be. It fails with EBUSY if another has it, or is about to.
+// That is told by a lock on one byte of control, which lasts until that is closed.
+func tryLoop(control *os.File, number int, config *unix.LoopConfig) (*os.File, error) {
+	name, claim := fmt.Sprint("loop", number), unix.Flock_t{Type: unix.F_WRLCK, Start: int64(number), Len: 1}
+	if unix.FcntlFlock(control.Fd(), unix.F_OFD_SETLK, &claim) == unix.EAGAIN || unix.Access("/sys/block/"+name+"/loop", unix.F_OK) == nil {
+		return nil, unix.EBUSY
+	}
+	if unix.Access("/dev/"+name, unix.F_OK) != nil {
+		_ = unix.IoctlSetInt(int(control.Fd()), unix.LOOP_CTL_ADD, number) // the open says whether it is there
+	}
+	device, err := os.OpenFile("/dev/"+name, os.O_RDWR, 0)
+	if err == nil {
+		if err = unix.IoctlLoopConfigure(int(device.Fd()), config); err == nil {
 			return device, nil
 		}
 		device.Close()
-		if err != unix.EBUSY && err != unix.EINTR { // or another has taken it first
-			return nil, err
-		}
 	}
+	if errors.Is(err, unix.ENXIO) || err == unix.EINTR { // the first says that it is being detached
+		return nil, unix.EBUSY
+	}
+	return nil, err
 }
 
 // mount returns a new mount that is attached nowhere. After the first this is quick, since they share one superblock.

@@ -25,6 +25,8 @@ import (
 const (
 	// spareDisks of the default size are kept ready, from when the worker first has an image.
 	spareDisks = 8
+	// With --spare-slots, a worker then also makes disks until it has one for this fraction of those. Each has a superblock and a device.
+	disksAheadFraction = 4
 	// A disk is used again if it has no more files than this, and its file takes no more of the host's disk than was reserved, and this.
 	maxReusedFiles, maxReusedBytes = 256, 16 << 20
 	// Nor may its files take more than this fraction of it.
@@ -108,6 +110,7 @@ type scratchPool struct {
 	dir     string
 	slots   int
 	maxFree int
+	ahead   int            // see disksAheadFraction
 	busy    sync.WaitGroup // disks that are being made or emptied
 
 	device      uint64       // of dir
@@ -233,7 +236,7 @@ func (p *scratchPool) restock() {
 			spares++
 		}
 	}
-	if p.restocking || p.closed || spares >= min(spareDisks, p.slots) {
+	if p.restocking || p.closed || spares >= min(max(spareDisks, p.ahead-len(p.inUse)), p.slots, p.maxFree) {
 		return
 	}
 	p.restocking = true
