@@ -170,11 +170,17 @@ begin-debian-image:
 $(TOOLS)/debian.tar.gz: scripts/debian-image
 	scripts/debian-image $@
 
-.PHONY: bench-runtime test-cgroup-v2
+.PHONY: bench-runtime bench-rivals test-cgroup-v2
 bench-runtime:
-	@scripts/need bwrap:bubblewrap runc:runc
+	@scripts/need bwrap:bubblewrap crun:crun runc:runc
 	go generate ./internal/worker/runtime/linux/helper
 	go run ./internal/lab/startbench
+
+# crun supports cgroup v1 or v2, but not both at once. So on a host with both, its mount namespace shows only v1.
+bench-rivals:
+	@scripts/need crun:crun runc:runc
+	go generate ./internal/worker/runtime/linux/helper
+	unshare --mount sh -c 'umount -q /sys/fs/cgroup/unified; go run ./internal/lab/startbench -image -seconds 3 rate rate rate'
 
 test-cgroup-v2:
 	scripts/test-cgroup-v2

@@ -1,7 +1,7 @@
 // Command startbench measures the bare linux runtime, with all of its containment on and no
 // cluster around it. Run it as root on a quiet machine: `make bench-runtime`.
 //
-//	startbench rate     starts a second, beside bubblewrap and runc
+//	startbench rate     starts a second, beside crun, runc and bubblewrap
 //	startbench burst    time to running for 300 starts at once, on an empty host and on a full one
 //	startbench memory   what an idle sandbox costs, kernel included
 //	startbench fence    how long a full, busy host takes to kill all of its sandboxes
@@ -29,7 +29,7 @@ var (
 	shared    = flag.Int64("shared-cpu-millis", 0, "as a worker's")
 	seconds   = flag.Float64("seconds", 5, "rate: how long each contender runs")
 	atOnce    = flag.Int("at-once", 2*goruntime.NumCPU(), "rate: sandboxes in flight")
-	rivals    = flag.Bool("rivals", true, "rate: run bubblewrap and runc too")
+	rivals    = flag.Bool("rivals", true, "rate: run crun, runc and bubblewrap too")
 	burst     = flag.Int("burst", 300, "burst: starts at once")
 	workers   = flag.Int("workers", 30, "burst, fence, launch: runtimes that share the full host")
 	live      = flag.Int("live", 10_000, "burst, fence, launch: sandboxes on the full host")

@@ -1,11 +1,8 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -14,8 +11,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
-// rate runs the same program from start to collected output, in a closed loop. The rivals get
-// the same namespaces and less besides: no seccomp filter, and for bubblewrap no cgroups.
+// rate runs the same program from start to collected output, in a closed loop.
 func rate(b *bench) error {
 	var ours float64
 	err := b.withFleet(1, *atOnce, func(f *fleet) (err error) {
@@ -25,14 +21,11 @@ func rate(b *bench) error {
 	if err != nil || !*rivals {
 		return err
 	}
-	r, err := b.prepareRivals()
+	rivals, err := b.prepareRivals()
 	if err != nil {
 		return err
 	}
-	for _, rival := range []struct {
-		name string
-		run  func() ([]byte, error)
-	}{{"bubblewrap", r.bubblewrap}, {"runc", r.runc}} {
+	for _, rival := range rivals {
 		var best float64
 		for _, atOnce := range []int{max(1, *atOnce/4), *atOnce} { // each is taken at its best
 			theirs, err := measureRate(rival.name, atOnce, rival.run)
@@ -65,7 +58,7 @@ func measureRate(name string, atOnce int, run func() (stdout []byte, err error))
 	perSecond := float64(count.Load()) / time.Since(began).Seconds()
 	time.Sleep(time.Second) // the kernel frees namespaces later, and that counts
 	cpuMs := (hostCPU() - cpuBefore).Seconds() * 1000 / float64(count.Load())
-	fmt.Printf("%-10s %3d at once: %6.0f starts/s, %6.2f ms of CPU each\n", name, atOnce, perSecond, cpuMs)
+	fmt.Printf("%-20s %3d at once: %6.0f starts/s, %6.2f ms of CPU each\n", name, atOnce, perSecond, cpuMs)
 	return perSecond, nil
 }
 
@@ -78,57 +71,4 @@ func hostCPU() (busy time.Duration) {
 		busy += time.Duration(ticks) * 10 * time.Millisecond
 	}
 	return busy
-}
-
-type rivalSetup struct{ bundle, root string }
-
-func (r rivalSetup) bubblewrap() ([]byte, error) {
-	return output("bwrap", append([]string{
-		"--unshare-pid", "--unshare-net", "--unshare-ipc", "--unshare-uts", "--unshare-cgroup", "--cap-drop", "ALL",
-		"--ro-bind", r.root, "/", "--proc", "/proc", "--dev", "/dev", "--tmpfs", "/tmp",
-	}, brief.Command()...))
-}
-
-var containers atomic.Int64
-
-func (r rivalSetup) runc() ([]byte, error) {
-	name := fmt.Sprint("startbench-", os.Getpid(), "-", containers.Add(1))
-	return output("runc", []string{"--root", filepath.Join(r.bundle, "runc"), "run", "--bundle", r.bundle, name})
-}
-
-func (b *bench) prepareRivals() (r rivalSetup, err error) {
-	r.bundle = b.dir
-	r.root, err = b.newRoot()
-	if err != nil {
-		return r, err
-	}
-	type object = map[string]any
-	var namespaces, mounts []object
-	for _, kind := range []string{"pid", "network", "ipc", "uts", "mount", "cgroup"} {
-		namespaces = append(namespaces, object{"type": kind})
-	}
-	for at, kind := range map[string]string{"/proc": "proc", "/dev": "tmpfs", "/tmp": "tmpfs"} {
-		mounts = append(mounts, object{"destination": at, "type": kind, "source": kind})
-	}
-	config, err := json.Marshal(object{
-		"ociVersion": "1.0.2",
-		"root":       object{"path": r.root, "readonly": true},
-		"process":    object{"args": brief.Command(), "cwd": "/", "user": object{"uid": 1000, "gid": 1000}, "noNewPrivileges": true},
-		"mounts":     mounts,
-		"linux": object{"namespaces": namespaces, "resources": object{
-			"memory": object{"limit": sandbox.DefaultMemoryMiB << 20}, "cpu": object{"quota": 100_000, "period": 100_000},
-		}},
-	})
-	if err != nil {
-		return r, err
-	}
-	return r, os.WriteFile(filepath.Join(b.dir, "config.json"), config, 0o644)
-}
-
-func output(program string, args []string) ([]byte, error) {
-	stdout, err := exec.Command(program, args...).Output()
-	if exit, ok := err.(*exec.ExitError); ok {
-		err = fmt.Errorf("%w: %s", err, exit.Stderr)
-	}
-	return stdout, err
 }

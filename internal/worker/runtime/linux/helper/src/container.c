@@ -104,7 +104,7 @@ static void mount_overlay(int image, int scratch, bool attaches_scratch, const c
     must(chdir(directory), directory);
     must(chown("upper", sandbox.uid, sandbox.uid), "give the root to the sandbox");
     // A directory keeps its inode number only with xino. Package convert spaces the image's numbers to suit it.
-    const char *options = "upperdir=upper,workdir=work,volatile,redirect_dir=on,xino=on,lowerdir=" IMAGE;
+    const char *options = "upperdir=upper,workdir=work,volatile,redirect_dir=on,metacopy=off,index=off,xino=on,lowerdir=" IMAGE;
     must(mount_on("/", "overlay", "overlay", MS_NODEV, options), "mount an overlay");
     must(chdir("/.."), "enter the overlay"); // "/" alone is still what it covers
 }
