@@ -139,12 +139,19 @@ static void hand_over_listener(int listener) {
     send_parts(FRAME_OK, 0, NULL, 0, listener); // an empty frame reads as an order
     channel = own;
     close(listener);
-    close(sandbox.listeners_out);
+}
+
+// A filter belongs to a thread, and to what that forks.
+void seal_thread(void) {
+    static _Thread_local bool is_sealed;
+    if (!is_sealed) hand_over_listener(install_seal());
+    is_sealed |= getpid() == 1; // and not in a child that has borrowed its parent's memory
 }
 
 const char *become_program(char *user) {
     must(unshare(CLONE_NEWCGROUP), "make a cgroup namespace");
-    hand_over_listener(install_seal());
+    seal_thread();
+    close(sandbox.listeners_out);
     // Where a cgroup limits them, other processes with the same uid must not count. A worker that may not lift its own limit passes that on.
     rlim_t processes = sandbox.max_processes ?: RLIM_INFINITY;
     if (setrlimit(RLIMIT_NPROC, &(struct rlimit){processes, processes}) < 0 && errno != EPERM) fail("limit processes");

@@ -156,7 +156,7 @@ extern struct sandbox {
 static inline bool in_container(void) { return sandbox.program_users; }
 enum { IDS_PER_CONTAINER = 1 << 16 };
 
-// ---- parked.c: the threads of an init that stays ----
+// ---- parked.c: the threads of an init that stays. The reaper also forks its programs. ----
 
 enum parked_thread { READER, REAPER, PARKED_THREADS };
 pid_t park_thread(enum parked_thread);
@@ -203,6 +203,7 @@ enum birth { FORKED, BORROWS_MEMORY };
 pid_t spawn(enum birth, const int stdio[3], void (*task)(struct request *), struct request *);
 void close_all_but_channel(void);
 void empty_bounding_set(void);
+void seal_thread(void); // unless it has a seal
 // Only a container heeds user. A program's returns that user's home, or NULL elsewhere.
 const char *become_program(char *user);
 void become_clerk(char *user, enum if_unknown);

@@ -80,12 +80,35 @@ static void report_slow_start(struct program *program) {
     send_frame(was_busy ? FRAME_REJECTED : FRAME_FAILED, ETIMEDOUT, what, strlen(what));
 }
 
+struct launch {
+    enum birth birth;
+    const int *stdio;
+    struct request *request;
+    pid_t pid;
+};
+
+static void *spawn_sealed(void *argument) {
+    struct launch *launch = argument;
+    seal_thread();
+    launch->pid = spawn(launch->birth, launch->stdio, execute, launch->request);
+    return NULL;
+}
+
+// Compiling a seal is a fifth of a start, so a parked thread keeps one for its programs to inherit. Its stack has no room
+// for a long command. And under cgroup v2 a program is born by clone3, which the seal refuses.
+static pid_t spawn_program(struct launch launch) {
+    struct request ahead = *launch.request;
+    bool is_v2 = take_number(&ahead);
+    if (!is_v2 && ahead.size <= PIPE_BYTES && run_parked(REAPER, spawn_sealed, &launch) && await_parked(REAPER)) return launch.pid;
+    return spawn(launch.birth, launch.stdio, execute, launch.request);
+}
+
 void start_program(struct program *program, enum birth birth, int input, struct request *request) {
     program->timeout_us = take_number(request);
     int stdio[] = {input, program->output->write_ends[0], program->output->write_ends[1]};
     int64_t started_us = now_us(CLOCK_REALTIME);
     program->began_us = now_us(CLOCK_MONOTONIC);
-    int32_t pid = program->children.first = spawn(birth, stdio, execute, request);
+    int32_t pid = program->children.first = spawn_program((struct launch){birth, stdio, request, 0});
     program->deadline_us = program_time_us() + (sandbox.starting[0] ? start_limit_us(program) : program->timeout_us);
     if (sandbox.starting[1]) close(sandbox.starting[1]);
     sandbox.starting[1] = 0;
