@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/cgroupfs"
 )
 
 // Sandboxes' cgroups are INHERITED/swarmbox/DOCK/BERTH, so whatever limits or freezes a worker does
@@ -33,6 +34,7 @@ type cgroups struct {
 	dirs            []string
 	usageAt, pidsAt int // in dirs, of the cpuacct and pids controllers
 	hasPids         bool
+	files           *cgroupfs.Cache // may be nil
 }
 
 type limits struct {
@@ -192,7 +194,7 @@ func moveProcessesDown(dir string) error {
 
 // child returns one berth's cgroups.
 func (c *cgroups) child(berth int) *cgroups {
-	child := &cgroups{v2: c.v2, usageAt: c.usageAt, pidsAt: c.pidsAt, hasPids: c.hasPids}
+	child := &cgroups{v2: c.v2, usageAt: c.usageAt, pidsAt: c.pidsAt, hasPids: c.hasPids, files: c.files}
 	for _, dir := range c.dirs {
 		child.dirs = append(child.dirs, dir+"/"+strconv.Itoa(berth))
 	}
@@ -204,6 +206,7 @@ func (c *cgroups) child(berth int) *cgroups {
 func (c *cgroups) renew() error {
 	replacing := unix.Access(c.memoryDir(), unix.F_OK) == nil
 	for _, dir := range c.dirs {
+		c.cache().Forget(c.entrance(dir))
 		err := unix.Mkdir(dir, 0o755)
 		if err == unix.EEXIST && replacing {
 			err = cmp.Or(removeCgroup(dir), unix.Mkdir(dir, 0o755))
@@ -338,34 +341,21 @@ func (c *cgroups) rewriteQuota() error {
 }
 
 func (c *cgroups) timesThrottled() (int64, error) {
-	return readNumber(c.cpuDir()+"/cpu.stat", "\nnr_throttled ")
-}
-
-// openEntrance opens that by which a process joins one of the cgroups.
-func (c *cgroups) openEntrance(dir string) (*os.File, error) {
-	path, mode := dir+"/tasks", unix.O_WRONLY
-	if c.v2 {
-		path, mode = dir, unix.O_RDONLY
-	}
-	fd, err := openRaw(path, mode)
-	if err != nil {
-		return nil, err
-	}
-	return os.NewFile(uintptr(fd), path), nil
+	return c.counter(c.cpuDir()+"/cpu.stat", "\nnr_throttled ")
 }
 
 func (c *cgroups) memoryUsedBytes() (int64, error) {
 	if c.v2 {
-		return readNumber(c.memoryDir()+"/memory.current", "")
+		return c.counter(c.memoryDir()+"/memory.current", "")
 	}
-	return readNumber(c.memoryDir()+"/memory.usage_in_bytes", "")
+	return c.counter(c.memoryDir()+"/memory.usage_in_bytes", "")
 }
 
 func (c *cgroups) outOfMemoryKills() (int64, error) {
 	if c.v2 {
-		return readNumber(c.memoryDir()+"/memory.events", "\noom_kill ")
+		return c.counter(c.memoryDir()+"/memory.events", "\noom_kill ")
 	}
-	return readNumber(c.memoryDir()+"/memory.oom_control", "\noom_kill ")
+	return c.counter(c.memoryDir()+"/memory.oom_control", "\noom_kill ")
 }
 
 // removeCgroups removes a dock's cgroup with its berths, and its parent if no other dock is there.

@@ -132,6 +132,7 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	if err != nil {
 		return err
 	}
+	files := r.cacheFiles(config.Slots)
 	r.calls = semaphore.NewWeighted(r.spareFiles.calls())
 	config.Dir, err = filepath.Abs(config.Dir)
 	if err != nil {
@@ -170,6 +171,7 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	r.views.begin(config.Slots, config.Spares, r.spareFiles)
 	r.undo = append(r.undo, r.berths.close, r.closeNetworks, r.views.close)
 	if cgroups != nil {
+		cgroups.files = files
 		r.berths.alarm, err = newMemoryAlarm(cgroups)
 		if err != nil {
 			return err

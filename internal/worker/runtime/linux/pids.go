@@ -61,7 +61,7 @@ func (c *cgroups) refusedForks() int64 {
 	if c.pidsDir() == "" {
 		return 0
 	}
-	count, _ := readNumber(c.pidsDir()+"/pids.events", "max ")
+	count, _ := c.counter(c.pidsDir()+"/pids.events", "max ")
 	return count
 }
 

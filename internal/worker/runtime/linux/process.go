@@ -159,19 +159,18 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 	}
 	e.gate.leave(pass)
 	e.forks.excuse(err)
+	failed, _ := errors.AsType[*failure](err)
+	hasNotRun := p.init.File == nil || failed != nil
+	isBroken := err != nil && p.berth != nil && hasNotRun && p.berth.lacksCgroup()
 	switch {
 	case err == nil || p.berth == nil:
 		return err
 	case p.init.File == nil:
 		p.standing.traces.end()
-		isBroken := p.berth.lacksCgroup()
 		if isBroken {
 			p.berth.spoil()
 		}
 		e.berths.give(p.berth)
-		if isBroken {
-			return fmt.Errorf("%w: %w", errCgroupRemoved, err)
-		}
 	default:
 		p.init.hangUp()
 		_ = p.collect(func(*apiv1.Result) {})         // the error that matters is the first
@@ -181,8 +180,9 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 		p.berth.spoil()
 		e.berths.give(p.berth)
 	}
-	failed, _ := errors.AsType[*failure](err)
 	switch {
+	case isBroken:
+		return fmt.Errorf("%w: %w", errCgroupRemoved, err)
 	case failed == nil && ctx.Err() != nil: // the init has gone because we hung up
 		return ctx.Err()
 	case failed != nil && p.container != nil && p.container.overlay == nil && failed.errno != unix.EAGAIN:

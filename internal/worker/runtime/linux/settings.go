@@ -70,6 +70,10 @@ func readNumber(path, label string) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	return numberAfter(text, label)
+}
+
+func numberAfter(text, label string) (int64, error) {
 	_, rest, _ := strings.Cut(text, label)
 	number, _, _ := strings.Cut(rest, "\n")
 	return strconv.ParseInt(number, 10, 64)

@@ -48,7 +48,7 @@ func (c *cgroups) bufferBytes() int64 {
 	if c == nil || c.v2 {
 		return 0
 	}
-	bytes, _ := readNumber(c.memoryDir()+"/memory.kmem.tcp.usage_in_bytes", "") // a kernel may lack it
+	bytes, _ := c.counter(c.memoryDir()+"/memory.kmem.tcp.usage_in_bytes", "") // a kernel may lack it
 	return bytes
 }
 

@@ -35,7 +35,7 @@ func (b *berth) beginUsage() (before usageBefore) {
 // resetPeak needs Linux 6.12 under v2, where it holds only for reads through the same descriptor.
 func (b *berth) resetPeak() (err error) {
 	if !b.cgroups.v2 {
-		return writeValue(b.cgroups.memoryDir()+"/memory.max_usage_in_bytes", 0)
+		return b.cgroups.resetCounter(b.cgroups.memoryDir() + "/memory.max_usage_in_bytes")
 	}
 	if b.peak == nil {
 		fd, err := openRaw(b.cgroups.memoryDir()+"/memory.peak", unix.O_RDWR)
@@ -75,10 +75,10 @@ func mib(bytes int64) float64 { return float64(bytes) / (1 << 20) }
 
 func (c *cgroups) cpuUsed() (time.Duration, error) {
 	if c.v2 {
-		us, err := readNumber(c.cpuDir()+"/cpu.stat", "usage_usec ")
+		us, err := c.counter(c.cpuDir()+"/cpu.stat", "usage_usec ")
 		return time.Duration(us) * time.Microsecond, err
 	}
-	ns, err := readNumber(c.dirs[c.usageAt]+"/cpuacct.usage", "")
+	ns, err := c.counter(c.dirs[c.usageAt]+"/cpuacct.usage", "")
 	return time.Duration(ns), err
 }
 
@@ -88,7 +88,7 @@ func (b *berth) peakBytes() (bytes int64, err error) {
 		return bytes, nil
 	}
 	if c.v2 {
-		return readNumber(c.memoryDir()+"/memory.peak", "") // since Linux 5.19
+		return c.counter(c.memoryDir()+"/memory.peak", "") // since Linux 5.19
 	}
-	return readNumber(c.memoryDir()+"/memory.max_usage_in_bytes", "")
+	return c.counter(c.memoryDir()+"/memory.max_usage_in_bytes", "")
 }
