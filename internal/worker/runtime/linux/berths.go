@@ -32,6 +32,7 @@ type berth struct {
 	// Only the berth's holder changes the limits, under mu, which keeps debtCheck away meanwhile.
 	mu        sync.Mutex
 	limits    limits // that the cgroups have; zero if they must be made anew
+	pidsMax   int64  // limits.processes, and those of helpers
 	throttles int64  // the cgroup's count, when its debt was last cleared
 	debtCheck *time.Timer
 }
@@ -52,8 +53,9 @@ func (b *berth) prepare(l limits) error {
 		b.throttles, b.leftoverBytes = 0, 0
 		b.refusedFork.Store(false)
 		b.closeFiles()
-		if b.kept != nil { // its /sys has the old cgroups
+		if b.kept != nil { // it has a thread in the old cgroups
 			b.kept.usesLeft = 0
+			b.kept.hangUp()
 		}
 		if err := b.cgroups.renew(); err != nil {
 			return err
@@ -109,8 +111,20 @@ func (b *berth) limit(l limits) error {
 	if err := b.cgroups.limit(l); err != nil {
 		return err
 	}
-	b.limits = l
+	b.limits, b.pidsMax = l, l.processes
 	return nil
+}
+
+func (b *berth) setPidsMax(processes int64) error {
+	dir := b.cgroups.pidsDir()
+	if dir == "" || processes == b.pidsMax {
+		return nil
+	}
+	err := writeValue(dir+"/pids.max", processes)
+	if err == nil {
+		b.pidsMax = processes
+	}
+	return err
 }
 
 // awaitVacant is for a sandbox whose init has died, which kills the rest.

@@ -106,11 +106,10 @@ func (p *process) endBrokerThreads() {
 }
 
 func (p *process) setBrokerThreadsLocked(count int64) {
-	dir := p.berth.cgroups.pidsDir()
-	if dir == "" || count == p.brokerThreads.allowed {
+	if count == p.brokerThreads.allowed {
 		return
 	}
-	if retryWhile(unix.EMFILE, func() error { return writeValue(dir+"/pids.max", p.maxProcesses+count) }) == nil {
+	if retryWhile(unix.EMFILE, func() error { return p.berth.setPidsMax(p.berth.pidsMax - p.brokerThreads.allowed + count) }) == nil {
 		p.brokerThreads.allowed = count
 	}
 }

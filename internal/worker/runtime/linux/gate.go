@@ -95,7 +95,7 @@ func (g *gate) enter() pass {
 }
 
 func (g *gate) leave(p pass) {
-	if g.shared.expiries[p.number].CompareAndSwap(p.expiryNs, 0) {
+	if p != (pass{}) && g.shared.expiries[p.number].CompareAndSwap(p.expiryNs, 0) {
 		g.shared.returns.Add(1)
 		if g.shared.waiting.Load() > clockNs(unix.CLOCK_MONOTONIC) {
 			g.futex(futexWake, 1, nil)

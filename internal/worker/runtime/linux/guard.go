@@ -89,6 +89,9 @@ func (w *watched) look(ctx context.Context) bool {
 	if w.kernelMemory.Kills() > 0 { // each of its other processes could take a little more before it was killed too
 		w.killForMemory(errors.New("it holds too much of the kernel's own memory"))
 	}
+	if all, err := w.berth.cgroups.cpuUsed(); err == nil && all-w.usageBefore.cpu < countAfter { // which is cheaper than listing its processes
+		return false
+	}
 	pids, used := w.berth.cgroups.processes()
 	if w.isDue(used) {
 		began := time.Now()

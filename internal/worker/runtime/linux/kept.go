@@ -95,7 +95,7 @@ var errInitLeft = errors.New("the init that had stayed has gone")
 func (p *process) takeKeptInit(watch *startWatch) *keptInit {
 	kept := p.berth.kept
 	p.berth.kept = nil
-	if !watch.initLeft && (kept.suits(p.initKey) || kept.suits(initKey{root: p.initKey.root})) {
+	if !watch.initLeft && kept.mayServe(p.initKey) {
 		return kept
 	}
 	p.enclosure.dismiss(kept)
@@ -130,6 +130,29 @@ func (p *process) awaitNext(q *request) (started frame, err error) {
 }
 
 func (k *keptInit) suits(key initKey) bool { return k != nil && k.key == key && k.usesLeft > 0 }
+
+func (k *keptInit) mayServe(key initKey) bool {
+	return k.suits(key) || k.suits(initKey{root: key.root})
+}
+
+// threadsIn is how many of an init's count against its cgroups' limit: see spawn, in helper/src/confine.c.
+func (k *keptInit) threadsIn(c *cgroups) int64 {
+	if k == nil || c.v2 {
+		return 0
+	}
+	return 1
+}
+
+func (p *berthPool) hasInitFor(key initKey) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, free := range p.free {
+		if slices.ContainsFunc(free, func(b *berth) bool { return b.kept.mayServe(key) }) {
+			return true
+		}
+	}
+	return false
+}
 
 // dismiss ends an init, if there is one, and pools its network namespace.
 func (e *enclosure) dismiss(kept *keptInit) {

@@ -145,10 +145,13 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 		return err
 	}
 	p.standing.delays = p.delays()
-	pass := e.gate.enter()
 	p.maxProcesses = e.maxProcesses(spec)
 	if e.mayKeepInit(spec, root, p.container) {
 		p.initKey = initKey{root, spec.Run}
+	}
+	var pass pass
+	if !e.berths.hasInitFor(p.initKey) { // or else it will take few of the host's locks
+		pass = e.gate.enter()
 	}
 	p.berth, err = e.berths.take(limitsOf(spec, p.maxProcesses), p.initKey)
 	if err == nil {
@@ -226,6 +229,9 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 		err = p.describeNamespaces(q, spec, uid, network.Sockets)
 	}
 	e.noteDrawn()
+	if err == nil {
+		err = p.berth.setPidsMax(p.maxProcesses + kept.threadsIn(p.berth.cgroups))
+	}
 	if err == nil {
 		err = p.describeSandbox(q, spec)
 	}

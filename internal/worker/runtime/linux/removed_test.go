@@ -3,6 +3,7 @@ package linux_test
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,10 +24,13 @@ func TestSlotsWhoseCgroupsTheHostRemovesLoseNoSandbox(t *testing.T) {
 			slots, _ := filepath.Glob(dir + "/[0-9]")
 			require.NotEmpty(t, slots)
 			for _, slot := range slots {
-				require.NoError(t, os.Remove(slot))
+				if err := os.Remove(slot); err != nil {
+					require.ErrorIs(t, err, syscall.EBUSY, "an init has stayed there")
+				}
 			}
 			spec := runtimetest.Command("true")
 			spec.MemoryMib = memoryMiB
+			spec.WritableRoot = memoryMiB > 64 // after which no init stays
 			runtimetest.RequireEnding(t, h.Run(spec), apiv1.Reason_completed, 0)
 		}
 	}

@@ -35,7 +35,7 @@ bool has_live_children(void) {
 
 static void *run_reaper(void *argument) {
     struct children *children = argument;
-    for (;;) {
+    while (!children->reaper_must_end) {
         sem_wait(&children->news);
         for (pid_t pid; (pid = find_exited(children, P_ALL, 0)) > 0;)
             waitpid(pid, NULL, WNOHANG | __WALL);
@@ -50,6 +50,13 @@ void reap_in_background(struct children *children) {
         children->has_reaper = run_parked(REAPER, run_reaper, children) || try_thread(&(pthread_t){0}, run_reaper, children);
     }
     sem_post(&children->news);
+}
+
+void stop_reaper(struct children *children) {
+    if (!children->has_reaper) return;
+    children->reaper_must_end = true;
+    sem_post(&children->news);
+    await_parked(REAPER);
 }
 
 bool await_child(int wait_ms) {

@@ -163,6 +163,7 @@ pid_t park_thread(enum parked_thread);
 // These return false, and do nothing, in a process that has no such thread.
 bool run_parked(enum parked_thread, void *(*run)(void *), void *argument);
 bool await_parked(enum parked_thread);
+void end_parked(enum parked_thread); // once it has returned from what it was given
 
 // ---- seccomp.c ----
 
@@ -332,12 +333,14 @@ struct children {
     _Atomic int exit_code;
     _Atomic long largest_kib; // of those that have been seen to exit
     bool has_reaper;
+    _Atomic bool reaper_must_end;
     sem_t news;
 };
 bool first_child_has_exited(struct children *);
 bool has_live_children(void);
 bool await_child(int wait_ms); // false if none has ended within the time
 void reap_in_background(struct children *);
+void stop_reaper(struct children *);
 bool await_no_live_children(int64_t until_us, int stop); // true if none is, or stop is readable, by that time
 // What the kernel has counted for the first child and those that have been reaped.
 struct usage { int64_t cpu_us, peak_kib; } children_usage(struct children *);

@@ -197,6 +197,7 @@ static bool run_sandbox(struct request *request, const int locks[2]) {
     int clerks_status = 0;
     if (clerk && !program.children.has_reaper) waitpid(clerk, &clerks_status, 0);
     while (waitpid(-1, NULL, __WALL) > 0) continue;
+    stop_reaper(&program.children);
     if (!sandbox.may_stay || clerks_status || program.children.has_reaper || worker_has_hung_up() ||
         request->size + kept[0].iov_len + kept[1].iov_len > MAX_BYTES_TO_STAY)
         return false;
@@ -244,6 +245,7 @@ void run_init(void) {
         if (!might_stay || !network_is_clean || !clear_for_next() || !stay(&request, locks)) break;
         budget_bytes = take_number(&request);
     }
+    end_parked(REAPER); // which is in the sandbox's cgroups, and so must not be the one to take our mounts apart
     send_parts(FRAME_GONE, 0, NULL, 0, network_is_clean ? network : -1);
     _exit(0);
 }

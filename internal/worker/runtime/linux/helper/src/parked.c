@@ -5,6 +5,7 @@
 static struct parked {
     sem_t begin, done;
     void *(*run)(void *), *argument;
+    pthread_t handle;
     pid_t id;
 } threads[PARKED_THREADS];
 
@@ -17,15 +18,15 @@ static void *serve(void *argument) {
     for (self->id = gettid();; self->run(self->argument)) {
         sem_post(&self->done);
         await(&self->begin);
+        if (!self->run) return NULL;
     }
-    return NULL;
 }
 
 pid_t park_thread(enum parked_thread which) {
     struct parked *thread = &threads[which];
     sem_init(&thread->begin, 0, 0);
     sem_init(&thread->done, 0, 0);
-    start_thread(serve, thread);
+    thread->handle = start_thread(serve, thread);
     await(&thread->done);
     return thread->id;
 }
@@ -45,4 +46,8 @@ bool await_parked(enum parked_thread which) {
     if (!is_parked(which)) return false;
     await(&threads[which].done);
     return true;
+}
+
+void end_parked(enum parked_thread which) {
+    if (run_parked(which, NULL, NULL)) pthread_join(threads[which].handle, NULL);
 }
