@@ -64,6 +64,8 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [scratch-disks.md](scratch-disks.md) | A container writes to a sparse ext4 file, which is used again if it is clean |
 | [restarting-a-full-host.md](restarting-a-full-host.md) | A restarted worker keeps its cgroups, once they are empty |
 | [starved-host.md](starved-host.md) | A host that is short of CPU refuses, keeps its leases and starts what it has accepted |
+| [freezing.md](freezing.md) | One sandbox is frozen by cgroup v2, even under v1, so that kills need no thaw |
+| [snapshots.md](snapshots.md) | Most bytes are copied after the thaw, and no ledger keeps snapshots |
 | [frozen-hosts.md](frozen-hosts.md) | How a freeze, a signal or a bad disk of the host is kept out of a program's verdict |
 
 ## Clients and tools

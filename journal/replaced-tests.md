@@ -715,3 +715,4 @@ A damaged copy used to lose its reader. Now the read is mended, so these tests i
 | `TestBadImagesGetClearErrorsAndHarmNothing` | It counts images' records and not chunks, since a bad image's sound layers are stored until a sweep. The tampered layer is no longer in another image too, which would supply it. |
 | `library`: the sweep, the busy store, the slow registry | Rewritten for the new objects. `names` no longer checks that a tag and its digest have one cell. |
 | `test/independent/PROMISES.md` I2, I7 | Reworded. Neither has a rule. |
+| `test_what_is_not_served_says_so` | E2B's `create_snapshot` is now served, so the test asks for a named snapshot, which is not. | Not yet judged. |

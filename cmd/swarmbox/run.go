@@ -131,6 +131,7 @@ and some of its output is missing. Ctrl-C kills the sandbox.`,
 	flags.Uint32Var(&r.request.DiskMib, "disk-mib", 0, "the quota for what is written to the image (default 4096)")
 	flags.Uint32Var(&r.request.DiskRequestMib, "disk-request-mib", 0, "the disk that is reserved for it (default: --disk-mib)")
 	flags.StringSliceVar(&r.request.AllowNetwork, "allow-network", nil, "let it connect to HOST:PORT, if the operator permits (repeatable)")
+	flags.BoolVar(&r.request.SnapshotAtExit, "snapshot", false, "make an image of its files when it ends, and print that name on standard error")
 	flags.StringVar(&r.request.Root, "root", "", "a root filesystem that workers were given (default: the host's /usr)")
 	flags.BoolVar(&r.request.WritableRoot, "writable-root", false, "put a private writable layer on the root")
 	return passExitCode(withSession(withJSON(cmd), r.run))
@@ -182,6 +183,9 @@ func (r *runFlags) run(ctx context.Context, s session, command []string) error {
 	}
 	if err := errors.Join(s.show.Result(result), console.SaveFiles(r.outputDir, result.Files)); err != nil {
 		return err
+	}
+	if result.Snapshot != nil {
+		s.show.Note("its files are in %s", *result.Snapshot)
 	}
 	return exitError{code: int(result.ExitCode)}
 }

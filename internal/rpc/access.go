@@ -42,6 +42,10 @@ var callers = map[string][]credentials.Role{
 	nodev1.Worker_Drain_FullMethodName:          {scheduler},
 	nodev1.Worker_ReadLayer_FullMethodName:      {worker},
 
+	nodev1.Worker_CreateSnapshot_FullMethodName:  {scheduler},
+	nodev1.Worker_FindSnapshot_FullMethodName:    {scheduler},
+	nodev1.Collector_FindSnapshot_FullMethodName: {scheduler},
+
 	nodev1.Witness_Relay_FullMethodName: {worker, scheduler},
 	nodev1.Witness_Claim_FullMethodName: {worker},
 	nodev1.Witness_Copy_FullMethodName:  {worker},

@@ -78,6 +78,9 @@ func IsTooHighAnID(text string) bool {
 // normalizeImage is the part of Normalize for the fields that go with an image.
 func normalizeImage(spec *Spec) error {
 	spec.PinnedImage = nil
+	if err := checkSnapshotAtExit(spec); err != nil {
+		return err
+	}
 	if spec.Image == "" {
 		if spec.RegistryAuth != nil || spec.User != "" || spec.DiskMib != 0 || spec.WholeImage {
 			return BadRequest("whole_image, registry_auth, user and disk_mib need an image")

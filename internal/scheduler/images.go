@@ -28,6 +28,9 @@ func (s *Scheduler) PrepareImage(ctx context.Context, req *apiv1.PrepareImageReq
 	if err := sandbox.CheckImage(req.Image, req.RegistryAuth); err != nil {
 		return nil, err
 	}
+	if sandbox.IsSnapshot(req.Image) {
+		return s.prepareSnapshot(ctx, req)
+	}
 	return s.images.Prepare(ctx, req)
 }
 
@@ -45,10 +48,11 @@ func (s *Scheduler) RemoveImage(ctx context.Context, req *apiv1.RemoveImageReque
 // pinImages blocks the creates whose images cannot be had now. Their keys are still looked up, so that a
 // retry finds its sandbox whatever has become of the image.
 func (s *Scheduler) pinImages(ctx context.Context, creates []*dispatch.Create) {
+	defer s.pinSnapshots(ctx, creates)()
 	var named []*dispatch.Create
 	var specs []*sandbox.Spec
 	for _, c := range creates {
-		if c.Spec.Image != "" {
+		if c.Spec.Image != "" && !sandbox.IsSnapshot(c.Spec.Image) {
 			named, specs = append(named, c), append(specs, c.Spec)
 		}
 	}

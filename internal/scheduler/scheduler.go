@@ -63,6 +63,7 @@ type Scheduler struct {
 	claimant  *claim.Claimant
 	feed      *feed.Reader
 	images    *names.Cache
+	snapshots snapshotCache
 	execPeers *rpc.Peers
 	placer    *placer
 	// watchErrors has, by cell, why its digests last stopped.

@@ -16,6 +16,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/topology"
 	"github.com/swarmbox/swarmbox/internal/worker/lease"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/snapshots"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -45,6 +46,7 @@ type incarnation struct {
 	boxes      map[uint64]*box
 	lost       map[uint64]bool // the sandboxes that its host has lost
 	kills      kills
+	snapshots  *snapshots.Table
 	published  atomic.Uint64 // the number of its latest publish
 	heardClock atomic.Int64  // the latest answer to listen
 	steadyMs   int64         // the latest time that an acknowledgement gave
@@ -75,6 +77,7 @@ func (w *worker) live(ctx context.Context) error {
 		incCtx, end := context.WithCancel(ctx)
 		inc := &incarnation{number: previous, ctx: incCtx, lease: lease.New(w.cfg.Name, joined), boxes: map[uint64]*box{}, lost: map[uint64]bool{}, kills: newKills()}
 		inc.life = joined.Panel.GetLife()
+		inc.snapshots = w.newSnapshots(incCtx, joined)
 		go w.reportLosses(inc)
 		err = w.keepLease(inc)
 		publishes := inc.lease.Describe(time.Now())
@@ -357,6 +360,7 @@ func (w *worker) fence(inc *incarnation) error {
 	if inc.enclosure == nil {
 		return nil
 	}
+	defer inc.snapshots.Wait()
 	return inc.enclosure.Close()
 }
 

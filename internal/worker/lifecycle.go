@@ -14,6 +14,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/execs"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/snapshots"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -32,7 +33,8 @@ type box struct {
 	tag          []byte
 	cpuMillis    uint32
 	memoryMiB    uint32
-	image        *nodev1.Image // nil if it has none
+	image        *nodev1.Image     // nil if it has none
+	snapshots    *snapshots.Source // likewise
 	releaseImage func()
 	releaseDisk  func()
 	ticket       *admission.Ticket
@@ -54,6 +56,7 @@ func newBox(spec *sandbox.Spec) *box {
 		cpuMillis: spec.CpuMillis, memoryMiB: spec.MemoryMib, spec: spec, image: sandbox.PinnedImage(spec),
 	}
 	if b.image != nil {
+		b.snapshots = snapshots.NewSource(spec, b.image)
 		sandbox.ApplyImage(spec, b.image.Config)
 	}
 	return b
@@ -153,11 +156,15 @@ func (w *worker) start(inc *incarnation, b *box) {
 	var process runtime.Process
 	var err error
 	if !killed {
-		process, err = inc.enclosure.Start(ctx, b.id, spec, func(result *apiv1.Result) { w.finish(inc, b, result) }, vacate)
+		process, err = inc.enclosure.Start(ctx, b.id, spec, func(result *apiv1.Result) { w.finish(inc, b, result) }, func() {
+			inc.snapshots.TakeAtExit(b.snapshots) // it keeps its room until then
+			vacate()
+		})
 	}
 	if process == nil {
 		vacate()
 	}
+	b.snapshots.Started(process)
 
 	w.mu.Lock()
 	w.desk.Started(time.Now(), b.ticket)
@@ -217,6 +224,7 @@ func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 	}
 	result.Id, result.Run, result.Key, result.Labels, result.Tag = b.id.String(), b.run, b.rawKey, b.labels, b.tag
 	result.AcceptedUs, result.ImageDigest = b.ticket.WonAt.UnixMicro(), b.image.GetDigest()
+	result.Snapshot = inc.snapshots.Promise(b.id, b.snapshots, result)
 	encoded := segment.Encode(result)
 
 	exitsMetric.WithLabelValues(result.Reason.String()).Inc()

@@ -310,13 +310,9 @@ func (c *Cache) ask(req *nodev1.PrepareImageRequest, timeout time.Duration) answ
 		}
 		others := slices.DeleteFunc(slices.Clone(c.fleet.Collectors(cell)), func(other string) bool { return other == address })
 		resp.Image.Cell, resp.Image.Collectors = cell, append([]string{address}, others...)
-		forWorkers := resp.Image.CloneVT()
-		forWorkers.HighNames = nil
-		pinned, _ := forWorkers.MarshalVT() // it has just been decoded
-		return answer{
-			status: &apiv1.Image{Ready: true, Digest: resp.Image.Digest, Config: resp.Image.Config},
-			image:  resp.Image, pinned: pinned, goodUntil: asked.Add(time.Duration(resp.GoodForMs) * time.Millisecond),
-		}
+		found := answerWith(resp.Image)
+		found.goodUntil = asked.Add(time.Duration(resp.GoodForMs) * time.Millisecond)
+		return found
 	}
 	return answer{err: sandbox.Unavailable("image %s cannot be prepared now: %s", req.Image, why)}
 }

@@ -33,27 +33,29 @@ const (
 	kindStall
 	kindVisit
 	kindExec
+	kindSnapshot
 )
 
 var blanks = [...]func() Record{
-	kindCreate:  func() Record { return new(Create) },
-	kindRead:    func() Record { return new(Read) },
-	kindKill:    func() Record { return new(Kill) },
-	kindResult:  func() Record { return new(Result) },
-	kindLoss:    func() Record { return new(Loss) },
-	kindProc:    func() Record { return new(Proc) },
-	kindBinding: func() Record { return new(Binding) },
-	kindHold:    func() Record { return new(Hold) },
-	kindSpan:    func() Record { return new(Span) },
-	kindMeta:    func() Record { return new(Meta) },
-	kindNode:    func() Record { return new(Node) },
-	kindFault:   func() Record { return new(Fault) },
-	kindSource:  func() Record { return new(Source) },
-	kindWatch:   func() Record { return new(Watch) },
-	kindGap:     func() Record { return new(Gap) },
-	kindStall:   func() Record { return new(Stall) },
-	kindExec:    func() Record { return new(Exec) },
-	kindVisit:   func() Record { return new(Visit) },
+	kindCreate:   func() Record { return new(Create) },
+	kindRead:     func() Record { return new(Read) },
+	kindKill:     func() Record { return new(Kill) },
+	kindResult:   func() Record { return new(Result) },
+	kindLoss:     func() Record { return new(Loss) },
+	kindProc:     func() Record { return new(Proc) },
+	kindBinding:  func() Record { return new(Binding) },
+	kindHold:     func() Record { return new(Hold) },
+	kindSpan:     func() Record { return new(Span) },
+	kindMeta:     func() Record { return new(Meta) },
+	kindNode:     func() Record { return new(Node) },
+	kindFault:    func() Record { return new(Fault) },
+	kindSource:   func() Record { return new(Source) },
+	kindWatch:    func() Record { return new(Watch) },
+	kindGap:      func() Record { return new(Gap) },
+	kindStall:    func() Record { return new(Stall) },
+	kindExec:     func() Record { return new(Exec) },
+	kindSnapshot: func() Record { return new(Snapshot) },
+	kindVisit:    func() Record { return new(Visit) },
 }
 
 func (*Create) kind() kind  { return kindCreate }

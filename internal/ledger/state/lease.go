@@ -154,7 +154,10 @@ func (s *State) addIncarnation(inc *incarnation) {
 func (s *State) Joined(req *nodev1.JoinRequest) *nodev1.JoinResponse {
 	for _, inc := range slices.Backward(s.live) {
 		if inc.JoinNonce == req.Nonce && !inc.Retired && inc.Worker.Name == req.Worker.GetName() {
-			return &nodev1.JoinResponse{Incarnation: inc.number(), Cancels: inc.Last.Cancels, Panel: s.head.Panel, FirstSeq: s.firstSeq(inc), CellId: s.CellID()}
+			return &nodev1.JoinResponse{
+				Incarnation: inc.number(), Cancels: inc.Last.Cancels, Panel: s.head.Panel, FirstSeq: s.firstSeq(inc), CellId: s.CellID(),
+				ResultRetentionMs: s.ResultRetention().Milliseconds(),
+			}
 		}
 	}
 	return nil

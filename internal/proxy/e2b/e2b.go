@@ -57,6 +57,9 @@ func Routes(config Config) map[string]http.Handler {
 		"POST /sandboxes/{id}/connect":    rest(s.connect),
 		"POST /v2/sandboxes/{id}/connect": rest(s.connect),
 
+		"POST /sandboxes/{id}/snapshots": rest(s.snapshot),
+		"POST /sandboxes/{id}/fork":      rest(s.fork),
+
 		"GET /health": daemon(s.health),
 		"GET /files":  daemon(s.download),
 		"POST /files": daemon(s.upload),

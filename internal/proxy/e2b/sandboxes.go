@@ -119,23 +119,31 @@ func (s server) create(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	box, err := s.client.Create(r.Context(), spec)
+	started, err := s.launch(r.Context(), spec)
+	if err == nil {
+		writeJSON(w, http.StatusCreated, started)
+	}
+	return err
+}
+
+func (s server) launch(ctx context.Context, spec *apiv1.CreateRequest) (*info, error) {
+	box, err := s.client.Create(ctx, spec)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// E2B's users expect to find a new sandbox in a list, which only has those that have been published.
 	unpublished := func() bool {
 		return box.State == apiv1.State_accepted || box.State == apiv1.State_running && box.Stale && box.Run == ""
 	}
-	for pause := firstStatusPause; unpublished() && pause <= lastStatusPause && ctxtime.Sleep(r.Context(), pause); pause *= 2 {
-		later, _ := s.client.Get(r.Context(), box.Id)
+	for pause := firstStatusPause; unpublished() && pause <= lastStatusPause && ctxtime.Sleep(ctx, pause); pause *= 2 {
+		later, _ := s.client.Get(ctx, box.Id)
 		box = cmp.Or(later, box)
 	}
 	if box.Reason == apiv1.Reason_failed_to_start {
-		return sandbox.BadRequest("sandbox %s could not start: its result says why", box.Id)
+		return nil, sandbox.BadRequest("sandbox %s could not start: its result says why", box.Id)
 	}
 	box.Labels = spec.Labels
-	return s.describe(w, r, http.StatusCreated, box)
+	return s.describe(ctx, box)
 }
 
 func (s server) get(w http.ResponseWriter, r *http.Request) error {
@@ -143,18 +151,21 @@ func (s server) get(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return s.blame(r.Context(), r.PathValue("id"), err)
 	}
-	return s.describe(w, r, http.StatusOK, box)
+	described, err := s.describe(r.Context(), box)
+	if err == nil {
+		writeJSON(w, http.StatusOK, described)
+	}
+	return err
 }
 
-func (s server) describe(w http.ResponseWriter, r *http.Request, status int, box *apiv1.Sandbox) error {
-	details, err := s.inspect(r.Context(), box.Id)
+func (s server) describe(ctx context.Context, box *apiv1.Sandbox) (*info, error) {
+	details, err := s.inspect(ctx, box.Id)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	described := newInfo(box, details)
 	described.AccessToken = s.tokens.of(box.Id)
-	writeJSON(w, status, described)
-	return nil
+	return &described, nil
 }
 
 // connect makes a sandbox last for at least the request's timeout.

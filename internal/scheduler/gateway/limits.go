@@ -96,6 +96,8 @@ var limits = map[string]limit{
 	"WriteStdin":     {route: "POST /v1/sandboxes/{id}/exec/stdin", bytes: 2 * sandbox.MaxStdinWriteBytes, long: true},
 	"AbandonCall":    {route: "POST /v1/sandboxes/{id}/abandon", long: true},
 	"WriteFile":      {route: "PUT /v1/sandboxes/{id}/file", bytes: maxBodyBytes},
+	"CreateSnapshot": {route: "POST /v1/sandboxes/{id}/snapshots", long: true},
+	"GetSnapshot":    {route: "GET /v1/snapshots/{image}", long: true},
 	"PrepareImage":   {route: "POST /v1/images:prepare", long: true},
 	"ListImages":     {route: "GET /v1/images", long: true},
 	"RemoveImage":    {route: "POST /v1/images:remove", long: true},

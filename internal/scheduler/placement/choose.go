@@ -61,6 +61,9 @@ func (s *Search) Avoid(o *Offer) {
 func (s *Search) next(now time.Time, specs []*sandbox.Spec) *Offer {
 	s.view.mu.Lock()
 	defer s.view.mu.Unlock()
+	if offer := s.offerToParent(now, specs); offer != nil {
+		return offer
+	}
 	if specs[0].Image != "" {
 		return s.nextOnArc(now, specs)
 	}

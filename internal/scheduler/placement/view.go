@@ -197,11 +197,10 @@ func (v *View) Owner(id sandbox.ID) (name, address string) {
 	c := v.cells[id.Cell]
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	i, found := slices.BinarySearchFunc(c.workers, id.Incarnation, func(w *worker, n uint32) int { return int(w.incarnation) - int(n) })
-	if !found {
-		return "", ""
+	if w := c.owner(id); w != nil {
+		return w.name, w.address
 	}
-	return c.workers[i].name, c.workers[i].address
+	return "", ""
 }
 
 // Describe returns what the view has of one cell, and of its workers if they are wanted.

@@ -5,6 +5,7 @@ package runtime
 import (
 	"context"
 	"errors"
+	"os"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/images/server"
@@ -111,10 +112,18 @@ type Process interface {
 	// a copy of the file.
 	ReadFile(ctx context.Context, req *apiv1.ReadFileRequest, emit func(*nodev1.FilePiece) error) error
 	WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) error
+	// ReadFiles is for a sandbox that has an image. It calls read while the sandbox is frozen, and again if anything ran meanwhile.
+	// That time counts in frozen_s, and against no timeout.
+	ReadFiles(ctx context.Context, read FilesReader) error
+	// ReadLastFiles must be called once after gone, if the spec asked for a snapshot at exit.
+	ReadLastFiles(ctx context.Context, read FilesReader) error
 	// Dial connects to a port on the sandbox's loopback. The connection outlives ctx. It outlives the sandbox's own end
 	// for as long as its last bytes are being read, and breaks at once if the sandbox is lost.
 	Dial(ctx context.Context, port uint16) (tunnel.End, error)
 }
+
+// A FilesReader reads the upper directory of a sandbox's overlay, which has all that it has changed in its image.
+type FilesReader func(ctx context.Context, upper *os.File) error
 
 // A Command is one that Exec has started.
 type Command interface {

@@ -226,6 +226,61 @@ func (Error_Code) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_api_proto_rawDescGZIP(), []int{1, 0}
 }
 
+type Snapshot_State int32
+
+const (
+	Snapshot_state_unspecified Snapshot_State = 0
+	// Only its worker has it. Sandboxes can already be created in it.
+	Snapshot_pending Snapshot_State = 1
+	// It outlives its worker.
+	Snapshot_stored Snapshot_State = 2
+	// Its worker was lost first, or could not take it.
+	Snapshot_lost Snapshot_State = 3
+)
+
+// Enum value maps for Snapshot_State.
+var (
+	Snapshot_State_name = map[int32]string{
+		0: "state_unspecified",
+		1: "pending",
+		2: "stored",
+		3: "lost",
+	}
+	Snapshot_State_value = map[string]int32{
+		"state_unspecified": 0,
+		"pending":           1,
+		"stored":            2,
+		"lost":              3,
+	}
+)
+
+func (x Snapshot_State) Enum() *Snapshot_State {
+	p := new(Snapshot_State)
+	*p = x
+	return p
+}
+
+func (x Snapshot_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Snapshot_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_api_proto_enumTypes[3].Descriptor()
+}
+
+func (Snapshot_State) Type() protoreflect.EnumType {
+	return &file_api_v1_api_proto_enumTypes[3]
+}
+
+func (x Snapshot_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Snapshot_State.Descriptor instead.
+func (Snapshot_State) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{14, 0}
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -478,6 +533,10 @@ type CreateRequest struct {
 	User string `protobuf:"bytes,32,opt,name=user,proto3" json:"user,omitempty"`
 	// The quota for what is written to an image's filesystem. Default 4096, at most 65536. It needs an image.
 	DiskMib uint32 `protobuf:"varint,33,opt,name=disk_mib,json=diskMib,proto3" json:"disk_mib,omitempty"`
+	// Take a snapshot of its files once it has exited, for whatever reason. The result names it. It needs an image.
+	SnapshotAtExit bool `protobuf:"varint,580,opt,name=snapshot_at_exit,json=snapshotAtExit,proto3" json:"snapshot_at_exit,omitempty"`
+	// As keep_s in CreateSnapshotRequest. It needs snapshot_at_exit.
+	SnapshotKeepS float64 `protobuf:"fixed64,581,opt,name=snapshot_keep_s,json=snapshotKeepS,proto3" json:"snapshot_keep_s,omitempty"`
 	// Set by the scheduler for the worker, in place of anything that a client sends: a swarmbox.node.v1.Image.
 	PinnedImage []byte `protobuf:"bytes,34,opt,name=pinned_image,json=pinnedImage,proto3" json:"pinned_image,omitempty"`
 	// Start only once the worker has all of the image, so that no read waits for the network. It needs an image.
@@ -670,6 +729,20 @@ func (x *CreateRequest) GetUser() string {
 func (x *CreateRequest) GetDiskMib() uint32 {
 	if x != nil {
 		return x.DiskMib
+	}
+	return 0
+}
+
+func (x *CreateRequest) GetSnapshotAtExit() bool {
+	if x != nil {
+		return x.SnapshotAtExit
+	}
+	return false
+}
+
+func (x *CreateRequest) GetSnapshotKeepS() float64 {
+	if x != nil {
+		return x.SnapshotKeepS
 	}
 	return 0
 }
@@ -1246,6 +1319,220 @@ func (x *ImageConfig) GetEntrypointWords() uint32 {
 	return 0
 }
 
+type CreateSnapshotRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Names the snapshot within its sandbox. Without one the scheduler makes one up, so a retry is a new snapshot.
+	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// How long to keep it, at most 10 years. Default: as long as its run's results. A retry cannot change it.
+	KeepS         float64 `protobuf:"fixed64,3,opt,name=keep_s,json=keepS,proto3" json:"keep_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateSnapshotRequest) Reset() {
+	*x = CreateSnapshotRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateSnapshotRequest) ProtoMessage() {}
+
+func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CreateSnapshotRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CreateSnapshotRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *CreateSnapshotRequest) GetKeepS() float64 {
+	if x != nil {
+		return x.KeepS
+	}
+	return 0
+}
+
+type GetSnapshotRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Image string                 `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
+	// How long to wait while it is pending, at most 60.
+	WaitS         float64 `protobuf:"fixed64,2,opt,name=wait_s,json=waitS,proto3" json:"wait_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSnapshotRequest) Reset() {
+	*x = GetSnapshotRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSnapshotRequest) ProtoMessage() {}
+
+func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetSnapshotRequest) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
+func (x *GetSnapshotRequest) GetWaitS() float64 {
+	if x != nil {
+		return x.WaitS
+	}
+	return 0
+}
+
+type Snapshot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What a create names as its image.
+	Image string         `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
+	State Snapshot_State `protobuf:"varint,2,opt,name=state,proto3,enum=swarmbox.v1.Snapshot_State" json:"state,omitempty"`
+	// The sandbox whose files it has.
+	Sandbox string `protobuf:"bytes,3,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	// As the results of sandboxes in it give it. It is empty until the files have been read.
+	Digest string `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// By its worker's clock, in microseconds since 1970. It is 0 until the files have been read.
+	ExpiresUs int64 `protobuf:"varint,5,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	// If it is lost, what a create in it gets.
+	Error *Error `protobuf:"bytes,6,opt,name=error,proto3,oneof" json:"error,omitempty"`
+	// From CreateSnapshot, while its sandbox lives: a create of an idle sandbox in the snapshot, which has that sandbox's run, limits,
+	// environment, user, labels and network. It has no key.
+	Fork          *CreateRequest `protobuf:"bytes,7,opt,name=fork,proto3,oneof" json:"fork,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Snapshot) Reset() {
+	*x = Snapshot{}
+	mi := &file_api_v1_api_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Snapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Snapshot) ProtoMessage() {}
+
+func (x *Snapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
+func (*Snapshot) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Snapshot) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
+func (x *Snapshot) GetState() Snapshot_State {
+	if x != nil {
+		return x.State
+	}
+	return Snapshot_state_unspecified
+}
+
+func (x *Snapshot) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
+
+func (x *Snapshot) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *Snapshot) GetExpiresUs() int64 {
+	if x != nil {
+		return x.ExpiresUs
+	}
+	return 0
+}
+
+func (x *Snapshot) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *Snapshot) GetFork() *CreateRequest {
+	if x != nil {
+		return x.Fork
+	}
+	return nil
+}
+
 type Sandbox struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1269,7 +1556,7 @@ type Sandbox struct {
 
 func (x *Sandbox) Reset() {
 	*x = Sandbox{}
-	mi := &file_api_v1_api_proto_msgTypes[12]
+	mi := &file_api_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1568,7 @@ func (x *Sandbox) String() string {
 func (*Sandbox) ProtoMessage() {}
 
 func (x *Sandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[12]
+	mi := &file_api_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1581,7 @@ func (x *Sandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sandbox.ProtoReflect.Descriptor instead.
 func (*Sandbox) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Sandbox) GetId() string {
@@ -1381,7 +1668,7 @@ type CreateBatchRequest struct {
 
 func (x *CreateBatchRequest) Reset() {
 	*x = CreateBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[13]
+	mi := &file_api_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1680,7 @@ func (x *CreateBatchRequest) String() string {
 func (*CreateBatchRequest) ProtoMessage() {}
 
 func (x *CreateBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[13]
+	mi := &file_api_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1693,7 @@ func (x *CreateBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBatchRequest.ProtoReflect.Descriptor instead.
 func (*CreateBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreateBatchRequest) GetRequests() []*CreateRequest {
@@ -1443,7 +1730,7 @@ type Date struct {
 
 func (x *Date) Reset() {
 	*x = Date{}
-	mi := &file_api_v1_api_proto_msgTypes[14]
+	mi := &file_api_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1742,7 @@ func (x *Date) String() string {
 func (*Date) ProtoMessage() {}
 
 func (x *Date) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[14]
+	mi := &file_api_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1755,7 @@ func (x *Date) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Date.ProtoReflect.Descriptor instead.
 func (*Date) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Date) GetSentUs() int64 {
@@ -1498,7 +1785,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_v1_api_proto_msgTypes[15]
+	mi := &file_api_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1797,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[15]
+	mi := &file_api_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1810,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Answer) GetSandbox() *Sandbox {
@@ -1567,7 +1854,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_api_v1_api_proto_msgTypes[16]
+	mi := &file_api_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1866,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[16]
+	mi := &file_api_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1879,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Answers) GetAnswers() []*Answer {
@@ -1641,7 +1928,7 @@ type SomeAnswers struct {
 
 func (x *SomeAnswers) Reset() {
 	*x = SomeAnswers{}
-	mi := &file_api_v1_api_proto_msgTypes[17]
+	mi := &file_api_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1940,7 @@ func (x *SomeAnswers) String() string {
 func (*SomeAnswers) ProtoMessage() {}
 
 func (x *SomeAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[17]
+	mi := &file_api_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1953,7 @@ func (x *SomeAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeAnswers.ProtoReflect.Descriptor instead.
 func (*SomeAnswers) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SomeAnswers) GetIndexes() []uint32 {
@@ -1692,7 +1979,7 @@ type SandboxRequest struct {
 
 func (x *SandboxRequest) Reset() {
 	*x = SandboxRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[18]
+	mi := &file_api_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1991,7 @@ func (x *SandboxRequest) String() string {
 func (*SandboxRequest) ProtoMessage() {}
 
 func (x *SandboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[18]
+	mi := &file_api_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +2004,7 @@ func (x *SandboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SandboxRequest.ProtoReflect.Descriptor instead.
 func (*SandboxRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SandboxRequest) GetId() string {
@@ -1741,7 +2028,7 @@ type GetBatchRequest struct {
 
 func (x *GetBatchRequest) Reset() {
 	*x = GetBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[19]
+	mi := &file_api_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +2040,7 @@ func (x *GetBatchRequest) String() string {
 func (*GetBatchRequest) ProtoMessage() {}
 
 func (x *GetBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[19]
+	mi := &file_api_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +2053,7 @@ func (x *GetBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatchRequest.ProtoReflect.Descriptor instead.
 func (*GetBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetBatchRequest) GetIds() []string {
@@ -1801,7 +2088,7 @@ type WaitRequest struct {
 
 func (x *WaitRequest) Reset() {
 	*x = WaitRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[20]
+	mi := &file_api_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +2100,7 @@ func (x *WaitRequest) String() string {
 func (*WaitRequest) ProtoMessage() {}
 
 func (x *WaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[20]
+	mi := &file_api_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +2113,7 @@ func (x *WaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
 func (*WaitRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WaitRequest) GetId() string {
@@ -1866,15 +2153,17 @@ type Result struct {
 	UnreadFiles []*UnreadFile `protobuf:"bytes,21,rep,name=unread_files,json=unreadFiles,proto3" json:"unread_files,omitempty"`
 	Tag         []byte        `protobuf:"bytes,20,opt,name=tag,proto3" json:"tag,omitempty"`
 	// The digest of the image that it ran in, if any.
-	ImageDigest   string `protobuf:"bytes,30,opt,name=image_digest,json=imageDigest,proto3" json:"image_digest,omitempty"`
-	Usage         *Usage `protobuf:"bytes,14,opt,name=usage,proto3" json:"usage,omitempty"`
+	ImageDigest string `protobuf:"bytes,30,opt,name=image_digest,json=imageDigest,proto3" json:"image_digest,omitempty"`
+	// The image that has its last files, if it had snapshot_at_exit and its program was started.
+	Snapshot      *string `protobuf:"bytes,580,opt,name=snapshot,proto3,oneof" json:"snapshot,omitempty"`
+	Usage         *Usage  `protobuf:"bytes,14,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_v1_api_proto_msgTypes[21]
+	mi := &file_api_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2175,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[21]
+	mi := &file_api_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2188,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Result) GetId() string {
@@ -2014,6 +2303,13 @@ func (x *Result) GetImageDigest() string {
 	return ""
 }
 
+func (x *Result) GetSnapshot() string {
+	if x != nil && x.Snapshot != nil {
+		return *x.Snapshot
+	}
+	return ""
+}
+
 func (x *Result) GetUsage() *Usage {
 	if x != nil {
 		return x.Usage
@@ -2041,7 +2337,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_v1_api_proto_msgTypes[22]
+	mi := &file_api_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2349,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[22]
+	mi := &file_api_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2362,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Usage) GetCpuS() float64 {
@@ -2115,7 +2411,7 @@ type UnreadFile struct {
 
 func (x *UnreadFile) Reset() {
 	*x = UnreadFile{}
-	mi := &file_api_v1_api_proto_msgTypes[23]
+	mi := &file_api_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2423,7 @@ func (x *UnreadFile) String() string {
 func (*UnreadFile) ProtoMessage() {}
 
 func (x *UnreadFile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[23]
+	mi := &file_api_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2436,7 @@ func (x *UnreadFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreadFile.ProtoReflect.Descriptor instead.
 func (*UnreadFile) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UnreadFile) GetPath() string {
@@ -2188,7 +2484,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[24]
+	mi := &file_api_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2496,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[24]
+	mi := &file_api_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2509,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExecRequest) GetId() string {
@@ -2319,7 +2615,7 @@ type Terminal struct {
 
 func (x *Terminal) Reset() {
 	*x = Terminal{}
-	mi := &file_api_v1_api_proto_msgTypes[25]
+	mi := &file_api_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2627,7 @@ func (x *Terminal) String() string {
 func (*Terminal) ProtoMessage() {}
 
 func (x *Terminal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[25]
+	mi := &file_api_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2640,7 @@ func (x *Terminal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terminal.ProtoReflect.Descriptor instead.
 func (*Terminal) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Terminal) GetRows() uint32 {
@@ -2384,7 +2680,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_v1_api_proto_msgTypes[26]
+	mi := &file_api_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2692,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[26]
+	mi := &file_api_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2705,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExecEvent) GetStdout() []byte {
@@ -2454,7 +2750,7 @@ type AttachExecRequest struct {
 
 func (x *AttachExecRequest) Reset() {
 	*x = AttachExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[27]
+	mi := &file_api_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2762,7 @@ func (x *AttachExecRequest) String() string {
 func (*AttachExecRequest) ProtoMessage() {}
 
 func (x *AttachExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[27]
+	mi := &file_api_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2775,7 @@ func (x *AttachExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachExecRequest.ProtoReflect.Descriptor instead.
 func (*AttachExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AttachExecRequest) GetId() string {
@@ -2526,7 +2822,7 @@ type CallID struct {
 
 func (x *CallID) Reset() {
 	*x = CallID{}
-	mi := &file_api_v1_api_proto_msgTypes[28]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2834,7 @@ func (x *CallID) String() string {
 func (*CallID) ProtoMessage() {}
 
 func (x *CallID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[28]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2847,7 @@ func (x *CallID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallID.ProtoReflect.Descriptor instead.
 func (*CallID) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CallID) GetSession() string {
@@ -2578,7 +2874,7 @@ type AbandonCallRequest struct {
 
 func (x *AbandonCallRequest) Reset() {
 	*x = AbandonCallRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[29]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2886,7 @@ func (x *AbandonCallRequest) String() string {
 func (*AbandonCallRequest) ProtoMessage() {}
 
 func (x *AbandonCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[29]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2899,7 @@ func (x *AbandonCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCallRequest.ProtoReflect.Descriptor instead.
 func (*AbandonCallRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AbandonCallRequest) GetId() string {
@@ -2643,7 +2939,7 @@ type WriteStdinRequest struct {
 
 func (x *WriteStdinRequest) Reset() {
 	*x = WriteStdinRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2951,7 @@ func (x *WriteStdinRequest) String() string {
 func (*WriteStdinRequest) ProtoMessage() {}
 
 func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2964,7 @@ func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinRequest.ProtoReflect.Descriptor instead.
 func (*WriteStdinRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WriteStdinRequest) GetId() string {
@@ -2732,7 +3028,7 @@ type WriteStdinResponse struct {
 
 func (x *WriteStdinResponse) Reset() {
 	*x = WriteStdinResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[31]
+	mi := &file_api_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +3040,7 @@ func (x *WriteStdinResponse) String() string {
 func (*WriteStdinResponse) ProtoMessage() {}
 
 func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[31]
+	mi := &file_api_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +3053,7 @@ func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinResponse.ProtoReflect.Descriptor instead.
 func (*WriteStdinResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WriteStdinResponse) GetOffset() uint64 {
@@ -2789,7 +3085,7 @@ type SignalExecRequest struct {
 
 func (x *SignalExecRequest) Reset() {
 	*x = SignalExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[32]
+	mi := &file_api_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +3097,7 @@ func (x *SignalExecRequest) String() string {
 func (*SignalExecRequest) ProtoMessage() {}
 
 func (x *SignalExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[32]
+	mi := &file_api_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +3110,7 @@ func (x *SignalExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalExecRequest.ProtoReflect.Descriptor instead.
 func (*SignalExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SignalExecRequest) GetId() string {
@@ -2857,7 +3153,7 @@ type ResizeTerminalRequest struct {
 
 func (x *ResizeTerminalRequest) Reset() {
 	*x = ResizeTerminalRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[33]
+	mi := &file_api_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +3165,7 @@ func (x *ResizeTerminalRequest) String() string {
 func (*ResizeTerminalRequest) ProtoMessage() {}
 
 func (x *ResizeTerminalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[33]
+	mi := &file_api_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +3178,7 @@ func (x *ResizeTerminalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeTerminalRequest.ProtoReflect.Descriptor instead.
 func (*ResizeTerminalRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ResizeTerminalRequest) GetId() string {
@@ -2925,7 +3221,7 @@ type SetTimeoutRequest struct {
 
 func (x *SetTimeoutRequest) Reset() {
 	*x = SetTimeoutRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[34]
+	mi := &file_api_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3233,7 @@ func (x *SetTimeoutRequest) String() string {
 func (*SetTimeoutRequest) ProtoMessage() {}
 
 func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[34]
+	mi := &file_api_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3246,7 @@ func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*SetTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetTimeoutRequest) GetId() string {
@@ -2994,7 +3290,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_api_v1_api_proto_msgTypes[35]
+	mi := &file_api_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3302,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[35]
+	mi := &file_api_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3315,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Details) GetStartedUs() int64 {
@@ -3080,7 +3376,7 @@ type ExecBatchRequest struct {
 
 func (x *ExecBatchRequest) Reset() {
 	*x = ExecBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3388,7 @@ func (x *ExecBatchRequest) String() string {
 func (*ExecBatchRequest) ProtoMessage() {}
 
 func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3401,7 @@ func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchRequest.ProtoReflect.Descriptor instead.
 func (*ExecBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExecBatchRequest) GetRequests() []*ExecRequest {
@@ -3124,7 +3420,7 @@ type ExecBatchEvents struct {
 
 func (x *ExecBatchEvents) Reset() {
 	*x = ExecBatchEvents{}
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3432,7 @@ func (x *ExecBatchEvents) String() string {
 func (*ExecBatchEvents) ProtoMessage() {}
 
 func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3445,7 @@ func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ExecBatchEvents) GetEvents() []*ExecBatchEvents_Item {
@@ -3171,7 +3467,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3479,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3492,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReadFileRequest) GetId() string {
@@ -3233,7 +3529,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3541,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3554,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WriteFileRequest) GetId() string {
@@ -3302,7 +3598,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3610,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3623,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Counts) GetRunning() uint64 {
@@ -3373,7 +3669,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3681,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3694,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListRunsRequest) GetRun() string {
@@ -3442,7 +3738,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3454,7 +3750,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3763,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Run) GetName() string {
@@ -3509,7 +3805,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3521,7 +3817,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3534,7 +3830,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListRunsResponse) GetIncomplete() bool {
@@ -3590,7 +3886,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3898,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3911,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListRequest) GetRun() string {
@@ -3675,7 +3971,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3983,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3996,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListResponse) GetSandboxes() []*Sandbox {
@@ -3743,7 +4039,7 @@ type KillRunRequest struct {
 
 func (x *KillRunRequest) Reset() {
 	*x = KillRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3755,7 +4051,7 @@ func (x *KillRunRequest) String() string {
 func (*KillRunRequest) ProtoMessage() {}
 
 func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3768,7 +4064,7 @@ func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunRequest.ProtoReflect.Descriptor instead.
 func (*KillRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *KillRunRequest) GetRun() string {
@@ -3807,7 +4103,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3819,7 +4115,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +4128,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReadFeedRequest) GetRun() string {
@@ -3905,7 +4201,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3917,7 +4213,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3930,7 +4226,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReadFeedResponse) GetResults() []*Result {
@@ -3986,7 +4282,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_api_v1_api_proto_msgTypes[49]
+	mi := &file_api_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3998,7 +4294,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[49]
+	mi := &file_api_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4011,7 +4307,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Resources) GetSlots() int64 {
@@ -4045,7 +4341,7 @@ type GetFleetRequest struct {
 
 func (x *GetFleetRequest) Reset() {
 	*x = GetFleetRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[50]
+	mi := &file_api_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4353,7 @@ func (x *GetFleetRequest) String() string {
 func (*GetFleetRequest) ProtoMessage() {}
 
 func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[50]
+	mi := &file_api_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4366,7 @@ func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetFleetRequest) GetCellsOnly() bool {
@@ -4090,7 +4386,7 @@ type Fleet struct {
 
 func (x *Fleet) Reset() {
 	*x = Fleet{}
-	mi := &file_api_v1_api_proto_msgTypes[51]
+	mi := &file_api_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4102,7 +4398,7 @@ func (x *Fleet) String() string {
 func (*Fleet) ProtoMessage() {}
 
 func (x *Fleet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[51]
+	mi := &file_api_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4115,7 +4411,7 @@ func (x *Fleet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet.ProtoReflect.Descriptor instead.
 func (*Fleet) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Fleet) GetCells() []*Fleet_Cell {
@@ -4141,7 +4437,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4153,7 +4449,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4166,7 +4462,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DrainRequest) GetWorker() string {
@@ -4185,7 +4481,7 @@ type AcceptKeyLossRequest struct {
 
 func (x *AcceptKeyLossRequest) Reset() {
 	*x = AcceptKeyLossRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4197,7 +4493,7 @@ func (x *AcceptKeyLossRequest) String() string {
 func (*AcceptKeyLossRequest) ProtoMessage() {}
 
 func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4210,7 +4506,7 @@ func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptKeyLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptKeyLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *AcceptKeyLossRequest) GetCell() uint32 {
@@ -4233,7 +4529,7 @@ type ExecEvent_Exit struct {
 
 func (x *ExecEvent_Exit) Reset() {
 	*x = ExecEvent_Exit{}
-	mi := &file_api_v1_api_proto_msgTypes[60]
+	mi := &file_api_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4245,7 +4541,7 @@ func (x *ExecEvent_Exit) String() string {
 func (*ExecEvent_Exit) ProtoMessage() {}
 
 func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[60]
+	mi := &file_api_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4258,7 +4554,7 @@ func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent_Exit.ProtoReflect.Descriptor instead.
 func (*ExecEvent_Exit) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{26, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *ExecEvent_Exit) GetExitCode() int32 {
@@ -4301,7 +4597,7 @@ type ExecEvent_Attached struct {
 
 func (x *ExecEvent_Attached) Reset() {
 	*x = ExecEvent_Attached{}
-	mi := &file_api_v1_api_proto_msgTypes[61]
+	mi := &file_api_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4313,7 +4609,7 @@ func (x *ExecEvent_Attached) String() string {
 func (*ExecEvent_Attached) ProtoMessage() {}
 
 func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[61]
+	mi := &file_api_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4326,7 +4622,7 @@ func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent_Attached.ProtoReflect.Descriptor instead.
 func (*ExecEvent_Attached) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{26, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{29, 1}
 }
 
 func (x *ExecEvent_Attached) GetPid() uint32 {
@@ -4360,7 +4656,7 @@ type Details_Command struct {
 
 func (x *Details_Command) Reset() {
 	*x = Details_Command{}
-	mi := &file_api_v1_api_proto_msgTypes[62]
+	mi := &file_api_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4372,7 +4668,7 @@ func (x *Details_Command) String() string {
 func (*Details_Command) ProtoMessage() {}
 
 func (x *Details_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[62]
+	mi := &file_api_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4385,7 +4681,7 @@ func (x *Details_Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details_Command.ProtoReflect.Descriptor instead.
 func (*Details_Command) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{35, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *Details_Command) GetKey() string {
@@ -4442,7 +4738,7 @@ type ExecBatchEvents_Item struct {
 
 func (x *ExecBatchEvents_Item) Reset() {
 	*x = ExecBatchEvents_Item{}
-	mi := &file_api_v1_api_proto_msgTypes[63]
+	mi := &file_api_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4454,7 +4750,7 @@ func (x *ExecBatchEvents_Item) String() string {
 func (*ExecBatchEvents_Item) ProtoMessage() {}
 
 func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[63]
+	mi := &file_api_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4467,7 +4763,7 @@ func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents_Item.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents_Item) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{37, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *ExecBatchEvents_Item) GetIndex() uint32 {
@@ -4511,7 +4807,7 @@ type Fleet_Worker struct {
 
 func (x *Fleet_Worker) Reset() {
 	*x = Fleet_Worker{}
-	mi := &file_api_v1_api_proto_msgTypes[64]
+	mi := &file_api_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4523,7 +4819,7 @@ func (x *Fleet_Worker) String() string {
 func (*Fleet_Worker) ProtoMessage() {}
 
 func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[64]
+	mi := &file_api_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4536,7 +4832,7 @@ func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Worker.ProtoReflect.Descriptor instead.
 func (*Fleet_Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{51, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{54, 0}
 }
 
 func (x *Fleet_Worker) GetName() string {
@@ -4646,7 +4942,7 @@ type Fleet_Cell struct {
 
 func (x *Fleet_Cell) Reset() {
 	*x = Fleet_Cell{}
-	mi := &file_api_v1_api_proto_msgTypes[65]
+	mi := &file_api_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4658,7 +4954,7 @@ func (x *Fleet_Cell) String() string {
 func (*Fleet_Cell) ProtoMessage() {}
 
 func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[65]
+	mi := &file_api_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4671,7 +4967,7 @@ func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Cell.ProtoReflect.Descriptor instead.
 func (*Fleet_Cell) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{51, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{54, 1}
 }
 
 func (x *Fleet_Cell) GetCell() uint32 {
@@ -4845,7 +5141,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x03 \x01(\bR\n" +
-	"executable\"\xb6\b\n" +
+	"executable\"\x8a\t\n" +
 	"\rCreateRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -4870,7 +5166,9 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x05image\x18\x1e \x01(\tR\x05image\x12>\n" +
 	"\rregistry_auth\x18\x1f \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\x12\x12\n" +
 	"\x04user\x18  \x01(\tR\x04user\x12\x19\n" +
-	"\bdisk_mib\x18! \x01(\rR\adiskMib\x12!\n" +
+	"\bdisk_mib\x18! \x01(\rR\adiskMib\x12)\n" +
+	"\x10snapshot_at_exit\x18\xc4\x04 \x01(\bR\x0esnapshotAtExit\x12'\n" +
+	"\x0fsnapshot_keep_s\x18\xc5\x04 \x01(\x01R\rsnapshotKeepS\x12!\n" +
 	"\fpinned_image\x18\" \x01(\fR\vpinnedImage\x12 \n" +
 	"\vwhole_image\x18\xb0\x04 \x01(\bR\n" +
 	"wholeImage\x12#\n" +
@@ -4927,7 +5225,31 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x10entrypoint_words\x18\x05 \x01(\rR\x0fentrypointWords\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9b\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"P\n" +
+	"\x15CreateSnapshotRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x15\n" +
+	"\x06keep_s\x18\x03 \x01(\x01R\x05keepS\"A\n" +
+	"\x12GetSnapshotRequest\x12\x14\n" +
+	"\x05image\x18\x01 \x01(\tR\x05image\x12\x15\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xde\x02\n" +
+	"\bSnapshot\x12\x14\n" +
+	"\x05image\x18\x01 \x01(\tR\x05image\x121\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x1b.swarmbox.v1.Snapshot.StateR\x05state\x12\x18\n" +
+	"\asandbox\x18\x03 \x01(\tR\asandbox\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\tR\x06digest\x12\x1d\n" +
+	"\n" +
+	"expires_us\x18\x05 \x01(\x03R\texpiresUs\x12-\n" +
+	"\x05error\x18\x06 \x01(\v2\x12.swarmbox.v1.ErrorH\x00R\x05error\x88\x01\x01\x123\n" +
+	"\x04fork\x18\a \x01(\v2\x1a.swarmbox.v1.CreateRequestH\x01R\x04fork\x88\x01\x01\"A\n" +
+	"\x05State\x12\x15\n" +
+	"\x11state_unspecified\x10\x00\x12\v\n" +
+	"\apending\x10\x01\x12\n" +
+	"\n" +
+	"\x06stored\x10\x02\x12\b\n" +
+	"\x04lost\x10\x03B\b\n" +
+	"\x06_errorB\a\n" +
+	"\x05_fork\"\x9b\x03\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12(\n" +
@@ -4978,7 +5300,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"ask_worker\x18\x03 \x01(\bR\taskWorker\"4\n" +
 	"\vWaitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xe7\x04\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\x96\x05\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12+\n" +
@@ -4998,11 +5320,13 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\bended_us\x18\r \x01(\x03R\aendedUs\x12:\n" +
 	"\funread_files\x18\x15 \x03(\v2\x17.swarmbox.v1.UnreadFileR\vunreadFiles\x12\x10\n" +
 	"\x03tag\x18\x14 \x01(\fR\x03tag\x12!\n" +
-	"\fimage_digest\x18\x1e \x01(\tR\vimageDigest\x12(\n" +
+	"\fimage_digest\x18\x1e \x01(\tR\vimageDigest\x12 \n" +
+	"\bsnapshot\x18\xc4\x04 \x01(\tH\x00R\bsnapshot\x88\x01\x01\x12(\n" +
 	"\x05usage\x18\x0e \x01(\v2\x12.swarmbox.v1.UsageR\x05usage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\v\n" +
+	"\t_snapshot\"\x97\x01\n" +
 	"\x05Usage\x12\x13\n" +
 	"\x05cpu_s\x18\x01 \x01(\x01R\x04cpuS\x12&\n" +
 	"\x0fpeak_memory_mib\x18\x02 \x01(\x01R\rpeakMemoryMib\x12\x1b\n" +
@@ -5254,7 +5578,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\rout_of_memory\x10\x03\x12\n" +
 	"\n" +
 	"\x06killed\x10\x04\x12\x13\n" +
-	"\x0ffailed_to_start\x10\x052\xe3\x0f\n" +
+	"\x0ffailed_to_start\x10\x052\xf7\x10\n" +
 	"\bSwarmbox\x12:\n" +
 	"\x06Create\x12\x1a.swarmbox.v1.CreateRequest\x1a\x14.swarmbox.v1.Sandbox\x12D\n" +
 	"\vCreateBatch\x12\x1f.swarmbox.v1.CreateBatchRequest\x1a\x14.swarmbox.v1.Answers\x12K\n" +
@@ -5278,7 +5602,9 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\aInspect\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
 	"\n" +
 	"SetTimeout\x12\x1e.swarmbox.v1.SetTimeoutRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
-	"\vAbandonCall\x12\x1f.swarmbox.v1.AbandonCallRequest\x1a\x12.swarmbox.v1.Empty\x12G\n" +
+	"\vAbandonCall\x12\x1f.swarmbox.v1.AbandonCallRequest\x1a\x12.swarmbox.v1.Empty\x12K\n" +
+	"\x0eCreateSnapshot\x12\".swarmbox.v1.CreateSnapshotRequest\x1a\x15.swarmbox.v1.Snapshot\x12E\n" +
+	"\vGetSnapshot\x12\x1f.swarmbox.v1.GetSnapshotRequest\x1a\x15.swarmbox.v1.Snapshot\x12G\n" +
 	"\bListRuns\x12\x1c.swarmbox.v1.ListRunsRequest\x1a\x1d.swarmbox.v1.ListRunsResponse\x12;\n" +
 	"\x04List\x12\x18.swarmbox.v1.ListRequest\x1a\x19.swarmbox.v1.ListResponse\x12:\n" +
 	"\aKillRun\x12\x1b.swarmbox.v1.KillRunRequest\x1a\x12.swarmbox.v1.Empty\x12G\n" +
@@ -5304,203 +5630,214 @@ func file_api_v1_api_proto_rawDescGZIP() []byte {
 	return file_api_v1_api_proto_rawDescData
 }
 
-var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_api_v1_api_proto_goTypes = []any{
 	(State)(0),                    // 0: swarmbox.v1.State
 	(Reason)(0),                   // 1: swarmbox.v1.Reason
 	(Error_Code)(0),               // 2: swarmbox.v1.Error.Code
-	(*Empty)(nil),                 // 3: swarmbox.v1.Empty
-	(*Error)(nil),                 // 4: swarmbox.v1.Error
-	(*File)(nil),                  // 5: swarmbox.v1.File
-	(*CreateRequest)(nil),         // 6: swarmbox.v1.CreateRequest
-	(*RegistryAuth)(nil),          // 7: swarmbox.v1.RegistryAuth
-	(*PrepareImageRequest)(nil),   // 8: swarmbox.v1.PrepareImageRequest
-	(*Image)(nil),                 // 9: swarmbox.v1.Image
-	(*ListImagesRequest)(nil),     // 10: swarmbox.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),    // 11: swarmbox.v1.ListImagesResponse
-	(*StoredImage)(nil),           // 12: swarmbox.v1.StoredImage
-	(*RemoveImageRequest)(nil),    // 13: swarmbox.v1.RemoveImageRequest
-	(*ImageConfig)(nil),           // 14: swarmbox.v1.ImageConfig
-	(*Sandbox)(nil),               // 15: swarmbox.v1.Sandbox
-	(*CreateBatchRequest)(nil),    // 16: swarmbox.v1.CreateBatchRequest
-	(*Date)(nil),                  // 17: swarmbox.v1.Date
-	(*Answer)(nil),                // 18: swarmbox.v1.Answer
-	(*Answers)(nil),               // 19: swarmbox.v1.Answers
-	(*SomeAnswers)(nil),           // 20: swarmbox.v1.SomeAnswers
-	(*SandboxRequest)(nil),        // 21: swarmbox.v1.SandboxRequest
-	(*GetBatchRequest)(nil),       // 22: swarmbox.v1.GetBatchRequest
-	(*WaitRequest)(nil),           // 23: swarmbox.v1.WaitRequest
-	(*Result)(nil),                // 24: swarmbox.v1.Result
-	(*Usage)(nil),                 // 25: swarmbox.v1.Usage
-	(*UnreadFile)(nil),            // 26: swarmbox.v1.UnreadFile
-	(*ExecRequest)(nil),           // 27: swarmbox.v1.ExecRequest
-	(*Terminal)(nil),              // 28: swarmbox.v1.Terminal
-	(*ExecEvent)(nil),             // 29: swarmbox.v1.ExecEvent
-	(*AttachExecRequest)(nil),     // 30: swarmbox.v1.AttachExecRequest
-	(*CallID)(nil),                // 31: swarmbox.v1.CallID
-	(*AbandonCallRequest)(nil),    // 32: swarmbox.v1.AbandonCallRequest
-	(*WriteStdinRequest)(nil),     // 33: swarmbox.v1.WriteStdinRequest
-	(*WriteStdinResponse)(nil),    // 34: swarmbox.v1.WriteStdinResponse
-	(*SignalExecRequest)(nil),     // 35: swarmbox.v1.SignalExecRequest
-	(*ResizeTerminalRequest)(nil), // 36: swarmbox.v1.ResizeTerminalRequest
-	(*SetTimeoutRequest)(nil),     // 37: swarmbox.v1.SetTimeoutRequest
-	(*Details)(nil),               // 38: swarmbox.v1.Details
-	(*ExecBatchRequest)(nil),      // 39: swarmbox.v1.ExecBatchRequest
-	(*ExecBatchEvents)(nil),       // 40: swarmbox.v1.ExecBatchEvents
-	(*ReadFileRequest)(nil),       // 41: swarmbox.v1.ReadFileRequest
-	(*WriteFileRequest)(nil),      // 42: swarmbox.v1.WriteFileRequest
-	(*Counts)(nil),                // 43: swarmbox.v1.Counts
-	(*ListRunsRequest)(nil),       // 44: swarmbox.v1.ListRunsRequest
-	(*Run)(nil),                   // 45: swarmbox.v1.Run
-	(*ListRunsResponse)(nil),      // 46: swarmbox.v1.ListRunsResponse
-	(*ListRequest)(nil),           // 47: swarmbox.v1.ListRequest
-	(*ListResponse)(nil),          // 48: swarmbox.v1.ListResponse
-	(*KillRunRequest)(nil),        // 49: swarmbox.v1.KillRunRequest
-	(*ReadFeedRequest)(nil),       // 50: swarmbox.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),      // 51: swarmbox.v1.ReadFeedResponse
-	(*Resources)(nil),             // 52: swarmbox.v1.Resources
-	(*GetFleetRequest)(nil),       // 53: swarmbox.v1.GetFleetRequest
-	(*Fleet)(nil),                 // 54: swarmbox.v1.Fleet
-	(*DrainRequest)(nil),          // 55: swarmbox.v1.DrainRequest
-	(*AcceptKeyLossRequest)(nil),  // 56: swarmbox.v1.AcceptKeyLossRequest
-	nil,                           // 57: swarmbox.v1.CreateRequest.EnvEntry
-	nil,                           // 58: swarmbox.v1.CreateRequest.LabelsEntry
-	nil,                           // 59: swarmbox.v1.ImageConfig.EnvEntry
-	nil,                           // 60: swarmbox.v1.Sandbox.LabelsEntry
-	nil,                           // 61: swarmbox.v1.Result.LabelsEntry
-	nil,                           // 62: swarmbox.v1.ExecRequest.EnvEntry
-	(*ExecEvent_Exit)(nil),        // 63: swarmbox.v1.ExecEvent.Exit
-	(*ExecEvent_Attached)(nil),    // 64: swarmbox.v1.ExecEvent.Attached
-	(*Details_Command)(nil),       // 65: swarmbox.v1.Details.Command
-	(*ExecBatchEvents_Item)(nil),  // 66: swarmbox.v1.ExecBatchEvents.Item
-	(*Fleet_Worker)(nil),          // 67: swarmbox.v1.Fleet.Worker
-	(*Fleet_Cell)(nil),            // 68: swarmbox.v1.Fleet.Cell
+	(Snapshot_State)(0),           // 3: swarmbox.v1.Snapshot.State
+	(*Empty)(nil),                 // 4: swarmbox.v1.Empty
+	(*Error)(nil),                 // 5: swarmbox.v1.Error
+	(*File)(nil),                  // 6: swarmbox.v1.File
+	(*CreateRequest)(nil),         // 7: swarmbox.v1.CreateRequest
+	(*RegistryAuth)(nil),          // 8: swarmbox.v1.RegistryAuth
+	(*PrepareImageRequest)(nil),   // 9: swarmbox.v1.PrepareImageRequest
+	(*Image)(nil),                 // 10: swarmbox.v1.Image
+	(*ListImagesRequest)(nil),     // 11: swarmbox.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),    // 12: swarmbox.v1.ListImagesResponse
+	(*StoredImage)(nil),           // 13: swarmbox.v1.StoredImage
+	(*RemoveImageRequest)(nil),    // 14: swarmbox.v1.RemoveImageRequest
+	(*ImageConfig)(nil),           // 15: swarmbox.v1.ImageConfig
+	(*CreateSnapshotRequest)(nil), // 16: swarmbox.v1.CreateSnapshotRequest
+	(*GetSnapshotRequest)(nil),    // 17: swarmbox.v1.GetSnapshotRequest
+	(*Snapshot)(nil),              // 18: swarmbox.v1.Snapshot
+	(*Sandbox)(nil),               // 19: swarmbox.v1.Sandbox
+	(*CreateBatchRequest)(nil),    // 20: swarmbox.v1.CreateBatchRequest
+	(*Date)(nil),                  // 21: swarmbox.v1.Date
+	(*Answer)(nil),                // 22: swarmbox.v1.Answer
+	(*Answers)(nil),               // 23: swarmbox.v1.Answers
+	(*SomeAnswers)(nil),           // 24: swarmbox.v1.SomeAnswers
+	(*SandboxRequest)(nil),        // 25: swarmbox.v1.SandboxRequest
+	(*GetBatchRequest)(nil),       // 26: swarmbox.v1.GetBatchRequest
+	(*WaitRequest)(nil),           // 27: swarmbox.v1.WaitRequest
+	(*Result)(nil),                // 28: swarmbox.v1.Result
+	(*Usage)(nil),                 // 29: swarmbox.v1.Usage
+	(*UnreadFile)(nil),            // 30: swarmbox.v1.UnreadFile
+	(*ExecRequest)(nil),           // 31: swarmbox.v1.ExecRequest
+	(*Terminal)(nil),              // 32: swarmbox.v1.Terminal
+	(*ExecEvent)(nil),             // 33: swarmbox.v1.ExecEvent
+	(*AttachExecRequest)(nil),     // 34: swarmbox.v1.AttachExecRequest
+	(*CallID)(nil),                // 35: swarmbox.v1.CallID
+	(*AbandonCallRequest)(nil),    // 36: swarmbox.v1.AbandonCallRequest
+	(*WriteStdinRequest)(nil),     // 37: swarmbox.v1.WriteStdinRequest
+	(*WriteStdinResponse)(nil),    // 38: swarmbox.v1.WriteStdinResponse
+	(*SignalExecRequest)(nil),     // 39: swarmbox.v1.SignalExecRequest
+	(*ResizeTerminalRequest)(nil), // 40: swarmbox.v1.ResizeTerminalRequest
+	(*SetTimeoutRequest)(nil),     // 41: swarmbox.v1.SetTimeoutRequest
+	(*Details)(nil),               // 42: swarmbox.v1.Details
+	(*ExecBatchRequest)(nil),      // 43: swarmbox.v1.ExecBatchRequest
+	(*ExecBatchEvents)(nil),       // 44: swarmbox.v1.ExecBatchEvents
+	(*ReadFileRequest)(nil),       // 45: swarmbox.v1.ReadFileRequest
+	(*WriteFileRequest)(nil),      // 46: swarmbox.v1.WriteFileRequest
+	(*Counts)(nil),                // 47: swarmbox.v1.Counts
+	(*ListRunsRequest)(nil),       // 48: swarmbox.v1.ListRunsRequest
+	(*Run)(nil),                   // 49: swarmbox.v1.Run
+	(*ListRunsResponse)(nil),      // 50: swarmbox.v1.ListRunsResponse
+	(*ListRequest)(nil),           // 51: swarmbox.v1.ListRequest
+	(*ListResponse)(nil),          // 52: swarmbox.v1.ListResponse
+	(*KillRunRequest)(nil),        // 53: swarmbox.v1.KillRunRequest
+	(*ReadFeedRequest)(nil),       // 54: swarmbox.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),      // 55: swarmbox.v1.ReadFeedResponse
+	(*Resources)(nil),             // 56: swarmbox.v1.Resources
+	(*GetFleetRequest)(nil),       // 57: swarmbox.v1.GetFleetRequest
+	(*Fleet)(nil),                 // 58: swarmbox.v1.Fleet
+	(*DrainRequest)(nil),          // 59: swarmbox.v1.DrainRequest
+	(*AcceptKeyLossRequest)(nil),  // 60: swarmbox.v1.AcceptKeyLossRequest
+	nil,                           // 61: swarmbox.v1.CreateRequest.EnvEntry
+	nil,                           // 62: swarmbox.v1.CreateRequest.LabelsEntry
+	nil,                           // 63: swarmbox.v1.ImageConfig.EnvEntry
+	nil,                           // 64: swarmbox.v1.Sandbox.LabelsEntry
+	nil,                           // 65: swarmbox.v1.Result.LabelsEntry
+	nil,                           // 66: swarmbox.v1.ExecRequest.EnvEntry
+	(*ExecEvent_Exit)(nil),        // 67: swarmbox.v1.ExecEvent.Exit
+	(*ExecEvent_Attached)(nil),    // 68: swarmbox.v1.ExecEvent.Attached
+	(*Details_Command)(nil),       // 69: swarmbox.v1.Details.Command
+	(*ExecBatchEvents_Item)(nil),  // 70: swarmbox.v1.ExecBatchEvents.Item
+	(*Fleet_Worker)(nil),          // 71: swarmbox.v1.Fleet.Worker
+	(*Fleet_Cell)(nil),            // 72: swarmbox.v1.Fleet.Cell
 }
 var file_api_v1_api_proto_depIdxs = []int32{
 	2,  // 0: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
-	9,  // 1: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
-	57, // 2: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
-	5,  // 3: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
-	58, // 4: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
-	7,  // 5: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	17, // 6: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
-	7,  // 7: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	14, // 8: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
-	12, // 9: swarmbox.v1.ListImagesResponse.images:type_name -> swarmbox.v1.StoredImage
-	7,  // 10: swarmbox.v1.RemoveImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	59, // 11: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
-	0,  // 12: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
-	1,  // 13: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
-	60, // 14: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
-	6,  // 15: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
-	17, // 16: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
-	15, // 17: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
-	4,  // 18: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
-	18, // 19: swarmbox.v1.Answers.answers:type_name -> swarmbox.v1.Answer
-	18, // 20: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
-	1,  // 21: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
-	5,  // 22: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
-	61, // 23: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
-	26, // 24: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
-	25, // 25: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
-	62, // 26: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
-	28, // 27: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
-	31, // 28: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
-	63, // 29: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	64, // 30: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
-	31, // 31: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
-	31, // 32: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
-	31, // 33: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
-	28, // 34: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
-	31, // 35: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
-	31, // 36: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
-	65, // 37: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
-	27, // 38: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
-	66, // 39: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
-	5,  // 40: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
-	31, // 41: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
-	43, // 42: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	45, // 43: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
-	0,  // 44: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	15, // 45: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	24, // 46: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
-	68, // 47: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
-	67, // 48: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
-	1,  // 49: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
-	25, // 50: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
-	29, // 51: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
-	4,  // 52: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
-	52, // 53: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
-	52, // 54: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
-	52, // 55: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
-	52, // 56: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
-	43, // 57: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
-	6,  // 58: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
-	16, // 59: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
-	16, // 60: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
-	21, // 61: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
-	22, // 62: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
-	23, // 63: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
-	21, // 64: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
-	23, // 65: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
-	27, // 66: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
-	30, // 67: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	33, // 68: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	35, // 69: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	36, // 70: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	39, // 71: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
-	41, // 72: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	42, // 73: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	21, // 74: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	37, // 75: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	32, // 76: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	44, // 77: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	47, // 78: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
-	49, // 79: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	50, // 80: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	50, // 81: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
-	8,  // 82: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
-	10, // 83: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
-	13, // 84: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
-	53, // 85: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	55, // 86: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	56, // 87: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	15, // 88: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	19, // 89: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	20, // 90: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	15, // 91: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	19, // 92: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	15, // 93: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	15, // 94: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	24, // 95: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	29, // 96: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	29, // 97: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	34, // 98: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	3,  // 99: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
-	3,  // 100: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	40, // 101: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
-	5,  // 102: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	3,  // 103: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	38, // 104: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
-	38, // 105: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
-	3,  // 106: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
-	46, // 107: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	48, // 108: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	3,  // 109: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
-	51, // 110: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	51, // 111: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
-	9,  // 112: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
-	11, // 113: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	3,  // 114: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
-	54, // 115: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	3,  // 116: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	3,  // 117: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	88, // [88:118] is the sub-list for method output_type
-	58, // [58:88] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	10, // 1: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
+	61, // 2: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
+	6,  // 3: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
+	62, // 4: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
+	8,  // 5: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	21, // 6: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
+	8,  // 7: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	15, // 8: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
+	13, // 9: swarmbox.v1.ListImagesResponse.images:type_name -> swarmbox.v1.StoredImage
+	8,  // 10: swarmbox.v1.RemoveImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	63, // 11: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
+	3,  // 12: swarmbox.v1.Snapshot.state:type_name -> swarmbox.v1.Snapshot.State
+	5,  // 13: swarmbox.v1.Snapshot.error:type_name -> swarmbox.v1.Error
+	7,  // 14: swarmbox.v1.Snapshot.fork:type_name -> swarmbox.v1.CreateRequest
+	0,  // 15: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
+	1,  // 16: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
+	64, // 17: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
+	7,  // 18: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
+	21, // 19: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
+	19, // 20: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
+	5,  // 21: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
+	22, // 22: swarmbox.v1.Answers.answers:type_name -> swarmbox.v1.Answer
+	22, // 23: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
+	1,  // 24: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
+	6,  // 25: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
+	65, // 26: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
+	30, // 27: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
+	29, // 28: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
+	66, // 29: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
+	32, // 30: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
+	35, // 31: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
+	67, // 32: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	68, // 33: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
+	35, // 34: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
+	35, // 35: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
+	35, // 36: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
+	32, // 37: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
+	35, // 38: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
+	35, // 39: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
+	69, // 40: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
+	31, // 41: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
+	70, // 42: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
+	6,  // 43: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
+	35, // 44: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
+	47, // 45: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	49, // 46: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
+	0,  // 47: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	19, // 48: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	28, // 49: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
+	72, // 50: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
+	71, // 51: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
+	1,  // 52: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
+	29, // 53: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
+	33, // 54: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
+	5,  // 55: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
+	56, // 56: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
+	56, // 57: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
+	56, // 58: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
+	56, // 59: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
+	47, // 60: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
+	7,  // 61: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
+	20, // 62: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
+	20, // 63: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
+	25, // 64: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
+	26, // 65: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
+	27, // 66: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
+	25, // 67: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
+	27, // 68: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
+	31, // 69: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
+	34, // 70: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	37, // 71: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	39, // 72: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	40, // 73: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	43, // 74: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
+	45, // 75: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	46, // 76: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	25, // 77: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	41, // 78: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	36, // 79: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	16, // 80: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	17, // 81: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
+	48, // 82: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	51, // 83: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
+	53, // 84: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
+	54, // 85: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
+	54, // 86: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	9,  // 87: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
+	11, // 88: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
+	14, // 89: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
+	57, // 90: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	59, // 91: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	60, // 92: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	19, // 93: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	23, // 94: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	24, // 95: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	19, // 96: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	23, // 97: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	19, // 98: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	19, // 99: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	28, // 100: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	33, // 101: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	33, // 102: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	38, // 103: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	4,  // 104: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
+	4,  // 105: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	44, // 106: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
+	6,  // 107: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	4,  // 108: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	42, // 109: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
+	42, // 110: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
+	4,  // 111: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
+	18, // 112: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
+	18, // 113: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
+	50, // 114: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	52, // 115: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	4,  // 116: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
+	55, // 117: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	55, // 118: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	10, // 119: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
+	12, // 120: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	4,  // 121: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
+	58, // 122: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	4,  // 123: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	4,  // 124: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	93, // [93:125] is the sub-list for method output_type
+	61, // [61:93] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_api_proto_init() }
@@ -5510,19 +5847,21 @@ func file_api_v1_api_proto_init() {
 	}
 	file_api_v1_api_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[5].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[12].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[16].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[30].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[42].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[43].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[33].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[45].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[46].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_api_proto_rawDesc), len(file_api_v1_api_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   66,
+			NumEnums:      4,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

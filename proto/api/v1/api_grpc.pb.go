@@ -40,6 +40,8 @@ const (
 	Swarmbox_Inspect_FullMethodName        = "/swarmbox.v1.Swarmbox/Inspect"
 	Swarmbox_SetTimeout_FullMethodName     = "/swarmbox.v1.Swarmbox/SetTimeout"
 	Swarmbox_AbandonCall_FullMethodName    = "/swarmbox.v1.Swarmbox/AbandonCall"
+	Swarmbox_CreateSnapshot_FullMethodName = "/swarmbox.v1.Swarmbox/CreateSnapshot"
+	Swarmbox_GetSnapshot_FullMethodName    = "/swarmbox.v1.Swarmbox/GetSnapshot"
 	Swarmbox_ListRuns_FullMethodName       = "/swarmbox.v1.Swarmbox/ListRuns"
 	Swarmbox_List_FullMethodName           = "/swarmbox.v1.Swarmbox/List"
 	Swarmbox_KillRun_FullMethodName        = "/swarmbox.v1.Swarmbox/KillRun"
@@ -102,6 +104,11 @@ type SwarmboxClient interface {
 	// AbandonCall returns once a call that has a CallID is not running and never will. What it has
 	// already done stays done.
 	AbandonCall(ctx context.Context, in *AbandonCallRequest, opts ...grpc.CallOption) (*Empty, error)
+	// CreateSnapshot makes an image of a live sandbox's files as they are at one instant. Its processes are not copied.
+	// The same sandbox and key always give the same snapshot, through any scheduler. See docs/snapshots.md.
+	CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error)
+	// GetSnapshot says whether a snapshot is pending, stored or lost.
+	GetSnapshot(ctx context.Context, in *GetSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error)
 	// ListRuns counts the sandboxes of each run, a page at a time, in order of name.
 	ListRuns(ctx context.Context, in *ListRunsRequest, opts ...grpc.CallOption) (*ListRunsResponse, error)
 	// List pages through the sandboxes of a run that have started and not expired. It also gives those that are slow to start.
@@ -366,6 +373,26 @@ func (c *swarmboxClient) AbandonCall(ctx context.Context, in *AbandonCallRequest
 	return out, nil
 }
 
+func (c *swarmboxClient) CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Snapshot)
+	err := c.cc.Invoke(ctx, Swarmbox_CreateSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *swarmboxClient) GetSnapshot(ctx context.Context, in *GetSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Snapshot)
+	err := c.cc.Invoke(ctx, Swarmbox_GetSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *swarmboxClient) ListRuns(ctx context.Context, in *ListRunsRequest, opts ...grpc.CallOption) (*ListRunsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListRunsResponse)
@@ -534,6 +561,11 @@ type SwarmboxServer interface {
 	// AbandonCall returns once a call that has a CallID is not running and never will. What it has
 	// already done stays done.
 	AbandonCall(context.Context, *AbandonCallRequest) (*Empty, error)
+	// CreateSnapshot makes an image of a live sandbox's files as they are at one instant. Its processes are not copied.
+	// The same sandbox and key always give the same snapshot, through any scheduler. See docs/snapshots.md.
+	CreateSnapshot(context.Context, *CreateSnapshotRequest) (*Snapshot, error)
+	// GetSnapshot says whether a snapshot is pending, stored or lost.
+	GetSnapshot(context.Context, *GetSnapshotRequest) (*Snapshot, error)
 	// ListRuns counts the sandboxes of each run, a page at a time, in order of name.
 	ListRuns(context.Context, *ListRunsRequest) (*ListRunsResponse, error)
 	// List pages through the sandboxes of a run that have started and not expired. It also gives those that are slow to start.
@@ -628,6 +660,12 @@ func (UnimplementedSwarmboxServer) SetTimeout(context.Context, *SetTimeoutReques
 }
 func (UnimplementedSwarmboxServer) AbandonCall(context.Context, *AbandonCallRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AbandonCall not implemented")
+}
+func (UnimplementedSwarmboxServer) CreateSnapshot(context.Context, *CreateSnapshotRequest) (*Snapshot, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateSnapshot not implemented")
+}
+func (UnimplementedSwarmboxServer) GetSnapshot(context.Context, *GetSnapshotRequest) (*Snapshot, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSnapshot not implemented")
 }
 func (UnimplementedSwarmboxServer) ListRuns(context.Context, *ListRunsRequest) (*ListRunsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRuns not implemented")
@@ -997,6 +1035,42 @@ func _Swarmbox_AbandonCall_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Swarmbox_CreateSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).CreateSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_CreateSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).CreateSnapshot(ctx, req.(*CreateSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Swarmbox_GetSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).GetSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_GetSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).GetSnapshot(ctx, req.(*GetSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Swarmbox_ListRuns_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListRunsRequest)
 	if err := dec(in); err != nil {
@@ -1254,6 +1328,14 @@ var Swarmbox_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AbandonCall",
 			Handler:    _Swarmbox_AbandonCall_Handler,
+		},
+		{
+			MethodName: "CreateSnapshot",
+			Handler:    _Swarmbox_CreateSnapshot_Handler,
+		},
+		{
+			MethodName: "GetSnapshot",
+			Handler:    _Swarmbox_GetSnapshot_Handler,
 		},
 		{
 			MethodName: "ListRuns",

@@ -24,6 +24,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Collector_Ship_FullMethodName         = "/swarmbox.node.v1.Collector/Ship"
 	Collector_Read_FullMethodName         = "/swarmbox.node.v1.Collector/Read"
+	Collector_FindSnapshot_FullMethodName = "/swarmbox.node.v1.Collector/FindSnapshot"
 	Collector_Recall_FullMethodName       = "/swarmbox.node.v1.Collector/Recall"
 	Collector_PrepareImage_FullMethodName = "/swarmbox.node.v1.Collector/PrepareImage"
 	Collector_ListImages_FullMethodName   = "/swarmbox.node.v1.Collector/ListImages"
@@ -45,6 +46,8 @@ type CollectorClient interface {
 	// Read returns the bytes of one extent of a committed segment. The code DATA_LOSS says that the store is failing that extent,
 	// and that it is too soon to call it lost. Others may well be readable.
 	Read(ctx context.Context, in *Extent, opts ...grpc.CallOption) (*ReadResponse, error)
+	// FindSnapshot looks in the store.
+	FindSnapshot(ctx context.Context, in *FindSnapshotRequest, opts ...grpc.CallOption) (*FoundSnapshot, error)
 	// Recall returns the bytes of many extents, as far as the collector has them in memory.
 	Recall(ctx context.Context, in *RecallRequest, opts ...grpc.CallOption) (*RecallResponse, error)
 	// PrepareImage begins to fetch and convert an image if need be, and says how far that has got.
@@ -87,6 +90,16 @@ func (c *collectorClient) Read(ctx context.Context, in *Extent, opts ...grpc.Cal
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadResponse)
 	err := c.cc.Invoke(ctx, Collector_Read_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *collectorClient) FindSnapshot(ctx context.Context, in *FindSnapshotRequest, opts ...grpc.CallOption) (*FoundSnapshot, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FoundSnapshot)
+	err := c.cc.Invoke(ctx, Collector_FindSnapshot_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -214,6 +227,8 @@ type CollectorServer interface {
 	// Read returns the bytes of one extent of a committed segment. The code DATA_LOSS says that the store is failing that extent,
 	// and that it is too soon to call it lost. Others may well be readable.
 	Read(context.Context, *Extent) (*ReadResponse, error)
+	// FindSnapshot looks in the store.
+	FindSnapshot(context.Context, *FindSnapshotRequest) (*FoundSnapshot, error)
 	// Recall returns the bytes of many extents, as far as the collector has them in memory.
 	Recall(context.Context, *RecallRequest) (*RecallResponse, error)
 	// PrepareImage begins to fetch and convert an image if need be, and says how far that has got.
@@ -247,6 +262,9 @@ func (UnimplementedCollectorServer) Ship(context.Context, *ShipRequest) (*ShipRe
 }
 func (UnimplementedCollectorServer) Read(context.Context, *Extent) (*ReadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
+}
+func (UnimplementedCollectorServer) FindSnapshot(context.Context, *FindSnapshotRequest) (*FoundSnapshot, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindSnapshot not implemented")
 }
 func (UnimplementedCollectorServer) Recall(context.Context, *RecallRequest) (*RecallResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recall not implemented")
@@ -331,6 +349,24 @@ func _Collector_Read_Handler(srv interface{}, ctx context.Context, dec func(inte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CollectorServer).Read(ctx, req.(*Extent))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Collector_FindSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CollectorServer).FindSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Collector_FindSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CollectorServer).FindSnapshot(ctx, req.(*FindSnapshotRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -511,6 +547,10 @@ var Collector_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Read",
 			Handler:    _Collector_Read_Handler,
+		},
+		{
+			MethodName: "FindSnapshot",
+			Handler:    _Collector_FindSnapshot_Handler,
 		},
 		{
 			MethodName: "Recall",

@@ -38,6 +38,8 @@ type Image struct {
 	ConfirmedMs int64 `protobuf:"varint,6,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
 	// The store has had the name's record of this.
 	Recorded bool `protobuf:"varint,7,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	// If it is a snapshot, when that expires, in microseconds since 1970.
+	ExpiresUs int64 `protobuf:"varint,580,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
 	// The names in it whose numbers no sandbox has: USER or :GROUP.
 	HighNames []string `protobuf:"bytes,9,rep,name=high_names,json=highNames,proto3" json:"high_names,omitempty"`
 	// The worker that made its last layer, if one did. Others read from there until the store has it.
@@ -125,6 +127,13 @@ func (x *Image) GetRecorded() bool {
 		return x.Recorded
 	}
 	return false
+}
+
+func (x *Image) GetExpiresUs() int64 {
+	if x != nil {
+		return x.ExpiresUs
+	}
+	return 0
 }
 
 func (x *Image) GetHighNames() []string {
@@ -1437,7 +1446,7 @@ var File_node_v1_images_proto protoreflect.FileDescriptor
 
 const file_node_v1_images_proto_rawDesc = "" +
 	"\n" +
-	"\x14node/v1/images.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x16node/v1/manifest.proto\"\xde\x02\n" +
+	"\x14node/v1/images.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x16node/v1/manifest.proto\"\xfe\x02\n" +
 	"\x05Image\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.swarmbox.v1.ImageConfigR\x06config\x12/\n" +
@@ -1447,7 +1456,9 @@ const file_node_v1_images_proto_rawDesc = "" +
 	"collectors\x18\x05 \x03(\tR\n" +
 	"collectors\x12!\n" +
 	"\fconfirmed_ms\x18\x06 \x01(\x03R\vconfirmedMs\x12\x1a\n" +
-	"\brecorded\x18\a \x01(\bR\brecorded\x12\x1d\n" +
+	"\brecorded\x18\a \x01(\bR\brecorded\x12\x1e\n" +
+	"\n" +
+	"expires_us\x18\xc4\x04 \x01(\x03R\texpiresUs\x12\x1d\n" +
 	"\n" +
 	"high_names\x18\t \x03(\tR\thighNames\x12,\n" +
 	"\x05maker\x18\n" +

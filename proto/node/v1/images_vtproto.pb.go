@@ -32,6 +32,7 @@ func (m *Image) CloneVT() *Image {
 	r.Cell = m.Cell
 	r.ConfirmedMs = m.ConfirmedMs
 	r.Recorded = m.Recorded
+	r.ExpiresUs = m.ExpiresUs
 	r.Maker = m.Maker.CloneVT()
 	r.Point = m.Point
 	if rhs := m.Config; rhs != nil {
@@ -594,6 +595,13 @@ func (m *Image) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiresUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresUs))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Point != 0 {
 		i -= 8
@@ -2030,6 +2038,9 @@ func (m *Image) SizeVT() (n int) {
 	if m.Point != 0 {
 		n += 9
 	}
+	if m.ExpiresUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiresUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2829,6 +2840,25 @@ func (m *Image) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Point = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresUs", wireType)
+			}
+			m.ExpiresUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiresUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6171,6 +6201,25 @@ func (m *Image) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Point = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresUs", wireType)
+			}
+			m.ExpiresUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiresUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -407,9 +407,11 @@ type JoinResponse struct {
 	// It names the life that the incarnation belongs to.
 	Panel *Panel `protobuf:"bytes,3,opt,name=panel,proto3" json:"panel,omitempty"`
 	// The sequence number of the incarnation's first sandbox.
-	FirstSeq      uint64 `protobuf:"varint,4,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstSeq uint64 `protobuf:"varint,4,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
+	// Snapshots are kept as long, by default.
+	ResultRetentionMs int64 `protobuf:"varint,580,opt,name=result_retention_ms,json=resultRetentionMs,proto3" json:"result_retention_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *JoinResponse) Reset() {
@@ -487,6 +489,13 @@ func (x *JoinResponse) GetPanel() *Panel {
 func (x *JoinResponse) GetFirstSeq() uint64 {
 	if x != nil {
 		return x.FirstSeq
+	}
+	return 0
+}
+
+func (x *JoinResponse) GetResultRetentionMs() int64 {
+	if x != nil {
+		return x.ResultRetentionMs
 	}
 	return 0
 }
@@ -3356,7 +3365,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"last_panel\x18< \x01(\v2\x17.swarmbox.node.v1.PanelR\tlastPanel\x12\x17\n" +
 	"\ahas_map\x18= \x01(\bR\x06hasMap\x12\x16\n" +
-	"\x06secret\x18d \x01(\fR\x06secretJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xfa\x01\n" +
+	"\x06secret\x18d \x01(\fR\x06secretJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xab\x02\n" +
 	"\fJoinResponse\x12/\n" +
 	"\x03map\x18\xb8\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x18\n" +
@@ -3364,7 +3373,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x18\n" +
 	"\acancels\x18\x02 \x01(\x04R\acancels\x12-\n" +
 	"\x05panel\x18\x03 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1b\n" +
-	"\tfirst_seq\x18\x04 \x01(\x04R\bfirstSeq\"\xcd\a\n" +
+	"\tfirst_seq\x18\x04 \x01(\x04R\bfirstSeq\x12/\n" +
+	"\x13result_retention_ms\x18\xc4\x04 \x01(\x03R\x11resultRetentionMs\"\xcd\a\n" +
 	"\x0ePublishRequest\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +

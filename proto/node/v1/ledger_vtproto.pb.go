@@ -119,6 +119,7 @@ func (m *JoinResponse) CloneVT() *JoinResponse {
 	r.Cancels = m.Cancels
 	r.Panel = m.Panel.CloneVT()
 	r.FirstSeq = m.FirstSeq
+	r.ResultRetentionMs = m.ResultRetentionMs
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1464,6 +1465,13 @@ func (m *JoinResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResultRetentionMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResultRetentionMs))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Map != nil {
 		size, err := m.Map.MarshalToSizedBufferVT(dAtA[:i])
@@ -4589,6 +4597,9 @@ func (m *JoinResponse) SizeVT() (n int) {
 		l = m.Map.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ResultRetentionMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResultRetentionMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6787,6 +6798,25 @@ func (m *JoinResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultRetentionMs", wireType)
+			}
+			m.ResultRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResultRetentionMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14879,6 +14909,25 @@ func (m *JoinResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultRetentionMs", wireType)
+			}
+			m.ResultRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResultRetentionMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -446,7 +446,7 @@ var File_node_v1_worker_proto protoreflect.FileDescriptor
 
 const file_node_v1_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x14node/v1/worker.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x17node/v1/collector.proto\x1a\x14node/v1/images.proto\x1a\x14node/v1/ledger.proto\x1a\x15node/v1/witness.proto\"\xdf\x01\n" +
+	"\x14node/v1/worker.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x17node/v1/collector.proto\x1a\x14node/v1/images.proto\x1a\x14node/v1/ledger.proto\x1a\x17node/v1/snapshots.proto\x1a\x15node/v1/witness.proto\"\xdf\x01\n" +
 	"\fPlaceRequest\x120\n" +
 	"\x05specs\x18\x01 \x03(\v2\x1a.swarmbox.v1.CreateRequestR\x05specs\x12-\n" +
 	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1f\n" +
@@ -484,7 +484,8 @@ const file_node_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"executable\x18\x02 \x01(\bR\n" +
 	"executable\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\fR\acontent2\xd8\b\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent2\x87\n" +
+	"\n" +
 	"\x06Worker\x12J\n" +
 	"\x05Place\x12\x1e.swarmbox.node.v1.PlaceRequest\x1a\x1f.swarmbox.node.v1.PlaceResponse0\x01\x127\n" +
 	"\x04Kill\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x12.swarmbox.v1.Empty\x12K\n" +
@@ -502,7 +503,9 @@ const file_node_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"SetTimeout\x12\x1e.swarmbox.v1.SetTimeoutRequest\x1a\x14.swarmbox.v1.Details\x12G\n" +
 	"\bReadFile\x12\x1c.swarmbox.v1.ReadFileRequest\x1a\x1b.swarmbox.node.v1.FilePiece0\x01\x12>\n" +
-	"\tWriteFile\x12\x1d.swarmbox.v1.WriteFileRequest\x1a\x12.swarmbox.v1.Empty\x12@\n" +
+	"\tWriteFile\x12\x1d.swarmbox.v1.WriteFileRequest\x1a\x12.swarmbox.v1.Empty\x12U\n" +
+	"\x0eCreateSnapshot\x12\".swarmbox.v1.CreateSnapshotRequest\x1a\x1f.swarmbox.node.v1.FoundSnapshot\x12V\n" +
+	"\fFindSnapshot\x12%.swarmbox.node.v1.FindSnapshotRequest\x1a\x1f.swarmbox.node.v1.FoundSnapshot\x12@\n" +
 	"\x04Dial\x12\x19.swarmbox.node.v1.Traffic\x1a\x19.swarmbox.node.v1.Traffic(\x010\x01\x126\n" +
 	"\x05Drain\x12\x19.swarmbox.v1.DrainRequest\x1a\x12.swarmbox.v1.Empty\x12T\n" +
 	"\tReadLayer\x12\".swarmbox.node.v1.ReadLayerRequest\x1a#.swarmbox.node.v1.ReadLayerResponseB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
@@ -544,14 +547,17 @@ var file_node_v1_worker_proto_goTypes = []any{
 	(*v1.SetTimeoutRequest)(nil),     // 19: swarmbox.v1.SetTimeoutRequest
 	(*v1.ReadFileRequest)(nil),       // 20: swarmbox.v1.ReadFileRequest
 	(*v1.WriteFileRequest)(nil),      // 21: swarmbox.v1.WriteFileRequest
-	(*v1.DrainRequest)(nil),          // 22: swarmbox.v1.DrainRequest
-	(*ReadLayerRequest)(nil),         // 23: swarmbox.node.v1.ReadLayerRequest
-	(*v1.Empty)(nil),                 // 24: swarmbox.v1.Empty
-	(*StatusResponse)(nil),           // 25: swarmbox.node.v1.StatusResponse
-	(*v1.ExecEvent)(nil),             // 26: swarmbox.v1.ExecEvent
-	(*v1.WriteStdinResponse)(nil),    // 27: swarmbox.v1.WriteStdinResponse
-	(*v1.Details)(nil),               // 28: swarmbox.v1.Details
-	(*ReadLayerResponse)(nil),        // 29: swarmbox.node.v1.ReadLayerResponse
+	(*v1.CreateSnapshotRequest)(nil), // 22: swarmbox.v1.CreateSnapshotRequest
+	(*FindSnapshotRequest)(nil),      // 23: swarmbox.node.v1.FindSnapshotRequest
+	(*v1.DrainRequest)(nil),          // 24: swarmbox.v1.DrainRequest
+	(*ReadLayerRequest)(nil),         // 25: swarmbox.node.v1.ReadLayerRequest
+	(*v1.Empty)(nil),                 // 26: swarmbox.v1.Empty
+	(*StatusResponse)(nil),           // 27: swarmbox.node.v1.StatusResponse
+	(*v1.ExecEvent)(nil),             // 28: swarmbox.v1.ExecEvent
+	(*v1.WriteStdinResponse)(nil),    // 29: swarmbox.v1.WriteStdinResponse
+	(*v1.Details)(nil),               // 30: swarmbox.v1.Details
+	(*FoundSnapshot)(nil),            // 31: swarmbox.node.v1.FoundSnapshot
+	(*ReadLayerResponse)(nil),        // 32: swarmbox.node.v1.ReadLayerResponse
 }
 var file_node_v1_worker_proto_depIdxs = []int32{
 	6,  // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
@@ -574,27 +580,31 @@ var file_node_v1_worker_proto_depIdxs = []int32{
 	19, // 17: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
 	20, // 18: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
 	21, // 19: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	4,  // 20: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
-	22, // 21: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	23, // 22: swarmbox.node.v1.Worker.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
-	3,  // 23: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	24, // 24: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	25, // 25: swarmbox.node.v1.Worker.Fenced:output_type -> swarmbox.node.v1.StatusResponse
-	26, // 26: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	26, // 27: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	27, // 28: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	24, // 29: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	24, // 30: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	24, // 31: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
-	28, // 32: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	28, // 33: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	5,  // 34: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	24, // 35: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	4,  // 36: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	24, // 37: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	29, // 38: swarmbox.node.v1.Worker.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
-	23, // [23:39] is the sub-list for method output_type
-	7,  // [7:23] is the sub-list for method input_type
+	22, // 20: swarmbox.node.v1.Worker.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	23, // 21: swarmbox.node.v1.Worker.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
+	4,  // 22: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
+	24, // 23: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	25, // 24: swarmbox.node.v1.Worker.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
+	3,  // 25: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	26, // 26: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	27, // 27: swarmbox.node.v1.Worker.Fenced:output_type -> swarmbox.node.v1.StatusResponse
+	28, // 28: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	28, // 29: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	29, // 30: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	26, // 31: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	26, // 32: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	26, // 33: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
+	30, // 34: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	30, // 35: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	5,  // 36: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	26, // 37: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	31, // 38: swarmbox.node.v1.Worker.CreateSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	31, // 39: swarmbox.node.v1.Worker.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	4,  // 40: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	26, // 41: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	32, // 42: swarmbox.node.v1.Worker.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
+	25, // [25:43] is the sub-list for method output_type
+	7,  // [7:25] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -608,6 +618,7 @@ func file_node_v1_worker_proto_init() {
 	file_node_v1_collector_proto_init()
 	file_node_v1_images_proto_init()
 	file_node_v1_ledger_proto_init()
+	file_node_v1_snapshots_proto_init()
 	file_node_v1_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

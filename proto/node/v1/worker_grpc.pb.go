@@ -35,6 +35,8 @@ const (
 	Worker_SetTimeout_FullMethodName     = "/swarmbox.node.v1.Worker/SetTimeout"
 	Worker_ReadFile_FullMethodName       = "/swarmbox.node.v1.Worker/ReadFile"
 	Worker_WriteFile_FullMethodName      = "/swarmbox.node.v1.Worker/WriteFile"
+	Worker_CreateSnapshot_FullMethodName = "/swarmbox.node.v1.Worker/CreateSnapshot"
+	Worker_FindSnapshot_FullMethodName   = "/swarmbox.node.v1.Worker/FindSnapshot"
 	Worker_Dial_FullMethodName           = "/swarmbox.node.v1.Worker/Dial"
 	Worker_Drain_FullMethodName          = "/swarmbox.node.v1.Worker/Drain"
 	Worker_ReadLayer_FullMethodName      = "/swarmbox.node.v1.Worker/ReadLayer"
@@ -61,6 +63,9 @@ type WorkerClient interface {
 	SetTimeout(ctx context.Context, in *v1.SetTimeoutRequest, opts ...grpc.CallOption) (*v1.Details, error)
 	ReadFile(ctx context.Context, in *v1.ReadFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FilePiece], error)
 	WriteFile(ctx context.Context, in *v1.WriteFileRequest, opts ...grpc.CallOption) (*v1.Empty, error)
+	CreateSnapshot(ctx context.Context, in *v1.CreateSnapshotRequest, opts ...grpc.CallOption) (*FoundSnapshot, error)
+	// FindSnapshot knows every snapshot of the incarnation that is pending, and its latest others.
+	FindSnapshot(ctx context.Context, in *FindSnapshotRequest, opts ...grpc.CallOption) (*FoundSnapshot, error)
 	// Dial carries one TCP connection to a port inside a sandbox.
 	Dial(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Traffic, Traffic], error)
 	Drain(ctx context.Context, in *v1.DrainRequest, opts ...grpc.CallOption) (*v1.Empty, error)
@@ -242,6 +247,26 @@ func (c *workerClient) WriteFile(ctx context.Context, in *v1.WriteFileRequest, o
 	return out, nil
 }
 
+func (c *workerClient) CreateSnapshot(ctx context.Context, in *v1.CreateSnapshotRequest, opts ...grpc.CallOption) (*FoundSnapshot, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FoundSnapshot)
+	err := c.cc.Invoke(ctx, Worker_CreateSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *workerClient) FindSnapshot(ctx context.Context, in *FindSnapshotRequest, opts ...grpc.CallOption) (*FoundSnapshot, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FoundSnapshot)
+	err := c.cc.Invoke(ctx, Worker_FindSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *workerClient) Dial(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Traffic, Traffic], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Worker_ServiceDesc.Streams[4], Worker_Dial_FullMethodName, cOpts...)
@@ -296,6 +321,9 @@ type WorkerServer interface {
 	SetTimeout(context.Context, *v1.SetTimeoutRequest) (*v1.Details, error)
 	ReadFile(*v1.ReadFileRequest, grpc.ServerStreamingServer[FilePiece]) error
 	WriteFile(context.Context, *v1.WriteFileRequest) (*v1.Empty, error)
+	CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*FoundSnapshot, error)
+	// FindSnapshot knows every snapshot of the incarnation that is pending, and its latest others.
+	FindSnapshot(context.Context, *FindSnapshotRequest) (*FoundSnapshot, error)
 	// Dial carries one TCP connection to a port inside a sandbox.
 	Dial(grpc.BidiStreamingServer[Traffic, Traffic]) error
 	Drain(context.Context, *v1.DrainRequest) (*v1.Empty, error)
@@ -349,6 +377,12 @@ func (UnimplementedWorkerServer) ReadFile(*v1.ReadFileRequest, grpc.ServerStream
 }
 func (UnimplementedWorkerServer) WriteFile(context.Context, *v1.WriteFileRequest) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method WriteFile not implemented")
+}
+func (UnimplementedWorkerServer) CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*FoundSnapshot, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateSnapshot not implemented")
+}
+func (UnimplementedWorkerServer) FindSnapshot(context.Context, *FindSnapshotRequest) (*FoundSnapshot, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindSnapshot not implemented")
 }
 func (UnimplementedWorkerServer) Dial(grpc.BidiStreamingServer[Traffic, Traffic]) error {
 	return status.Error(codes.Unimplemented, "method Dial not implemented")
@@ -586,6 +620,42 @@ func _Worker_WriteFile_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Worker_CreateSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.CreateSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WorkerServer).CreateSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Worker_CreateSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServer).CreateSnapshot(ctx, req.(*v1.CreateSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Worker_FindSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WorkerServer).FindSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Worker_FindSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServer).FindSnapshot(ctx, req.(*FindSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Worker_Dial_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(WorkerServer).Dial(&grpc.GenericServerStream[Traffic, Traffic]{ServerStream: stream})
 }
@@ -671,6 +741,14 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "WriteFile",
 			Handler:    _Worker_WriteFile_Handler,
+		},
+		{
+			MethodName: "CreateSnapshot",
+			Handler:    _Worker_CreateSnapshot_Handler,
+		},
+		{
+			MethodName: "FindSnapshot",
+			Handler:    _Worker_FindSnapshot_Handler,
 		},
 		{
 			MethodName: "Drain",

@@ -110,6 +110,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, calm <-chan struct
 	defer giveUp()
 	g.calls.Go(func() { g.followUp(calls, g.offered) })
 	trainers := g.startTrainers(ctx, start)
+	g.startForkers(calls)
 	g.offer(calls, start)
 	select {
 	case <-calm:

@@ -18,6 +18,8 @@ type Images struct {
 	// RegistryDown then stops the registry.
 	PullFirst    bool `json:"pull_first,omitempty"`
 	RegistryDown bool `json:"registry_down,omitempty"`
+	// Forkers is how many trainers take snapshots of a sandbox of their own, and fork it, besides the phases' load.
+	Forkers int `json:"forkers,omitempty"`
 }
 
 // ImageName is the name of the ith image in a registry.
@@ -32,6 +34,7 @@ func (p *problems) images(w *Workload) {
 		return
 	}
 	p.need(images.Count > 0 && images.Count <= maxImages, "images.count must be from 1 to %d", maxImages)
+	p.need(images.Forkers >= 0, "images.forkers must not be negative")
 	p.need(images.Zipf >= 0, "a zipf must not be negative")
 	p.distribution("images.mib", images.MiB, true)
 	p.need(images.PullFirst || !images.RegistryDown, "images.registry_down needs pull_first")

@@ -63,6 +63,12 @@ func describe(start history.Time, record history.Record) string {
 		return line(r.InForce, "fault %s on %d nodes (%s) until %s", r.Do, len(r.Nodes), strings.Join(r.Nodes[:min(len(r.Nodes), shown)], " "), at(r.Undoing))
 	case *history.Visit:
 		return line(r.At, "feed of %s (resumed=%t, last caught up at %s) -> %s", r.Run, r.Resumed, at(r.CaughtUp), reply(r.Code, "caught up"))
+	case *history.Snapshot:
+		var calls []string
+		for _, c := range r.Calls {
+			calls = append(calls, fmt.Sprintf("%s from %s to %s -> %s", c.Do, at(c.Sent), at(c.Returned), reply(c.Code, "%s", c.Answer)))
+		}
+		return line(r.Calls[0].Sent, "snapshot of %s on %s: %s", r.ID, r.Worker, strings.Join(calls, "; "))
 	case *history.Gap:
 		return line(r.At, "gap on %s: %s", r.Worker, r.Why)
 	case *history.Node:

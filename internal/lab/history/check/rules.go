@@ -4,11 +4,12 @@ import "time"
 
 // The limits that the promises state.
 const (
-	maxStatusLag = 5 * time.Second
-	fenceAfter   = 10 * time.Second
-	lostWithin   = 15 * time.Second
-	resultWithin = 60 * time.Second
-	decideWithin = 15 * time.Second
+	maxStatusLag   = 5 * time.Second
+	fenceAfter     = 10 * time.Second
+	lostWithin     = 15 * time.Second
+	resultWithin   = 60 * time.Second
+	snapshotWithin = 30 * time.Second
+	decideWithin   = 15 * time.Second
 	// A create is answered this soon after it reached a scheduler. The second is for its way there and back.
 	answerWithin = 6*time.Second + time.Second
 	// A cell takes keys again this soon after its ledger was rebuilt, or accepted a loss.
@@ -122,6 +123,11 @@ const (
 	execOutput
 	execAnswered
 	execInTime
+	snapshotOnce
+	snapshotExact
+	snapshotForward
+	snapshotExplained
+	snapshotInTime
 	keyExpiry
 	keyFreed
 	cursorExpiry
@@ -178,6 +184,11 @@ var rules = [ruleCount]struct{ name, promise string }{
 	execOutput:           {"exec.output", "a command's output and exit code are its process's, whole and once, from any offset"},
 	execAnswered:         {"exec.answered", "a command completes, unless its sandbox ends"},
 	execInTime:           {"exec.in-time", "a command adds at most 10 s while its worker and any scheduler are well"},
+	snapshotOnce:         {"snapshot.once", "a sandbox and a key give one snapshot"},
+	snapshotExact:        {"snapshot.exact", "a fork has its parent's files as they were at the snapshot"},
+	snapshotForward:      {"snapshot.forward", "a snapshot that is stored or lost stays so"},
+	snapshotExplained:    {"snapshot.explained", "only a grave fault on its worker loses a snapshot, and any other can be forked"},
+	snapshotInTime:       {"snapshot.in-time", "a snapshot is stored within 30 s of its worker and store being up"},
 	keyExpiry:            {"expiry.key", "a key has another sandbox only after the retention of the last"},
 	keyFreed:             {"expiry.freed", "a key is free twice the retention and 30 s after its last sandbox and its last create"},
 	cursorExpiry:         {"expiry.cursor", "a feed refuses a cursor only after the result retention"},

@@ -16,14 +16,15 @@ const maxRun = 24 * time.Hour
 
 // A setting is what the common bucket says. It does not change once it is prepared.
 type setting struct {
-	metas    []*history.Meta
-	nodes    map[string]*history.Node
-	faults   faults
-	closed   map[string]bool // by source
-	watches  []*history.Watch
-	gaps     []*history.Gap
-	stalls   []*history.Stall
-	runKills map[string][]*history.Kill
+	metas     []*history.Meta
+	nodes     map[string]*history.Node
+	faults    faults
+	closed    map[string]bool // by source
+	watches   []*history.Watch
+	gaps      []*history.Gap
+	snapshots []*history.Snapshot
+	stalls    []*history.Stall
+	runKills  map[string][]*history.Kill
 	// Losses are by ID, and visits by run. resumedVisits are some of visits, in order.
 	losses, resumedLosses map[string][]*history.Loss
 	visits, resumedVisits map[string][]*history.Visit
@@ -79,6 +80,8 @@ func (s *setting) add(record history.Record) {
 		s.watches = append(s.watches, r)
 	case *history.Gap:
 		s.gaps = append(s.gaps, r)
+	case *history.Snapshot:
+		s.snapshots = append(s.snapshots, r)
 	case *history.Stall:
 		s.stalls = append(s.stalls, r)
 	case *history.Kill:

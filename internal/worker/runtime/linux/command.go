@@ -36,6 +36,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 	if err := p.container.checkUser(req.User); err != nil {
 		return nil, err
 	}
+	defer p.suspension.admit()()
 	kills, err := p.vouch()
 	if err != nil {
 		return nil, err

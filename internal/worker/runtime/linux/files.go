@@ -42,6 +42,7 @@ func (p *process) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) er
 	if err := p.container.checkUser(req.User); err != nil {
 		return err
 	}
+	defer p.suspension.admit()()
 	q := newRequest()
 	defer q.close()
 	q.number(visitWriteFile)

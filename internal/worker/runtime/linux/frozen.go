@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -18,20 +19,22 @@ func (p *process) noteFreezesLocked(result *apiv1.Result, before delays) (stopsC
 		result.Usage = &apiv1.Usage{}
 	}
 	faults, hostFroze := p.standing.traces.account.HostFaults(), !sandbox.Scorable(result.Usage)
-	stopped := faults.AllStops - before.stopped
+	stopped := faults.AllStops - p.standing.ownStops - before.stopped
 	stoppedAlone := stopped - sandbox.Seconds(result.Usage.FrozenS)
 	longest := min(faults.LongestStop, stopped)
 	if p.hasNetwork || p.wasDialled.Load() {
 		longest = max(longest, p.enclosure.awake.longestPauseAfter(before.pauses))
 	}
-	if hold := p.standing.lastHold; hold.at > before.at {
-		longest = max(longest, hold.length)
+	for _, hold := range p.standing.holds {
+		if hold.at > before.at {
+			longest = max(longest, hold.length)
+		}
 	}
 	result.Usage.FrozenS = max(result.Usage.FrozenS, longest.Round(time.Millisecond).Seconds())
 	return stoppedAlone > awakeTick && !hostFroze
 }
 
-// A hold is a long wait of one of a sandbox's connections for something that the host is short of.
+// A hold is a freeze by the worker, or a long wait of one of a sandbox's connections for something that the host is short of.
 type hold struct {
 	length time.Duration
 	at     time.Duration // when it was last seen, on the awake clock
@@ -41,6 +44,20 @@ func (p *process) noteHold(length time.Duration) {
 	if length > sandbox.MaxFrozen {
 		p.standing.mu.Lock()
 		defer p.standing.mu.Unlock()
-		p.standing.lastHold = hold{length, p.enclosure.awake.now()}
+		p.addHoldLocked(length)
 	}
+}
+
+// noteOwnFreeze also takes how much of the freeze the tracer has counted as the host's.
+func (p *process) noteOwnFreeze(length, traced time.Duration) {
+	p.standing.mu.Lock()
+	defer p.standing.mu.Unlock()
+	p.standing.ownStops += max(traced, 0) // the account of a sandbox that has ended is empty
+	p.addHoldLocked(length.Truncate(time.Millisecond) + time.Millisecond)
+}
+
+// addHoldLocked forgets the holds that can no longer be any outcome's longest.
+func (p *process) addHoldLocked(length time.Duration) {
+	longer := slices.DeleteFunc(p.standing.holds, func(earlier hold) bool { return earlier.length <= length })
+	p.standing.holds = append(longer, hold{length, p.enclosure.awake.now()})
 }

@@ -65,6 +65,7 @@ type process struct {
 	wasDialled       atomic.Bool
 	standing         standing
 	root             rootWatch
+	suspension       suspension
 
 	timing     sync.Mutex // guards deadlineUs, and is held while the init is asked to move it
 	deadlineUs int64
@@ -106,6 +107,7 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 		return nil, err
 	}
 	e.guard.add(p)
+	p.suspension.keepsFiles = spec.SnapshotAtExit
 	// This goroutine sleeps until the end. Its stack is about 1% of what the kernel spends.
 	go func() {
 		defer e.users.Done()
@@ -416,7 +418,9 @@ func (p *process) finish(done func(*apiv1.Result)) {
 	err := p.collect(func(result *apiv1.Result) {
 		reported = true
 		p.enclosure.exits.InTurn(func() { done(result) })
-		p.container.releaseOverlay()
+		if !p.suspension.keepsFiles {
+			p.container.releaseOverlay()
+		}
 		p.berth.settleDebt(time.Since(began))
 	})
 	switch {
@@ -433,7 +437,7 @@ func (p *process) finish(done func(*apiv1.Result)) {
 	if !reported {
 		done(nil)
 	}
-	p.storage().close(p.standing.loss() == nil)
+	p.leaveBerth()
 	p.enclosure.berths.give(p.berth)
 }
 

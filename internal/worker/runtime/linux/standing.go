@@ -28,8 +28,9 @@ type standing struct {
 	settled     bool       // there is nothing more to find out
 	memoryKills int64      // at the sandbox's own limit
 	lost        error
-	lastHold    hold
-	traces      traces // until it is settled
+	holds       []hold
+	ownStops    time.Duration // the part of the traced stops that were the worker's own freezes
+	traces      traces        // until it is settled
 }
 
 func (s *standing) loss() error {
@@ -152,7 +153,7 @@ func (p *process) delaysBeforeCommand() delays {
 	d := p.delays()
 	p.standing.mu.Lock()
 	defer p.standing.mu.Unlock()
-	d.stopped = p.standing.traces.account.HostFaults().AllStops
+	d.stopped = p.standing.traces.account.HostFaults().AllStops - p.standing.ownStops
 	return d
 }
 

@@ -127,6 +127,7 @@ func (p *process) Lifetime() (startedUs, deadlineUs int64) {
 
 // SetTimeout waits for the init's answer, since the old deadline may pass first.
 func (p *process) SetTimeout(timeout time.Duration) error {
+	defer p.suspension.admit()()
 	p.timing.Lock()
 	defer p.timing.Unlock()
 	p.stalls.restart(p.timeout, timeout)

@@ -21,7 +21,20 @@ from ._errors import (
 )
 from ._run import AsyncRun
 from ._sandbox import AsyncSandbox
-from ._types import ExecResult, Exit, Job, Lost, Outcome, Output, Page, Reason, Result, State, Usage
+from ._types import (
+    ExecResult,
+    Exit,
+    Job,
+    Lost,
+    Outcome,
+    Output,
+    Page,
+    Reason,
+    Result,
+    SnapshotState,
+    State,
+    Usage,
+)
 
 __all__ = [
     "AsyncClient",
@@ -48,6 +61,7 @@ __all__ = [
     "Run",
     "Sandbox",
     "SandboxLost",
+    "SnapshotState",
     "State",
     "SwarmboxError",
     "Unauthenticated",

@@ -131,6 +131,15 @@ def _undo_start(started: "Sandbox", job: Job = IDLE, **_: object) -> None:
         started._twin._kill_soon()
 
 
+def _views_of_forks(forks: list[AsyncSandbox]) -> list["Sandbox"]:
+    return [Sandbox._of(fork) for fork in forks]
+
+
+def _undo_fork(forks: list["Sandbox"], *_: object, key: str = "", **__: object) -> None:
+    for fork in () if key else forks:
+        fork._twin._kill_soon()
+
+
 def _constructor(make: Callable[P, Twin]) -> Callable[Concatenate[_View[Twin], P], None]:
     @functools.wraps(make, updated=())
     def init(view: _View[Twin], /, *args: P.args, **kwargs: P.kwargs) -> None:
@@ -177,6 +186,8 @@ class Sandbox(_Block[AsyncSandbox]):
     state = _blocking(AsyncSandbox.state)
     result = _blocking(AsyncSandbox.result)
     kill = _blocking(AsyncSandbox.kill)
+    snapshot = _blocking(AsyncSandbox.snapshot)
+    fork = _starting(_views_of_forks, AsyncSandbox.fork, _undo_fork)
 
     @property
     def id(self) -> str:
@@ -228,5 +239,6 @@ class Client(_Block[AsyncClient]):
     pull = _blocking(AsyncClient.pull)
     images = _blocking(AsyncClient.images)
     remove_image = _blocking(AsyncClient.remove_image)
+    snapshot_state = _blocking(AsyncClient.snapshot_state)
     read_feed = _blocking(AsyncClient.read_feed)
     close = _blocking(AsyncClient.close)

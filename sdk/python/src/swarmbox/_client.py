@@ -19,11 +19,12 @@ from ._scheduler import Credentials
 from ._starts import Starts
 from ._state import Limits
 from ._transport import Transport, reading
-from ._types import Job, Page, from_result
+from ._types import Job, Page, SnapshotState, from_result
 
 IDLE = Job([], idle=True)
 _STORE_WAIT_S = 30
 _PULL_WAIT_S = 0.5
+_SNAPSHOT_WAIT_S = 2.0
 
 
 class AsyncClient:
@@ -135,7 +136,17 @@ class AsyncClient:
 
     def attach(self, sandbox_id: str) -> AsyncSandbox:
         """Use a sandbox that was started elsewhere."""
-        return AsyncSandbox(self._inside, self._execs, sandbox_id)
+        return AsyncSandbox(self._inside, self._execs, sandbox_id, self._starts.start_fork)
+
+    async def snapshot_state(self, image: str, *, wait_s: float = 0) -> SnapshotState:
+        """Say where a snapshot is, after waiting for up to `wait_s` while it is pending."""
+        until = time.monotonic() + wait_s
+        while True:
+            left_s = min(max(until - time.monotonic(), 0), _SNAPSHOT_WAIT_S)
+            request = pb.GetSnapshotRequest(image=image, wait_s=left_s)
+            found = await self._transport.call("GetSnapshot", request, pb.Snapshot, reading(left_s))
+            if found.state != pb.Snapshot.pending or left_s < _SNAPSHOT_WAIT_S:
+                return SnapshotState(pb.Snapshot.State.Name(found.state))
 
     async def read_feed(
         self,

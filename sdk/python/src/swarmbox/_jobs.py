@@ -9,7 +9,7 @@ must have the job's sealed tag. Only a worker that was offered the job can know 
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from ._errors import BadRequest, Conflict, SwarmboxError
+from ._errors import BadRequest, Conflict, SandboxLost, SwarmboxError
 from ._proto import api_pb2 as pb
 from ._request import Request, Sealer, fingerprint, key_of_try
 from ._shelf import Shelf, Shelved
@@ -131,6 +131,9 @@ class Jobs:
             self.no_result(sandbox_id, *self._unclaimed_endings.pop(sandbox_id))
 
     def rejected(self, job: OpenJob, error: SwarmboxError) -> None:
+        if isinstance(error, SandboxLost):
+            self._close(job, Lost("", job.key, dict(job.request.labels), "snapshot_lost"))
+            return
         # An earlier trainer may have sent this try in its other size, or no worker has its limits.
         may_fit = job.tries and isinstance(error, Conflict | BadRequest)
         if may_fit and (other := job.request.in_other_size()):

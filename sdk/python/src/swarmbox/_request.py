@@ -64,7 +64,8 @@ class Request:
         "withdrawn",
     )
 
-    def __init__(self, job: Job, run: str, key: str) -> None:
+    def __init__(self, job: Job, run: str, key: str, inherited: bytes = b"") -> None:
+        """`inherited` is an encoded request, which has the settings that the job leaves out."""
         self.key = key
         self.tag = b""
         self.fingerprint = b""
@@ -85,7 +86,7 @@ class Request:
         self.reserves_limits = False
         """Its requests are raised to its limits, since an earlier try was short of something."""
         self._resized = False
-        pieces = [_settings(job, run).SerializeToString(deterministic=True)]
+        pieces = [inherited + _settings(job, run).SerializeToString(deterministic=True)]
         if job.stdin:
             stdin = to_bytes(job.stdin)
             pieces += field_head(_STDIN, len(stdin)), stdin
@@ -250,6 +251,9 @@ def _settings(job: Job, run: str) -> pb.CreateRequest:
     if job.idle or job.allow_network:
         request.idle = job.idle
         request.allow_network.extend(job.allow_network)
+    if job.snapshot_at_exit or job.snapshot_keep_s:
+        request.snapshot_at_exit = job.snapshot_at_exit
+        request.snapshot_keep_s = job.snapshot_keep_s
     if job.root or job.writable_root:
         request.root, request.writable_root = job.root, job.writable_root
     return request

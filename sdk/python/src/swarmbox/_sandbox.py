@@ -6,7 +6,7 @@ import math
 import secrets
 import signal
 import time
-from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Mapping, Sequence
 from typing import TypedDict, Unpack
 
 from ._command import MAX_OUTPUT_BYTES, AsyncCommand, as_output, follow
@@ -65,7 +65,14 @@ class ExecOptions(TypedDict, total=False):
 class AsyncSandbox(Block):
     """Made by `AsyncClient.start` or `attach`. Leaving its `with` block kills it."""
 
-    def __init__(self, inside: Inside, execs: Execs, sandbox_id: str) -> None:
+    def __init__(
+        self,
+        inside: Inside,
+        execs: Execs,
+        sandbox_id: str,
+        start_fork: Callable[[pb.CreateRequest, str | None], Awaitable["AsyncSandbox"]],
+    ) -> None:
+        self._start_fork = start_fork
         self.id = sandbox_id
         self._inside = inside
         self._transport = inside.transport
@@ -187,6 +194,43 @@ class AsyncSandbox(Block):
         async with self._inside.changing(self.id) as call:
             request = pb.WriteFileRequest(id=self.id, file=file, user=user, call=call)
             await self._transport.call("WriteFile", request, pb.Empty, _WRITING)
+
+    async def snapshot(self, *, key: str = "", keep_s: float = 0) -> str:
+        """Make an image of its files, but not of its processes, and return that for `Job.image`.
+
+        The same key gives the same snapshot. By default it is kept as long as the run's results.
+        """
+        return (await self._snapshot(key, keep_s)).image
+
+    async def fork(self, n: int = 1, *, key: str = "") -> list["AsyncSandbox"]:
+        """Start `n` idle sandboxes that have copies of its files, but none of its processes.
+
+        They have its run, limits, environment, user, labels and network. While it lives, the same
+        key gives the same sandboxes. Without a key, a failure or a cancellation kills them all.
+        """
+        if n < 0:
+            raise ValueError("n must not be negative")
+        snapshot = await self._snapshot(key, 0)
+        if not snapshot.HasField("fork"):
+            raise Conflict(f"sandbox {self.id} has ended, and its files are in {snapshot.image}")
+        keys = [f"{snapshot.image}/{i}" if key else None for i in range(n)]
+        starts = [asyncio.ensure_future(self._start_fork(snapshot.fork, each)) for each in keys]
+        try:
+            return await asyncio.gather(*starts)
+        except BaseException:
+            for start in starts:
+                start.cancel()
+            for fork in await asyncio.gather(*starts, return_exceptions=True):
+                if isinstance(fork, AsyncSandbox) and not key:
+                    fork._kill_soon()
+            raise
+
+    async def _snapshot(self, key: str, keep_s: float) -> pb.Snapshot:
+        key = key or secrets.token_urlsafe(16)
+        request = pb.CreateSnapshotRequest(id=self.id, key=key, keep_s=keep_s)
+        async with self._inside.calling(self.id):
+            how = reading(_FILE_WAIT_S)
+            return await self._transport.call("CreateSnapshot", request, pb.Snapshot, how)
 
     async def state(self) -> State:
         return State(pb.State.Name((await self._get()).state))

@@ -34,9 +34,11 @@ class Starts:
         # sandbox that these starts made from one that they only found.
         self._tags: dict[tuple[str, str], bytes] = {}
 
-    async def start(self, job: Job, run: str, on_image: Callable[[str], None]) -> AsyncSandbox:
+    async def start(
+        self, job: Job, run: str, on_image: Callable[[str], None], inherited: bytes = b""
+    ) -> AsyncSandbox:
         transport = self._transport
-        request = Request(job, run, job.key or secrets.token_urlsafe(16))
+        request = Request(job, run, job.key or secrets.token_urlsafe(16), inherited)
         name = run, request.key
         unrefused = 0
 
@@ -69,6 +71,11 @@ class Starts:
                 raise
         self._forget(name)
         return self._attach(sandbox.id)
+
+    async def start_fork(self, fork: pb.CreateRequest, key: str | None) -> AsyncSandbox:
+        return await self.start(
+            Job([], key=key), fork.run, lambda _: None, fork.SerializeToString()
+        )
 
     def _give_up(self, name: tuple[str, str], request: Request) -> None:
         """The caller's own key may yet be started again, so that is undone only at the close."""

@@ -23,6 +23,15 @@ class State(StrEnum):
     LOST = "lost"
 
 
+class SnapshotState(StrEnum):
+    """Where a snapshot is."""
+
+    PENDING = "pending"
+    """Only its worker has it. Sandboxes can already be started in it."""
+    STORED = "stored"
+    LOST = "lost"
+
+
 class Reason(StrEnum):
     """Why a program ended."""
 
@@ -82,6 +91,10 @@ class Job:
     """The disk that is reserved for it. Default `disk_mib`."""
     whole_image: bool = False
     """Start only once the worker has all of the image, so that no read waits for the network."""
+    snapshot_at_exit: bool = False
+    """Make an image of its files when it has ended. `Result.snapshot` names that."""
+    snapshot_keep_s: float = 0
+    """How long that image is kept. By default, as long as the run's results."""
     root: str = ""
     """A named root filesystem that workers were given."""
     writable_root: bool = False
@@ -158,9 +171,11 @@ class Result(ExecResult):
     """Of the image that it ran in, if any."""
     unread_files: dict[str, str] = field(default_factory=dict)
     """Output files that may exist but could not be read, with why. Do not score them as absent."""
+    snapshot: str = ""
+    """The image that has its last files, if the job had `snapshot_at_exit`."""
 
 
-LossCause = Literal["lost", "result_lost", "killed", "frozen", "starved"]
+LossCause = Literal["lost", "result_lost", "killed", "frozen", "starved", "snapshot_lost"]
 
 
 def spoiled_by(usage: Usage | pb.Usage, failed: bool) -> LossCause | None:
@@ -179,7 +194,8 @@ class Lost:
     labels: dict[str, str]
     cause: LossCause
     """Its worker went away before it exited, or before shipping its result; or it was killed; or
-    its host froze it; or it failed while starved of a CPU or a disk."""
+    its host froze it; or it failed while starved of a CPU or a disk; or its image is a snapshot
+    that was lost, and then it has no `id`."""
 
 
 Outcome = Result | Lost
@@ -227,5 +243,6 @@ def from_result(result: pb.Result, key: str) -> Result:
         (result.ended_us - started_us) / 1e6 if started_us else 0,
         result.image_digest,
         {file.path: file.error for file in unread} if unread else {},
+        result.snapshot,
         usage=from_usage(result.usage),
     )

@@ -205,6 +205,18 @@ def test_an_image_is_the_template(registry: str) -> None:
         e2b.Sandbox.create(f"{registry}/missing:test")
 
 
+def test_snapshots_and_forks_copy_files(registry: str) -> None:
+    with e2b.Sandbox.create(f"{registry}/debian:test", envs={"A": "b"}) as box:
+        box.files.write("/note", "hi")
+        with e2b.Sandbox.create(box.create_snapshot().snapshot_id) as copy:
+            assert copy.files.read("/note") == "hi"
+        first, second = box.fork(count=2)
+        for fork in first, second:
+            assert isinstance(fork, e2b.Sandbox)
+            with fork:
+                assert fork.commands.run("cat /note; echo $A; rm /note").stdout == "hib\n"
+
+
 def test_files_with_only_busybox(registry: str) -> None:
     with e2b.Sandbox.create(f"{registry}/busybox:test") as box:
         box.files.write("/a/b", "hi")
@@ -224,7 +236,7 @@ def test_what_is_not_served_says_so(box: e2b.Sandbox) -> None:
     for call in (
         box.pause,
         box.get_metrics,
-        box.create_snapshot,
+        lambda: box.create_snapshot("named"),
         lambda: box.files.watch_dir("."),
         lambda: e2b.Sandbox.create(lifecycle={"on_timeout": "pause"}),
     ):

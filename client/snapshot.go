@@ -1,0 +1,55 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// Snapshot makes an image of a live sandbox's files, but not of its processes. The same key gives the same snapshot, and the empty key
+// a new one. It is kept for keep, or with 0 for as long as its run's results.
+func (c *Client) Snapshot(ctx context.Context, id, key string, keep time.Duration) (*apiv1.Snapshot, error) {
+	if err := c.settle(ctx, id); err != nil {
+		return nil, err
+	}
+	req := &apiv1.CreateSnapshotRequest{Id: id, Key: cmp.Or(key, rand.Text()), KeepS: keep.Seconds()}
+	return call(ctx, c, (*scheduler).CreateSnapshot, req, manner{wait: time.Minute})
+}
+
+// GetSnapshot says whether a snapshot is pending, stored or lost.
+func (c *Client) GetSnapshot(ctx context.Context, image string) (*apiv1.Snapshot, error) {
+	return call(ctx, c, (*scheduler).GetSnapshot, &apiv1.GetSnapshotRequest{Image: image}, manner{})
+}
+
+// WaitSnapshot returns when a snapshot is stored or lost. While the store is down, it waits until ctx ends.
+func (c *Client) WaitSnapshot(ctx context.Context, image string) (*apiv1.Snapshot, error) {
+	for req := (&apiv1.GetSnapshotRequest{Image: image, WaitS: longPoll.Seconds()}); ; {
+		snapshot, err := call(ctx, c, (*scheduler).GetSnapshot, req, manner{wait: longPoll})
+		if err != nil || snapshot.State != apiv1.Snapshot_pending {
+			return snapshot, err
+		}
+	}
+}
+
+// Fork takes a snapshot, and creates so many idle sandboxes in it, with their parent's run, limits, environment, user, labels and network.
+// While the parent lives, the same key gives the same sandboxes.
+func (c *Client) Fork(ctx context.Context, id, key string, count int) ([]Answer, error) {
+	snapshot, err := c.Snapshot(ctx, id, key, 0)
+	if err != nil {
+		return nil, err
+	}
+	if snapshot.Fork == nil {
+		return nil, &Error{Kind: ErrConflict, Message: "sandbox " + id + " has ended, and its files are in " + snapshot.Image}
+	}
+	var requests []*apiv1.CreateRequest
+	for i := range count {
+		req := snapshot.Fork.CloneVT()
+		req.Key = fmt.Sprint(snapshot.Image, "/", i)
+		requests = append(requests, req)
+	}
+	return c.CreateBatch(ctx, requests), nil
+}

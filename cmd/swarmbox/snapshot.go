@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+func init() { root.AddCommand(snapshotCommand(), forkCommand()) }
+
+func snapshotCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "snapshot [flags] ID|SNAPSHOT",
+		Short: "Make an image of a live sandbox's files, or show a snapshot's state",
+		Long: `Make an image of a live sandbox's files, and print its name. Processes are not copied.
+
+Given a snapshot's name, say whether it is pending, stored or lost. It fails if the snapshot is lost.`,
+		Example: "  swarmbox run --image $(swarmbox snapshot $id) -- ls /app",
+		Args:    cobra.ExactArgs(1),
+	}
+	var key string
+	var keep time.Duration
+	var wait bool
+	cmd.Flags().StringVar(&key, "key", "", "an idempotency key: the same sandbox and key give the same snapshot")
+	cmd.Flags().DurationVar(&keep, "keep", 0, "how long to keep it (default: as long as its run's results)")
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait until it is stored, and so outlives its worker")
+	return withSession(withJSON(cmd), func(ctx context.Context, s session, args []string) (err error) {
+		var snapshot *apiv1.Snapshot
+		exists := sandbox.IsSnapshot(args[0])
+		if exists {
+			snapshot, err = s.GetSnapshot(ctx, args[0])
+		} else {
+			snapshot, err = s.Snapshot(ctx, args[0], key, keep)
+		}
+		if err == nil && wait {
+			snapshot, err = s.WaitSnapshot(ctx, snapshot.Image)
+		}
+		if err != nil {
+			return err
+		}
+		s.show.Snapshot(snapshot, exists)
+		if snapshot.Error != nil {
+			return snapshot.Error
+		}
+		return nil
+	})
+}
+
+func forkCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "fork [flags] ID",
+		Short:   "Start idle sandboxes with copies of a live sandbox's files",
+		Long:    "Start idle sandboxes with copies of a live sandbox's files, and print their IDs. Processes are not copied.",
+		Example: "  for fork in $(swarmbox fork -n 8 $id); do swarmbox exec $fork -- make test; done",
+		Args:    cobra.ExactArgs(1),
+	}
+	var key string
+	var count uint16
+	cmd.Flags().StringVar(&key, "key", "", "an idempotency key: the same sandbox and key give the same forks")
+	cmd.Flags().Uint16VarP(&count, "count", "n", 1, "how many")
+	return withSession(withJSON(cmd), func(ctx context.Context, s session, args []string) error {
+		forks, err := s.Fork(ctx, args[0], key, int(count))
+		s.progress.End()
+		for _, fork := range forks {
+			if err = errors.Join(err, fork.Err); fork.Err == nil {
+				s.show.Created(fork.Sandbox)
+			}
+		}
+		return err
+	})
+}

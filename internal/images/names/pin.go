@@ -1,0 +1,17 @@
+package names
+
+import (
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// Pinner returns what does the work of Pin for an image that no registry names.
+func Pinner(image *nodev1.Image) func(*sandbox.Spec) *apiv1.Error { return answerWith(image).pin }
+
+func answerWith(image *nodev1.Image) answer {
+	forWorkers := image.CloneVT()
+	forWorkers.HighNames = nil
+	pinned, _ := forWorkers.MarshalVT() // it has been decoded
+	return answer{status: &apiv1.Image{Ready: true, Digest: image.Digest, Config: image.Config}, image: image, pinned: pinned}
+}

@@ -1,0 +1,139 @@
+package scheduler
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/images/names"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/dispatch"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A fork is a create in a snapshot. A snapshot's image never changes, so a scheduler remembers it, and asks again only to hear of a loss.
+
+const (
+	// An answer about a snapshot that is not stored is good for so long: the first if it has an image.
+	pendingGoodFor, unreadyGoodFor = time.Second, 20 * time.Millisecond
+	// forkPatience is how long a create waits for an answer.
+	forkPatience, retryForkAfter = 750 * time.Millisecond, time.Second
+	maxKnownSnapshots            = 16 << 10
+)
+
+type snapshotCache struct {
+	mu    sync.Mutex
+	known map[string]*knownSnapshot
+}
+
+type knownSnapshot struct {
+	found               *nodev1.FoundSnapshot // the latest answer, which outlasts an error
+	err                 *apiv1.Error
+	firstAt, answeredAt time.Time
+	asking              chan struct{} // nil unless it is being looked for
+}
+
+// entry is called with mu held.
+func (c *snapshotCache) entry(name string) *knownSnapshot {
+	if c.known[name] == nil {
+		if c.known == nil || len(c.known) >= maxKnownSnapshots {
+			c.known = map[string]*knownSnapshot{}
+		}
+		c.known[name] = &knownSnapshot{firstAt: time.Now()}
+	}
+	return c.known[name]
+}
+
+func (k *knownSnapshot) isFresh() bool {
+	age, hasImage := time.Since(k.answeredAt), k.found.GetImage().GetFile() != nil
+	return age < unreadyGoodFor || hasImage && (age < pendingGoodFor || k.found.State == apiv1.Snapshot_stored)
+}
+
+func (s *Scheduler) noteSnapshot(name string, found *nodev1.FoundSnapshot, err error) {
+	s.snapshots.mu.Lock()
+	defer s.snapshots.mu.Unlock()
+	k := s.snapshots.entry(name)
+	k.err, k.answeredAt = apiv1.ErrorOf(err), time.Now()
+	if err == nil {
+		k.found = &nodev1.FoundSnapshot{State: found.State, Image: found.Image, Error: found.Error}
+	}
+}
+
+// lookUpSnapshot begins to renew an answer if that is due. The channel is nil unless the caller should wait for it.
+func (s *Scheduler) lookUpSnapshot(name string) (*knownSnapshot, <-chan struct{}) {
+	c := &s.snapshots
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k := c.entry(name)
+	if k.asking == nil && !k.isFresh() {
+		k.asking = make(chan struct{})
+		go func() {
+			found, err := s.findSnapshot(context.Background(), name)
+			s.noteSnapshot(name, found, err)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			close(k.asking)
+			k.asking = nil
+		}()
+	}
+	return k, k.asking
+}
+
+// pinSnapshots is pinImages for forks. It begins the look-ups, and finish waits for them.
+func (s *Scheduler) pinSnapshots(ctx context.Context, creates []*dispatch.Create) (finish func()) {
+	type fork struct {
+		*dispatch.Create
+		known  *knownSnapshot
+		asking <-chan struct{}
+	}
+	var forks []fork
+	for _, c := range creates {
+		if sandbox.IsSnapshot(c.Spec.Image) {
+			known, asking := s.lookUpSnapshot(c.Spec.Image)
+			forks, c.Spec.RegistryAuth = append(forks, fork{c, known, asking}), nil
+		}
+	}
+	if len(forks) == 0 {
+		return func() {}
+	}
+	ctx, cancel := context.WithTimeout(ctx, forkPatience)
+	return func() {
+		defer cancel()
+		for _, f := range forks {
+			if f.asking != nil {
+				select {
+				case <-f.asking:
+				case <-ctx.Done():
+				}
+			}
+			f.Blocked = s.pinSnapshot(f.known, f.Spec)
+		}
+	}
+}
+
+func (s *Scheduler) pinSnapshot(k *knownSnapshot, spec *sandbox.Spec) *apiv1.Error {
+	s.snapshots.mu.Lock()
+	found, err := k.found, k.err
+	s.snapshots.mu.Unlock()
+	switch err := cmp.Or(whyUnusable(spec.Image, found), err); {
+	case err.GetCode() == apiv1.Error_expired || err.GetCode() == apiv1.Error_not_found: // as for any missing image, since expired would be about the key
+		return sandbox.BadRequest("%s", err.Message)
+	case err != nil && !err.Retryable:
+		return err
+	case err != nil:
+		refusal := sandbox.Refused("%s", err.Message)
+		refusal.RetryAfterS = retryForkAfter.Seconds()
+		return refusal
+	case found.GetImage().GetFile() == nil:
+		return sandbox.ImageOnItsWay(&apiv1.Image{Name: spec.Image, Step: stepReadingTheSnapshot}, time.Since(k.firstAt))
+	}
+	image := found.Image.CloneVT()
+	id, _ := sandbox.ParseSnapshot(spec.Image) // it has been found
+	image.Cell, image.Collectors = id.Cell, s.view.Collectors(id.Cell)
+	if _, address := s.view.Owner(id); address == "" && found.State == apiv1.Snapshot_stored {
+		image.Maker = nil
+	}
+	return names.Pinner(image)(spec)
+}

@@ -1,0 +1,211 @@
+package scheduler
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"math/rand/v2"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// No ledger keeps snapshots. One is pending while its worker says so, and stored once the store has its record. It is lost if the store
+// has no record after its worker has let go of it, so the worker or the ledger must be asked before the store.
+
+const (
+	// holderPatience is how long a silent worker keeps a stored snapshot from being found.
+	holderPatience         = 500 * time.Millisecond
+	snapshotCollectors     = 3
+	stepReadingTheSnapshot = "reading its sandbox's files"
+)
+
+// CreateSnapshot implements the API.
+func (s *Scheduler) CreateSnapshot(ctx context.Context, req *apiv1.CreateSnapshotRequest) (*apiv1.Snapshot, error) {
+	id, err := s.parseID(req.Id)
+	if err := cmp.Or(sandbox.CheckSnapshot(req), err); err != nil {
+		return nil, err
+	}
+	req.Key = cmp.Or(req.Key, cryptorand.Text())
+	name := sandbox.SnapshotName(id, req.Key)
+	found, err := ask(ctx, s, fileTimeout, nodev1.WorkerClient.CreateSnapshot, req)
+	if code := apiv1.ErrorOf(err).GetCode(); code == apiv1.Error_conflict || code == apiv1.Error_lost || code == apiv1.Error_expired {
+		ended := err // and this may be a retry
+		if found, err = s.pollSnapshot(ctx, name, maxWaitS, isTaken); found.GetError() != nil {
+			err = ended
+		} else if err == nil && !isTaken(found) {
+			err = sandbox.Unavailable("%s is still being taken", name)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.noteSnapshot(name, found, nil)
+	return describeSnapshot(name, found)
+}
+
+// GetSnapshot implements the API.
+func (s *Scheduler) GetSnapshot(ctx context.Context, req *apiv1.GetSnapshotRequest) (*apiv1.Snapshot, error) {
+	found, err := s.pollSnapshot(ctx, req.Image, req.WaitS, func(now *nodev1.FoundSnapshot) bool { return now.State != apiv1.Snapshot_pending })
+	if err != nil {
+		return nil, err
+	}
+	if found.State == apiv1.Snapshot_pending && isTaken(found) { // its worker may have missed an answer, and others have seen it stored
+		ctx, cancel := context.WithTimeout(ctx, holderPatience)
+		defer cancel()
+		id, _ := sandbox.ParseSnapshot(req.Image) // it has been found
+		if stored, _ := s.askStore(ctx, id.Cell, &nodev1.FindSnapshotRequest{Name: req.Image}); stored.GetImage() != nil {
+			found = stored
+		}
+	}
+	return describeSnapshot(req.Image, found)
+}
+
+func (s *Scheduler) prepareSnapshot(ctx context.Context, req *apiv1.PrepareImageRequest) (*apiv1.Image, error) {
+	found, err := s.pollSnapshot(ctx, req.Image, req.WaitS, isTaken)
+	if err != nil {
+		return nil, err
+	}
+	if err := whyUnusable(req.Image, found); err != nil {
+		return nil, err
+	}
+	if !isTaken(found) {
+		return &apiv1.Image{Name: req.Image, Step: stepReadingTheSnapshot}, nil
+	}
+	return &apiv1.Image{Name: req.Image, Ready: true, Digest: found.Image.Digest, Config: found.Image.Config}, nil
+}
+
+func isTaken(found *nodev1.FoundSnapshot) bool { return found.Image != nil || found.Error != nil }
+
+// whyUnusable returns nil unless the snapshot is lost or has expired.
+func whyUnusable(name string, found *nodev1.FoundSnapshot) *apiv1.Error {
+	if expires := found.GetImage().GetExpiresUs(); expires != 0 && time.Now().UnixMicro() > expires {
+		return sandbox.Expired("%s has passed its retention", name)
+	}
+	return found.GetError()
+}
+
+func describeSnapshot(name string, found *nodev1.FoundSnapshot) (*apiv1.Snapshot, error) {
+	if err := whyUnusable(name, found); err.GetCode() == apiv1.Error_expired {
+		return nil, err
+	}
+	id, _ := sandbox.ParseSnapshot(name) // it has been found
+	return &apiv1.Snapshot{
+		Image: name, Sandbox: id.String(), State: found.State, Error: found.Error, Fork: found.Fork,
+		Digest: found.Image.GetDigest(), ExpiresUs: found.Image.GetExpiresUs(),
+	}, nil
+}
+
+// pollSnapshot looks for a snapshot until it is as the caller wants, or the time is up.
+func (s *Scheduler) pollSnapshot(ctx context.Context, name string, waitS float64, wanted func(*nodev1.FoundSnapshot) bool) (*nodev1.FoundSnapshot, error) {
+	if !(waitS >= 0 && waitS <= maxWaitS) {
+		return nil, sandbox.BadRequest("wait_s must be between 0 and %d", maxWaitS)
+	}
+	for began := time.Now(); ; {
+		found, err := s.findSnapshot(ctx, name)
+		final := err == nil && wanted(found) || err != nil && !apiv1.ErrorOf(err).Retryable
+		left := sandbox.Seconds(waitS) - time.Since(began)
+		if final || left <= 0 || !ctxtime.Sleep(ctx, min(max(time.Since(began)/8, minPoll), maxPoll, left)) {
+			if err == nil {
+				s.noteSnapshot(name, found, nil)
+			}
+			return found, err
+		}
+	}
+}
+
+// findSnapshot asks afresh.
+func (s *Scheduler) findSnapshot(ctx context.Context, name string) (*nodev1.FoundSnapshot, error) {
+	id, err := sandbox.ParseSnapshot(name)
+	if err == nil {
+		_, err = s.parseID(id.String())
+	}
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	req, early := &nodev1.FindSnapshotRequest{Name: name}, make(chan *nodev1.FoundSnapshot, 1)
+	defer time.AfterFunc(holderPatience, func() {
+		if stored, _ := s.askStore(ctx, id.Cell, req); stored.GetImage() != nil {
+			early <- stored
+			cancel()
+		}
+	}).Stop()
+	found, err := s.askHolderThenStore(ctx, id, req)
+	if len(early) > 0 {
+		return <-early, nil
+	}
+	return found, err
+}
+
+func (s *Scheduler) askHolderThenStore(ctx context.Context, id sandbox.ID, req *nodev1.FindSnapshotRequest) (*nodev1.FoundSnapshot, error) {
+	held, holderErr := s.askHolder(ctx, id, req)
+	if holderErr == nil && (held.State == apiv1.Snapshot_pending || held.Image.GetFile() != nil || whyUnusable(req.Name, held) != nil) {
+		return held, nil
+	}
+	stored, err := s.askStore(ctx, id.Cell, req)
+	if err != nil || stored.Image != nil {
+		return stored, err
+	}
+	if holderErr != nil {
+		return nil, sandbox.Unavailable("%s is not stored, and its worker cannot be reached: %s", req.Name, apiv1.ErrorOf(holderErr).Message)
+	}
+	why := sandbox.Lost("%s was lost with its worker, before it had been stored", req.Name)
+	if s.statuses(ctx, []string{id.String()}, readPatience)[0].Error.GetCode() == apiv1.Error_expired {
+		why = sandbox.Expired("%s is gone: it has passed its retention, or was lost long ago", req.Name)
+	}
+	return &nodev1.FoundSnapshot{State: apiv1.Snapshot_lost, Error: why}, nil
+}
+
+// askHolder asks the incarnation that took a snapshot. One that has ended knows nothing.
+func (s *Scheduler) askHolder(ctx context.Context, id sandbox.ID, req *nodev1.FindSnapshotRequest) (*nodev1.FoundSnapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	name, address := s.view.Owner(id)
+	if address == "" {
+		status := s.statuses(ctx, []string{id.String()}, readPatience)[0]
+		if status.Error.GetRetryable() {
+			return nil, status.Error
+		}
+		if name, address = status.Sandbox.GetWorker(), status.Address; address == "" {
+			return &nodev1.FoundSnapshot{}, nil
+		}
+	}
+	return nodev1.NewWorkerClient(s.peers.Conn(rpc.Target{Address: address, Cell: id.Cell, Worker: name})).FindSnapshot(ctx, req)
+}
+
+// askStore asks one more of a cell's collectors whenever one has failed or is slow.
+func (s *Scheduler) askStore(ctx context.Context, cell uint32, req *nodev1.FindSnapshotRequest) (*nodev1.FoundSnapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	collectors := s.view.Collectors(cell)
+	order := rand.Perm(len(collectors))[:min(snapshotCollectors, len(collectors))]
+	answers, failures := make(chan *nodev1.FoundSnapshot, len(order)), make(chan error, len(order))
+	why := "no collector is known"
+	for waiting := 0; waiting+len(order) > 0; {
+		if len(order) > 0 {
+			conn := s.peers.Conn(rpc.Target{Address: collectors[order[0]], Cell: cell})
+			order, waiting = order[1:], waiting+1
+			go func() {
+				if found, err := nodev1.NewCollectorClient(conn).FindSnapshot(ctx, req); err == nil {
+					answers <- found
+				} else {
+					failures <- err
+				}
+			}()
+		}
+		select {
+		case found := <-answers:
+			return found, nil
+		case err := <-failures:
+			why, waiting = apiv1.ErrorOf(err).Message, waiting-1
+		case <-time.After(readPatience):
+		}
+	}
+	return nil, sandbox.Unavailable("%s cannot be looked up now: %s", req.Name, why)
+}

@@ -1,0 +1,177 @@
+package linux
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+)
+
+// Sandboxes are frozen by cgroup v2 alone, since SIGKILL ends what that has frozen. So kills and the fence need no thaw, and
+// work after the worker has died. Cgroup v1 has the same freezer in its unified hierarchy, to which a sandbox's processes move
+// when they are first frozen. See journal/freezing.md.
+
+const (
+	freezerPrefix = "swarmbox-freezer-"
+	// A process needs a CPU to freeze on, and first finishes its system call. freezeWithin outlasts a wait for its quota.
+	freezeWithin, firstFreezePoll = 3 * cpuPeriod, 100 * time.Microsecond
+	// strayCPU is less than any program needs to start, and more than two readings of an idle cgroup differ by.
+	strayCPU = 50 * time.Microsecond
+)
+
+var (
+	errNotStill  = errors.New("one of its processes would not stop")
+	errNoFreezer = errors.New("its worker has no cgroup v2 hierarchy in which to freeze it")
+)
+
+// stillPlaces are the kernel's functions in which a thread waits without changing a file: for the thaw, or for a process that is frozen too.
+var stillPlaces = []string{"do_freezer_trap", "get_signal", "do_signal_stop", "ptrace_stop", "kernel_clone", "wait_for_vfork_done", "seccomp_"}
+
+// unifiedDir is the worker's own cgroup of v2. Finding it removes the freezers that killed workers have left there.
+var unifiedDir = sync.OnceValues(func() (string, error) {
+	own, err := os.ReadFile("/proc/self/cgroup")
+	if err != nil {
+		return "", err
+	}
+	dir, err := cgroupDir(string(own), "unified")
+	if err != nil {
+		return "", errNoFreezer
+	}
+	left, _ := filepath.Glob(filepath.Join(dir, freezerPrefix+"*")) // the pattern is valid
+	for _, freezer := range left {
+		_ = unix.Rmdir(freezer) // which fails for one that is in use
+	}
+	return dir, nil
+})
+
+// A freezer stops the processes of one sandbox.
+type freezer struct {
+	cgroups *cgroups
+	dir     string // empty until it has had a process to freeze
+}
+
+// A stillness is a sandbox's processes while they are frozen, and the CPU that its others have used.
+type stillness struct {
+	pids   []int
+	others time.Duration
+}
+
+func (f *freezer) look() (s stillness, err error) {
+	pids, own := f.cgroups.processes()
+	all, err := f.cgroups.cpuUsed()
+	slices.Sort(pids)
+	return stillness{pids, all - own}, err
+}
+
+// check fails if anything has run since the freeze. A command's process can enter its cgroups after it counts as started.
+func (f *freezer) check(before stillness) error {
+	now, err := f.look()
+	if err == nil && (!slices.Equal(now.pids, before.pids) || now.others-before.others > strayCPU) {
+		return errNotStill
+	}
+	return err
+}
+
+// freeze returns once no process can run. The caller must thaw, even if it fails.
+func (f *freezer) freeze(ctx context.Context) (stillness, error) {
+	for began, pause := time.Now(), firstFreezePoll; time.Since(began) < freezeWithin; pause = min(2*pause, freezeWithin/16) {
+		still, err := f.look()
+		if err != nil || len(still.pids) == 0 {
+			return still, err
+		}
+		if f.holds(still.pids) && f.check(still) == nil {
+			return still, nil
+		}
+		if err := f.gather(still.pids); err != nil {
+			return still, err
+		}
+		if !ctxtime.Sleep(ctx, pause) {
+			return still, context.Cause(ctx)
+		}
+	}
+	return stillness{}, errNotStill
+}
+
+// gather tells the processes to freeze.
+func (f *freezer) gather(pids []int) error {
+	if f.cgroups.v2 {
+		f.dir = f.cgroups.cpuDir()
+		return f.set("cgroup.freeze", 1)
+	}
+	parent, err := unifiedDir()
+	if err != nil {
+		return err
+	}
+	if f.dir == "" || !exists(f.dir) { // another worker may have removed it while it was empty
+		if f.dir, err = os.MkdirTemp(parent, freezerPrefix); err != nil {
+			return err
+		}
+	}
+	err = f.set("cgroup.freeze", 1) // first, so that one which has moved makes no more children
+	for _, pid := range f.outsiders(pids) {
+		if err == nil || errors.Is(err, unix.ESRCH) {
+			err = f.set("cgroup.procs", pid)
+		}
+	}
+	if errors.Is(err, unix.ESRCH) || !exists(f.dir) {
+		return nil
+	}
+	return err
+}
+
+func (f *freezer) set(file string, value int) error {
+	return os.WriteFile(filepath.Join(f.dir, file), fmt.Append(nil, value), 0)
+}
+
+func (f *freezer) outsiders(pids []int) []int {
+	inside, _ := readIDs(f.dir + "/cgroup.procs") // or else all are outside
+	slices.Sort(inside)
+	return slices.DeleteFunc(slices.Clone(pids), func(pid int) bool {
+		_, found := slices.BinarySearch(inside, pid)
+		return found
+	})
+}
+
+// holds reports whether all the processes have stopped. The kernel never says so while one waits for its frozen broker.
+func (f *freezer) holds(pids []int) bool {
+	if f.dir == "" || len(f.outsiders(pids)) > 0 {
+		return false
+	}
+	if wanted, _ := os.ReadFile(f.dir + "/cgroup.freeze"); string(wanted) != "1\n" {
+		return false
+	}
+	if events, _ := os.ReadFile(f.dir + "/cgroup.events"); strings.Contains(string(events), "frozen 1") {
+		return true
+	}
+	threads := f.cgroups.threads()
+	return len(threads) > 0 && !slices.ContainsFunc(threads, func(tid int) bool {
+		place, _ := os.ReadFile(fmt.Sprint("/proc/", tid, "/wchan"))
+		return !slices.ContainsFunc(stillPlaces, func(still string) bool { return strings.Contains(string(place), still) })
+	})
+}
+
+func (f *freezer) thaw() error {
+	if f.dir == "" {
+		return nil
+	}
+	if err := f.set("cgroup.freeze", 0); err != nil && exists(f.dir) {
+		return err
+	}
+	return nil
+}
+
+// close is called once the sandbox has no processes.
+func (f *freezer) close() {
+	if f.dir != "" && !f.cgroups.v2 {
+		_ = removeCgroup(f.dir) // or else the next worker does
+	}
+}

@@ -1,0 +1,62 @@
+package worker
+
+import (
+	"context"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/snapshots"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+func (w *worker) newSnapshots(ctx context.Context, joined *nodev1.JoinResponse) *snapshots.Table {
+	return snapshots.NewTable(ctx, snapshots.Config{
+		Dir: w.cfg.Dir, Images: w.images, Logger: w.cfg.Logger, DefaultKeep: time.Duration(joined.ResultRetentionMs) * time.Millisecond,
+		Collectors: func() []string { return *w.collectors.Load() },
+	})
+}
+
+// snapshotsOf returns the table of a sandbox's incarnation, and the sandbox's own part if it is live and has an image.
+func (w *worker) snapshotsOf(id sandbox.ID) (*snapshots.Table, *snapshots.Source, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	b, err := w.find(id.String())
+	switch {
+	case err == nil:
+		return w.current.snapshots, b.snapshots, nil
+	case apiv1.ErrorOf(err).Retryable:
+		return nil, nil, err
+	}
+	return w.current.snapshots, nil, nil
+}
+
+func (w *worker) CreateSnapshot(ctx context.Context, req *apiv1.CreateSnapshotRequest) (*nodev1.FoundSnapshot, error) {
+	if err := sandbox.CheckSnapshot(req); err != nil {
+		return nil, err
+	}
+	b, err := w.started(ctx, req.Id)
+	if err != nil {
+		return nil, err
+	}
+	if b.snapshots == nil {
+		return nil, sandbox.ErrNoImageToSnapshot
+	}
+	table, _, err := w.snapshotsOf(b.id)
+	if err != nil {
+		return nil, err
+	}
+	return table.Take(ctx, b.snapshots, sandbox.SnapshotName(b.id, req.Key), sandbox.Seconds(req.KeepS))
+}
+
+func (w *worker) FindSnapshot(_ context.Context, req *nodev1.FindSnapshotRequest) (*nodev1.FoundSnapshot, error) {
+	id, err := sandbox.ParseSnapshot(req.Name)
+	if err != nil {
+		return nil, err
+	}
+	table, source, err := w.snapshotsOf(id)
+	if err != nil {
+		return nil, err
+	}
+	return table.Find(source, req.Name), nil
+}

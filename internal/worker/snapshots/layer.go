@@ -1,0 +1,130 @@
+package snapshots
+
+import (
+	"archive/tar"
+	"context"
+	"encoding/binary"
+	"io"
+	"path"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/images/cache"
+	"github.com/swarmbox/swarmbox/internal/images/convert"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+)
+
+// This turns what overlayfs writes in an upper directory into a layer. Documentation/filesystems/overlayfs.rst in Linux defines that.
+
+const (
+	opaqueAttribute, redirectAttribute = "trusted.overlay.opaque", "trusted.overlay.redirect"
+	paxAttribute                       = "SCHILY.xattr."
+)
+
+var le = binary.LittleEndian
+
+var typeflags = map[uint32]byte{
+	unix.S_IFDIR: tar.TypeDir, unix.S_IFREG: tar.TypeReg, unix.S_IFLNK: tar.TypeSymlink, unix.S_IFIFO: tar.TypeFifo, unix.S_IFSOCK: convert.TypeSocket,
+}
+
+type layerMaker struct {
+	*changes
+	ctx        context.Context
+	layer      *convert.LayerWriter
+	firstNames map[uint64]string // of inodes that have several
+}
+
+func (c *changes) writeTo(ctx context.Context, layer *convert.LayerWriter) error {
+	err := (&layerMaker{c, ctx, layer, map[uint64]string{}}).addDirectory(&c.root, "/", "/")
+	if err == nil || ctx.Err() != nil || cache.IsWorkersFault(err) {
+		return err
+	}
+	return sandbox.BadRequest("no image can hold the sandbox's files: %v", err)
+}
+
+// addDirectory also takes the path at which the image has the directory's parent.
+func (m *layerMaker) addDirectory(dir *entry, name, lowerParent string) (err error) {
+	lower := path.Join(lowerParent, dir.name)
+	switch redirect := dir.attributes[redirectAttribute]; {
+	case dir.attributes[opaqueAttribute] == "y":
+		err = m.layer.Remove(name)
+	case redirect != "":
+		if lower = redirect; !path.IsAbs(redirect) {
+			lower = path.Join(lowerParent, redirect)
+		}
+		err = m.layer.Move(name, lower)
+	}
+	if err == nil {
+		err = m.layer.AddExact(dir.header(name), nil, nil)
+	}
+	for i := 0; i < len(dir.children) && err == nil; i++ {
+		if child := &dir.children[i]; child.kind() == unix.S_IFDIR {
+			err = m.addDirectory(child, path.Join(name, child.name), lower)
+		} else {
+			err = m.addFile(child, path.Join(name, child.name))
+		}
+	}
+	return err
+}
+
+func (m *layerMaker) addFile(e *entry, name string) error {
+	if err := m.ctx.Err(); err != nil {
+		return err
+	}
+	if typeflags[e.kind()] == 0 { // a whiteout
+		return m.layer.Remove(name)
+	}
+	if first, found := m.firstNames[e.stat.Ino]; found {
+		return m.layer.AddExact(&tar.Header{Name: name, Typeflag: tar.TypeLink, Linkname: first}, nil, nil)
+	}
+	if e.stat.Nlink > 1 {
+		m.firstNames[e.stat.Ino] = name
+	}
+	var extents []convert.Extent
+	var parts []io.Reader
+	if e.data != nil {
+		for _, part := range e.data.extents {
+			extents = append(extents, convert.Extent{Offset: part.offset, Bytes: part.bytes})
+			parts = append(parts, io.NewSectionReader(m.spool, part.inSpool, part.bytes))
+		}
+	}
+	return m.layer.AddExact(e.header(name), extents, io.MultiReader(parts...))
+}
+
+// header has all the attributes. A layer takes only those that a program can see.
+func (e *entry) header(name string) *tar.Header {
+	header := &tar.Header{
+		Name: name, Typeflag: typeflags[e.kind()], Linkname: e.target, Mode: int64(e.stat.Mode), ModTime: time.Unix(e.stat.Mtim.Unix()),
+		Uid: int(ownID(e.stat.Uid)), Gid: int(ownID(e.stat.Gid)), PAXRecords: map[string]string{},
+	}
+	if e.data != nil {
+		header.Size = e.stat.Size
+	}
+	for name, value := range e.attributes {
+		header.PAXRecords[paxAttribute+name] = string(withOwnIDs(name, []byte(value)))
+	}
+	return header
+}
+
+// ownID turns a user or group of the host into the sandbox's. Its range begins at a multiple of its length.
+func ownID(hostID uint32) uint32 { return hostID % (sandbox.MaxID + 1) }
+
+// withOwnIDs reads the forms that linux/posix_acl_xattr.h and linux/capability.h define.
+func withOwnIDs(name string, value []byte) []byte {
+	const aclHeaderBytes, aclEntryBytes, namedUser, namedGroup = 4, 8, 0x02, 0x08
+	const rootlessCapabilityBytes, rootlessRevision = 20, 2 // the next revision adds the root that it is for
+	switch {
+	case (name == "system.posix_acl_access" || name == "system.posix_acl_default") && len(value)%aclEntryBytes == aclHeaderBytes:
+		for entry := range slices.Chunk(value[aclHeaderBytes:], aclEntryBytes) {
+			if tag := le.Uint16(entry); tag == namedUser || tag == namedGroup {
+				le.PutUint32(entry[4:], ownID(le.Uint32(entry[4:])))
+			}
+		}
+	case name == "security.capability" && len(value) > rootlessCapabilityBytes:
+		value = value[:rootlessCapabilityBytes]
+		value[3] = rootlessRevision
+	}
+	return value
+}

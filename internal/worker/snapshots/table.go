@@ -1,0 +1,194 @@
+// Package snapshots turns sandboxes' files into images, and has those stored.
+//
+// upper.go copies what a sandbox has changed while it is frozen, layer.go makes a layer of the copy, and take.go has the steps.
+// table.go keeps each snapshot's state. It is only in memory: what is still pending when its incarnation ends is lost, as the sandboxes are.
+package snapshots
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/swarmbox/swarmbox/internal/images/cache"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// maxPending snapshots may wait for the store, and maxTaking of those be copied and compressed at once.
+	maxPending, maxTaking = 1024, 4
+	// maxRemembered of those that are stored or lost can be found without the store.
+	maxRemembered = 4096
+	maxPerSandbox = 10_000
+)
+
+var pendingMetric = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "swarmbox_worker_pending_snapshots", Help: "Snapshots that only this worker has.",
+})
+
+// Config is what a table needs.
+type Config struct {
+	// Dir has the copies that are being made into layers.
+	Dir         string
+	Images      *cache.Cache
+	DefaultKeep time.Duration
+	Collectors  func() []string
+	Logger      *slog.Logger
+}
+
+// A Table has the snapshots of one incarnation. It is safe for concurrent use.
+type Table struct {
+	Config
+	ctx             context.Context
+	pending, taking chan struct{} // each holds a token for every such snapshot
+	busy            sync.WaitGroup
+
+	mu      sync.Mutex
+	named   map[string]*snapshot // those whose names a client may have
+	settled []*snapshot          // of those, the ones that are stored or lost, oldest first
+}
+
+type snapshot struct {
+	name  string
+	keep  time.Duration
+	taken chan struct{} // closed once it has an image or an error
+
+	state apiv1.Snapshot_State
+	image *nodev1.Image
+	err   *apiv1.Error
+}
+
+func newSnapshot(name string, keep time.Duration) *snapshot {
+	return &snapshot{name: name, keep: keep, taken: make(chan struct{}), state: apiv1.Snapshot_pending}
+}
+
+func (s *snapshot) found() *nodev1.FoundSnapshot {
+	return &nodev1.FoundSnapshot{State: s.state, Image: s.image, Error: s.err}
+}
+
+// NewTable returns a table that works until ctx ends.
+func NewTable(ctx context.Context, config Config) *Table {
+	return &Table{
+		Config: config, ctx: ctx, named: map[string]*snapshot{},
+		pending: make(chan struct{}, maxPending), taking: make(chan struct{}, maxTaking),
+	}
+}
+
+// Pending counts the snapshots that would be lost with the worker.
+func (t *Table) Pending() int { return len(t.pending) }
+
+// Wait is called once the context has ended, and every sandbox is gone.
+func (t *Table) Wait() {
+	t.mu.Lock() // for a Take that has yet to see the end
+	t.named = map[string]*snapshot{}
+	t.mu.Unlock()
+	t.busy.Wait()
+}
+
+// Find takes a source that may be nil.
+func (t *Table) Find(source *Source, name string) *nodev1.FoundSnapshot {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if s := t.named[name]; s != nil {
+		return s.found()
+	}
+	if source != nil && source.snapshots[name] != nil {
+		return source.snapshots[name].found()
+	}
+	return &nodev1.FoundSnapshot{}
+}
+
+// Take returns once sandboxes can be created in the snapshot. The work goes on if ctx ends, and a retry joins it.
+// If it fails, the name is free again.
+func (t *Table) Take(ctx context.Context, source *Source, name string, keep time.Duration) (*nodev1.FoundSnapshot, error) {
+	s, err := t.begin(source, name, keep)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-s.taken:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	t.mu.Lock()
+	found := s.found()
+	t.mu.Unlock()
+	if found.Error != nil {
+		return nil, found.Error
+	}
+	found.Fork = source.fork.Load().CloneVT()
+	found.Fork.Image = name
+	return found, nil
+}
+
+func (t *Table) begin(source *Source, name string, keep time.Duration) (*snapshot, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch s := source.snapshots[name]; {
+	case s != nil:
+		return s, nil
+	case t.ctx.Err() != nil:
+		return nil, errFenced
+	case len(source.snapshots) == maxPerSandbox:
+		return nil, sandbox.BadRequest("a sandbox may have %d snapshots", maxPerSandbox)
+	case source.snapshots == nil:
+		source.snapshots = map[string]*snapshot{}
+	}
+	select {
+	case t.pending <- struct{}{}:
+	default:
+		return nil, sandbox.Refused("the worker has %d snapshots that wait for the store", maxPending)
+	}
+	s := newSnapshot(name, keep)
+	source.snapshots[name], t.named[name] = s, s
+	t.busy.Go(func() {
+		read := func(c *changes) error { return c.readLive(t.ctx, source.process.ReadFiles) }
+		if err := t.take(s, source.parent, read); err != nil {
+			t.abandon(source, s, err)
+		}
+	})
+	return s, nil
+}
+
+// abandon is for a snapshot whose name no client has been given.
+func (t *Table) abandon(source *Source, s *snapshot, why error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(source.snapshots, s.name)
+	delete(t.named, s.name)
+	s.err = t.explain(why)
+	close(s.taken)
+}
+
+// Promise returns the name that a result is to give, or nil. The files are read later, by TakeAtExit.
+func (t *Table) Promise(id sandbox.ID, source *Source, result *apiv1.Result) *string {
+	if source == nil || !source.atExit || result.StartedUs == 0 {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := newSnapshot(sandbox.ExitSnapshotName(id), source.exitKeep)
+	source.promised, t.named[s.name] = s, s
+	return &s.name
+}
+
+// settle ends a snapshot's time as pending. It is lost if there is an error.
+func (t *Table) settle(s *snapshot, lost *apiv1.Error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s.state, s.err = apiv1.Snapshot_stored, lost
+	if lost != nil {
+		s.state = apiv1.Snapshot_lost
+	}
+	if t.settled = append(t.settled, s); len(t.settled) > maxRemembered {
+		oldest := t.settled[0]
+		t.settled = t.settled[1:]
+		delete(t.named, oldest.name)
+		oldest.image = &nodev1.Image{ExpiresUs: oldest.image.GetExpiresUs()} // its source may live on
+	}
+}

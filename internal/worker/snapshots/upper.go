@@ -1,0 +1,261 @@
+package snapshots
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+)
+
+// This copies an overlay's upper directory while its sandbox is frozen, so it leaves all that can wait to layer.go.
+// The sandbox has chosen every name, link and size. So it follows no link, opens only directories and regular files, and bounds what it keeps.
+
+const (
+	// So many readers share a copy, each with a buffer.
+	readers, bufferBytes = 8, 512 << 10
+	// The first two are limits of images. maxTreeBytes bounds the memory that a copy takes, and has room for a million files.
+	maxDepth, maxPathBytes      = 255, 4095
+	maxTreeBytes, bytesPerEntry = 384 << 20, 320
+)
+
+var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
+
+// An entry is one name in an upper directory.
+type entry struct {
+	name       string
+	stat       unix.Stat_t
+	attributes map[string]string
+	target     string  // of a symbolic link
+	children   []entry // of a directory
+	data       *fileData
+}
+
+// fileData is what the names of one regular file share.
+type fileData struct {
+	extents []extent
+}
+
+// An extent is a part of a file that is no hole.
+type extent struct{ offset, bytes, inSpool int64 }
+
+func (e *entry) kind() uint32 { return e.stat.Mode & unix.S_IFMT }
+
+// changes are a copy of an upper directory.
+type changes struct {
+	root  entry
+	spool *os.File
+	// checkRoom is called before the spool grows.
+	checkRoom func(from, to int64) error
+
+	spooled, treeBytes atomic.Int64
+	linked             sync.Map // of *fileData, by inode number
+
+	// See later.go.
+	mayPostpone bool
+	metBytes    atomic.Int64
+	copied      sync.Map // of *fileData, by version
+	mu          sync.Mutex
+	postponed   []postponedFile
+}
+
+// read replaces what an earlier call has read.
+func (c *changes) read(ctx context.Context, upper *os.File) error {
+	c.root = entry{name: "."}
+	c.postponed = nil
+	c.metBytes.Store(0)
+	c.treeBytes.Store(0)
+	c.linked.Clear()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readers)
+	group.Go(func() error { return (&walk{c, ctx, group}).visit(int(upper.Fd()), &c.root, place{}) })
+	return group.Wait()
+}
+
+type walk struct {
+	*changes
+	ctx   context.Context
+	group *errgroup.Group
+}
+
+// A place is where an entry is below the root.
+type place struct {
+	depth int
+	path  string
+}
+
+func (w *walk) grow(bytes int) error {
+	if w.treeBytes.Add(int64(bytes)) > maxTreeBytes {
+		return sandbox.BadRequest("the sandbox has changed too many files for a snapshot")
+	}
+	return context.Cause(w.ctx)
+}
+
+func (w *walk) visit(dir int, e *entry, at place) error {
+	if at.depth > maxDepth || len(at.path) >= maxPathBytes {
+		return sandbox.BadRequest("a snapshot's paths may have %d bytes and %d directories, and that of %q has more", maxPathBytes, maxDepth, e.name)
+	}
+	if err := unix.Fstatat(dir, e.name, &e.stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		return err
+	}
+	switch e.kind() {
+	case unix.S_IFCHR, unix.S_IFBLK: // a sandbox can make no device, so it is a whiteout
+		return nil
+	case unix.S_IFLNK:
+		target := make([]byte, e.stat.Size)
+		size, err := unix.Readlinkat(dir, e.name, target)
+		e.target = string(target[:max(size, 0)])
+		return cmp.Or(err, w.grow(size))
+	case unix.S_IFIFO, unix.S_IFSOCK:
+		path := fmt.Sprintf("/proc/self/fd/%d/%s", dir, e.name)
+		return w.readAttributes(e,
+			func(into []byte) (int, error) { return unix.Llistxattr(path, into) },
+			func(name string, into []byte) (int, error) { return unix.Lgetxattr(path, name, into) })
+	}
+	return w.open(dir, e, at)
+}
+
+func (w *walk) open(dir int, e *entry, at place) error {
+	fd, err := unix.Openat(dir, e.name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NOATIME|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	err = w.readAttributes(e,
+		func(into []byte) (int, error) { return unix.Flistxattr(fd, into) },
+		func(name string, into []byte) (int, error) { return unix.Fgetxattr(fd, name, into) })
+	switch {
+	case err != nil:
+		return err
+	case e.kind() == unix.S_IFDIR:
+		return w.readDirectory(fd, e, at)
+	}
+	if earlier, found := w.copied.Load(versionOf(&e.stat)); found {
+		e.data = earlier.(*fileData)
+		return nil
+	}
+	e.data = &fileData{}
+	if e.stat.Nlink > 1 {
+		if first, found := w.linked.LoadOrStore(e.stat.Ino, e.data); found {
+			e.data = first.(*fileData)
+			return nil
+		}
+	}
+	if w.postpone(fd, e, at.path) {
+		return nil
+	}
+	return w.readFile(fd, e)
+}
+
+func (w *walk) readAttributes(e *entry, list func([]byte) (int, error), get func(string, []byte) (int, error)) error {
+	const maxBytes = 8 << 10 // twice what a scratch disk holds for one file. The kernel clears as much as it is offered.
+	whole := buffers.Get().(*[bufferBytes]byte)
+	defer buffers.Put(whole)
+	buffer := whole[:maxBytes]
+	size, err := list(buffer)
+	if size <= 0 {
+		return err
+	}
+	e.attributes = map[string]string{}
+	for names := slices.Clone(buffer[:size]); len(names) > 0; {
+		name := unix.ByteSliceToString(names)
+		size, err := get(name, buffer)
+		if err := cmp.Or(err, w.grow(bytesPerEntry+len(name)+size)); err != nil {
+			return err
+		}
+		e.attributes[name], names = string(buffer[:size]), names[len(name)+1:]
+	}
+	return nil
+}
+
+func (w *walk) readNames(fd int) (names []string, err error) {
+	buffer := buffers.Get().(*[bufferBytes]byte)
+	defer buffers.Put(buffer)
+	for {
+		size, err := unix.Getdents(fd, buffer[:])
+		if size <= 0 {
+			slices.Sort(names)
+			return names, err
+		}
+		var count int
+		_, count, names = unix.ParseDirent(buffer[:size], -1, names)
+		if err := w.grow(count*bytesPerEntry + size); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (w *walk) readDirectory(fd int, dir *entry, at place) error {
+	names, err := w.readNames(fd)
+	if err != nil {
+		return err
+	}
+	dir.children = make([]entry, len(names))
+	var helpers sync.WaitGroup
+	defer helpers.Wait() // they use fd
+	for i, name := range names {
+		helpers.Add(1)
+		visit := func() error {
+			defer helpers.Done()
+			dir.children[i].name = name
+			return w.visit(fd, &dir.children[i], place{at.depth + 1, path.Join(at.path, name)})
+		}
+		if !w.group.TryGo(visit) { // no reader is idle
+			if err := visit(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w *walk) readFile(fd int, e *entry) error {
+	for end := int64(0); end < e.stat.Size; {
+		start, err := unix.Seek(fd, end, unix.SEEK_DATA)
+		if errors.Is(err, unix.ENXIO) {
+			return nil
+		}
+		if err == nil {
+			end, err = unix.Seek(fd, start, unix.SEEK_HOLE)
+		}
+		if err != nil {
+			return err
+		}
+		part := extent{offset: start, bytes: end - start, inSpool: w.spooled.Add(end-start) - (end - start)}
+		if err := cmp.Or(w.checkRoom(part.inSpool, part.inSpool+part.bytes), w.grow(bytesPerEntry/8)); err != nil {
+			return err
+		}
+		if err := w.copy(fd, part); err != nil {
+			return err
+		}
+		e.data.extents = append(e.data.extents, part)
+	}
+	return nil
+}
+
+func (w *walk) copy(fd int, part extent) error {
+	buffer := buffers.Get().(*[bufferBytes]byte)
+	defer buffers.Put(buffer)
+	for done := int64(0); done < part.bytes; {
+		size, err := unix.Pread(fd, buffer[:min(bufferBytes, part.bytes-done)], part.offset+done)
+		if size <= 0 {
+			return cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+		_, err = w.spool.WriteAt(buffer[:size], part.inSpool+done)
+		if err := cmp.Or(err, context.Cause(w.ctx)); err != nil {
+			return err
+		}
+		done += int64(size)
+	}
+	return nil
+}

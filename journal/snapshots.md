@@ -1,0 +1,45 @@
+# Snapshots
+
+Rollouts share a set-up of 30 to 120 s, and a copy that was made by hand took 13 s for 140 KiB. A snapshot is now the parent's layers and one more, made from the overlay's upper directory.
+Figures here are from `python -m benchmarks.forks`, with real sandboxes on one machine of 32 cores that others were using, unless they say otherwise.
+
+## Keeping the stop short
+
+An outcome that was frozen for over 0.8 s is not scored, so the stop matters more than the whole.
+
+| in the stop | 100 MB in 10,000 files (median, worst of 3) | 500 MB in 100 files (once) |
+|---|---|---|
+| compress and hash, straight into the layer | not built: the whole call takes 0.42 s, most of it for that | the same: 0.78 s |
+| copy to a spool with 8 threads, and compress afterwards | 0.140 s, 0.171 s | 0.208 s |
+| **the same, but only the first 64 MiB** | 0.095 s, 0.122 s | 0.080 s |
+
+The last did not change the time to a fork's first command (0.42 and 0.43 s). It makes the stop grow with the number of files, and no longer with their bytes.
+
+The usual way is to copy first, and in the stop to copy again what has a new ctime. That is wrong here. A write through a mapping whose page is already dirty changes no time, and a long `write` sets the time before it copies.
+So the order is reversed: the stop comes first, and a file is left for later only if the kernel grants a read lease on it, which shows that it has no writer. Any later writer then changes its ctime.
+A lease cannot be taken while the sandbox runs, since an `open` with `O_NONBLOCK`, as `touch` makes, would fail on it.
+
+A reflink of the scratch disk would be quicker still, but ext4 has none.
+
+## Who knows a snapshot's state
+
+| option | |
+|---|---|
+| An entry in the ledger's log | `lost` would be final in every case. It needs a new kind of entry and checkpoint, a table that outlives sandboxes by years, and a copy in the store for repairs. |
+| A conditional write in the store | The same, but the store's interface has none, and not every S3 server does. |
+| **The name leads to the worker, and the store has a record** | Nothing new is kept. Ask the worker or the ledger first, and then the store: a snapshot that neither has is lost. |
+
+The price is that a write which a hung store completes late can turn `lost` into `stored`. A worker drops its pending snapshots at its fence, so that nothing else can.
+Keeping them through a fence or a restart would lose fewer, but `lost` would then often be taken back.
+
+The name is a hash of the key beside the sandbox's ID, so a retry needs no witness: only one worker can ever take it. Its checksum lets a mistyped name get 404, where any other unknown name must be called lost.
+
+## What was wrong at first
+
+- An expired snapshot gave a create `expired`, which clients take to be about the key. It gives 400, as a missing image does.
+- The independent check's first plan killed only workers that were not witnesses, and lost no snapshot in 1,425 calls, since forks keep to their parents' workers. It and the fault scenario now kill them all.
+
+## Left out
+
+A sandbox with no image gets 400. Its root is its host's `/usr`, so a fork elsewhere would not have the same files.
+The overlay has no index, so a fork's write to one name of a hard-linked file splits it, as in Docker. With an index the upper directory would no longer show every change.
