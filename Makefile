@@ -82,6 +82,11 @@ independent: build $(CURDIR)/.venv/installed
 	python3 test/independent/run.py self-test
 	python3 test/independent/run.py $(CHECK)
 
+# See docs/rollouts.md.
+.PHONY: rollouts
+rollouts: build fault-deps debian-image
+	go run ./internal/lab/rollouts $(ROLLOUTS)
+
 # This measures a scheduler's memory, which the race detector would multiply.
 .PHONY: siege
 siege:

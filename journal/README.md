@@ -126,6 +126,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [stalls.md](stalls.md) | Capacity is what the host has, and waiting for a neighbour's CPU or disk extends a timeout |
 | [disk-requests.md](disk-requests.md) | A sandbox's disk is allocated before it is accepted |
 | [cost-of-right-answers.md](cost-of-right-answers.md) | Views are made ahead, and a load keeps to the berths that it has used |
+| [rollouts](rollouts.md) | The rollouts workload and its oracle |
 | [kept-inits.md](kept-inits.md) | An init stays for the next sandbox of its run |
 
 ## Bugs

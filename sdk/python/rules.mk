@@ -20,9 +20,9 @@ e2b-upstream: build $(VENV)/installed
 	$(IN_SDK) python -m tests.e2b_upstream $(abspath $(CHECKOUT)) $(PYTEST_FLAGS)
 
 lint-python: $(VENV)/installed
-	$(IN_SDK) ruff format --no-cache --config pyproject.toml --check . ../../examples
-	$(IN_SDK) ruff check --no-cache --config pyproject.toml . ../../examples
-	$(IN_SDK) mypy --cache-dir $(VENV)/mypy-cache src tests benchmarks ../../examples
+	$(IN_SDK) ruff format --no-cache --config pyproject.toml --check . ../../examples ../../internal/lab/rollouts
+	$(IN_SDK) ruff check --no-cache --config pyproject.toml . ../../examples ../../internal/lab/rollouts
+	$(IN_SDK) mypy --cache-dir $(VENV)/mypy-cache src tests benchmarks ../../examples ../../internal/lab/rollouts
 
 bench-python: build $(VENV)/installed
 	$(IN_SDK) python -m benchmarks.throughput

@@ -115,3 +115,11 @@ func (r *Rig) takeOver(t *target) (undo, error) {
 	}
 	return func() error { return errors.Join(attacker.Stop(), restart()) }, nil
 }
+
+// ClientHost is the address at which the nodes reach this process.
+func (r *Rig) ClientHost() string {
+	if r.network == nil {
+		return "127.0.0.1"
+	}
+	return r.network.Client().String()
+}

@@ -28,6 +28,9 @@ func TestShippedWorkloadsSurviveARoundTrip(t *testing.T) {
 	paths, _ := filepath.Glob("../../../../workloads/*.json")
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
+		if filepath.Base(path) == "rollouts.json" { // package oracle reads that
+			continue
+		}
 		w, err := Read(path)
 		require.NoError(t, err)
 		text, err := json.Marshal(w)

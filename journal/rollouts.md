@@ -1,0 +1,24 @@
+# The rollouts workload and its oracle
+
+**The problem.** Every figure so far was for sleepers that have no image. Separate demonstrations of density, lazy images and forks could each pass while a real run is ruined,
+and `lost` would be a free way out of any hard case. So one workload has every clause, and was written by someone who built none of those features, before snapshots or eviction existed.
+
+| option | |
+|---|---|
+| New fields in the bench's workloads | The bench is open-loop, and its checker judges single sandboxes. A rollout is a closed loop of three sandboxes and two snapshots. |
+| A trainer in Python, over the SDK | It is what labs use. But 768 commands a second and a bound of 20 ms would measure the interpreter. |
+| **A trainer in Go that writes a record, and a pure oracle** | Chosen. The oracle can be frozen while the trainer gains tenants and many machines. It borrows the bench's cluster and faults. |
+
+## Where the terms needed a reading
+
+- The fixed command is fixed in CPU time, and not in instructions. So it shows waiting, but not a slower core.
+- A fork's time counts from the call for its snapshot, which is the stricter reading.
+- On one machine, "that machine" is the same worker.
+- "Each byte once" is judged by the store's size against the layers' uncompressed archives. A store that compressed could hide a second copy of each, but not a copy of each base for each image.
+- Forks that had not answered when their trainer was killed are left out of the record. Those that had must be found again.
+- Rollouts that are being graded when the trainer is killed are finished by the observer.
+- The new trainer finds its sandboxes by the run's name, but takes their requests from the observer, to send their keys again.
+
+## Each gate can fail
+
+`TestEachFlawFailsItsGateAndNoOther` spoils a flawless record in 32 ways, which cover all 25 gates.
