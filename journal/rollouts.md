@@ -14,7 +14,7 @@ and `lost` would be a free way out of any hard case. So one workload has every c
 - The fixed command is fixed in CPU time, and not in instructions. So it shows waiting, but not a slower core.
 - A fork's time counts from the call for its snapshot, which is the stricter reading.
 - On one machine, "that machine" is the same worker.
-- "Each byte once" is judged by the store's size against the layers' uncompressed archives. A store that compressed could hide a second copy of each, but not a copy of each base for each image.
+- "Each byte once" is judged by the store's size against the compressed layers, with half again for indexes and smaller blocks. At first it was against the uncompressed ones, which a store that compresses could pass with two copies of each.
 - Forks that had not answered when their trainer was killed are left out of the record. Those that had must be found again.
 - Rollouts that are being graded when the trainer is killed are finished by the observer.
 - The new trainer finds its sandboxes by the run's name, but takes their requests from the observer, to send their keys again.

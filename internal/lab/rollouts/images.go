@@ -6,14 +6,12 @@ import (
 	_ "embed"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"runtime"
 	"sync"
 	"sync/atomic"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
-	"github.com/klauspost/compress/gzip"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swarmbox/swarmbox/client"
@@ -105,16 +103,7 @@ func (c *catalogue) generate(w *oracle.Workload, registry *imagetest.Registry, l
 }
 
 func (c *catalogue) count(layer v1.Layer) error {
-	zipped, err := layer.Compressed()
-	if err != nil {
-		return err
-	}
-	defer zipped.Close()
-	archive, err := gzip.NewReader(zipped)
-	if err != nil {
-		return err
-	}
-	n, err := io.Copy(io.Discard, archive)
+	n, err := layer.Size()
 	c.layerBytes.Add(n)
 	return err
 }

@@ -59,7 +59,7 @@ func Judge(r, baseline *Record) []Gate {
 	return []Gate{
 		atLeast("density.graded-over-baseline", r.gain(baseline), 2.5),
 		atMost("density.slowdown-p99", quantile(0.99, r.Commands, func(c Command) float64 { return c.TookS })/quantile(0.5, r.AloneS, itself), 2),
-		atMost("images.stored-over-distinct", cmp.Or(float64(r.StoreBytes), unmeasured)/float64(r.LayerBytes), 1.05),
+		atMost("images.stored-over-distinct", cmp.Or(float64(r.StoreBytes), unmeasured)/float64(r.LayerBytes), 1.5),
 		atMost("images.fetched-over-read", r.overfetch(), 1.5),
 		atMost("cold.answered-p99-s", r.coldP99(), 10),
 		atMost("forks.stop-p99-s", quantile(0.99, r.SnapshotStopsS, itself), 1),

@@ -10,7 +10,7 @@ type Record struct {
 	Commands []Command
 	// SnapshotStopsS are the longest gaps in each sandbox's own clock during its snapshot.
 	SnapshotStopsS []float64
-	// LayerBytes counts each layer's archive once, uncompressed. StoreBytes is the store's size when all images were ready.
+	// LayerBytes counts each layer once, compressed as its registry has it. StoreBytes is the store's size when all images were ready.
 	LayerBytes, StoreBytes int64
 	// InterpreterBytes is the size of the files that the interpreter loads.
 	InterpreterBytes int64

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
+	"github.com/swarmbox/swarmbox/internal/lab/rollouts/oracle"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// Other tests share the machine, so this has no gate on time.
+func TestASmallRunGetsEveryVerdictRight(t *testing.T) {
+	w, err := readWorkload("testdata/small.json", 1)
+	require.NoError(t, err)
+	record, err := perform(t.Context(), w, clustertest.Binary(t), clustertest.Dir(t))
+	require.NoError(t, err)
+	require.Empty(t, record.Errors)
+	for _, o := range record.Rollouts {
+		require.Equal(t, new(w.Verdict(w.Plan(o.Number))), o.Verdict, "%+v", o)
+	}
+	untimed := []string{"images.stored-over-distinct", "faults.lost-on-live-machines", "faults.keys-changed", "faults.results-changed"}
+	for _, gate := range oracle.Judge(record, nil) {
+		require.True(t, gate.Passed() || !slices.Contains(untimed, gate.Name), gate.String())
+	}
+}
