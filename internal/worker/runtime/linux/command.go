@@ -53,7 +53,9 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 	q.number(terminalSize(req.Terminal))
 	err = p.explain(cmp.Or(err, p.describe(q, req, nil)))
 	if err == nil {
-		c.visit, err = p.visit(ctx)
+		kept := p.visitor.take()
+		q.followsOrderNext = kept.File != nil
+		c.visit, err = p.visitBy(ctx, kept)
 	}
 	if err != nil {
 		c.stdin.Close()
@@ -188,6 +190,7 @@ func (c *command) forwardOutput(emit func(*apiv1.ExecEvent) error) (*apiv1.ExecE
 	if err != nil {
 		return nil, err
 	}
+	c.keepVisitor()
 	return c.parseExit(f)
 }
 

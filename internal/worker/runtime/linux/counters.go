@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/cgroupfs"
@@ -15,12 +16,14 @@ const filesPerBusyBerth = 12
 
 var noCache = cgroupfs.NewCache(0, openRaw)
 
-// cacheFiles takes the cache's descriptors out of the spare ones, unless those are few.
+// cacheFiles takes the descriptors of the cache, and of kept visitors, out of the spare ones, unless those are few.
 func (r *linuxRuntime) cacheFiles(slots int) *cgroupfs.Cache {
 	const few, fraction = 8192, 3
-	limit := max(0, min(filesPerBusyBerth*berthsFor(slots), (int(r.spareFiles)-few)/fraction))
-	r.spareFiles -= spareFiles(limit)
-	cache := cgroupfs.NewCache(limit, openRaw)
+	all := max(0, min((filesPerBusyBerth+1)*berthsFor(slots), (int(r.spareFiles)-few)/fraction))
+	visitors := all / (filesPerBusyBerth + 1)
+	r.spareFiles -= spareFiles(all)
+	r.keptVisitors = semaphore.NewWeighted(int64(visitors))
+	cache := cgroupfs.NewCache(all-visitors, openRaw)
 	r.undo = append(r.undo, func() error {
 		cache.Clear()
 		return nil

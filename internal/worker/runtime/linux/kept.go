@@ -77,13 +77,21 @@ func (r *recipe) coverInit() {
 	}
 }
 
-// keepInit moves the init's socket to a new descriptor, so that nothing which still knows this sandbox can reach the next.
-func (p *process) keepInit() {
-	_ = p.init.raw.Control(func(old uintptr) {
-		if fd, err := unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0); err == nil { // or else it ends with its socket
-			p.berth.kept = &keptInit{channelOf(fd), p.initKey, p.initUsesLeft - 1, p.root.mounts}
+// duplicate gives a helper's socket a new descriptor, so that whatever still knows the old one cannot reach the helper's next program.
+// If there is none to spare, it returns no channel.
+func (c channel) duplicate() (second channel) {
+	_ = c.raw.Control(func(old uintptr) {
+		if fd, err := unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0); err == nil {
+			second = channelOf(fd)
 		}
 	})
+	return second
+}
+
+func (p *process) keepInit() {
+	if init := p.init.duplicate(); init.File != nil { // or else it ends with its socket
+		p.berth.kept = &keptInit{init, p.initKey, p.initUsesLeft - 1, p.root.mounts}
+	}
 }
 
 func newInitUses() int { return maxInitUses - rand.IntN(maxInitUses/2) }

@@ -116,3 +116,36 @@ func TestAnIdleInitIsDismissedAndItsDeathLosesNothing(t *testing.T) {
 		return err != nil
 	}, runtimetest.Patience, pollInterval)
 }
+
+func TestAVisitorStaysUnlessItsCommandLeavesSomething(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	s := liveSandbox(t)
+	visitor := func() string {
+		time.Sleep(pollInterval)
+		return s.Output("echo $PPID")
+	}
+	stayed := func() (pid string) {
+		require.Eventually(t, func() bool {
+			pid = visitor()
+			return visitor() == pid
+		}, runtimetest.Patience, pollInterval)
+		time.Sleep(pollInterval)
+		return pid
+	}
+	stayed()
+	large := s.Do(shell(`python3 -c "b'x' * (100 << 20); sum(range(10**7))"`))
+	time.Sleep(pollInterval)
+	small := s.Do(shell("true"))
+	require.Less(t, small.Usage.PeakMemoryMib, large.Usage.PeakMemoryMib/4)
+	require.Less(t, small.Usage.CpuS, large.Usage.CpuS/2)
+
+	before := stayed()
+	s.Output("(until [ -e go ]; do sleep 0.02; done; echo late; touch done) &")
+	require.Empty(t, s.Output("touch go; until [ -e done ]; do sleep 0.02; done"))
+	require.NotEqual(t, before, stayed())
+
+	slow := shell("sleep 1000")
+	slow.TimeoutS = 0.1
+	runtimetest.RequireEnding(t, s.Do(slow), apiv1.Reason_timeout, 137)
+}

@@ -88,6 +88,8 @@ type linuxRuntime struct {
 	roots    map[string]*root
 	undo     []func() error
 
+	keptVisitors *semaphore.Weighted
+
 	containers containers
 	tracer     *tracing.Tracer
 	oomLog     *oomLog

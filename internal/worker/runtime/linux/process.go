@@ -58,6 +58,7 @@ type process struct {
 	initKey          initKey
 	initUsesLeft     int
 	probe            probe
+	visitor          keptVisitor
 	brokerThreads    brokerThreads
 	startedUs        int64
 	visits           atomic.Int32
@@ -120,6 +121,7 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 func (e *enclosure) startProcess(ctx context.Context, id sandbox.ID, spec *sandbox.Spec, watch *startWatch) (*process, error) {
 	p := &process{enclosure: e, id: id, env: withThreadPools(spec), outputFiles: spec.OutputFiles, memoryBytes: int64(spec.MemoryMib) << 20, idle: spec.Idle, hasNetwork: len(spec.AllowNetwork) > 0}
 	p.live, p.end = context.WithCancelCause(context.Background())
+	p.visitor.offers = make(chan channel)
 	p.probe.answer = make(chan struct{}, 1)
 	p.standing.refusedForks = e.forks.refused()
 	err := p.start(ctx, spec, watch)

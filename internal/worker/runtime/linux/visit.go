@@ -35,7 +35,15 @@ type visit struct {
 }
 
 // visit makes a visitor, which ends with ctx or the sandbox. The caller must call end.
-func (p *process) visit(ctx context.Context) (*visit, error) {
+func (p *process) visit(ctx context.Context) (*visit, error) { return p.visitBy(ctx, channel{}) }
+
+// visitBy takes a visitor that has stayed, or none.
+func (p *process) visitBy(ctx context.Context, visitor channel) (_ *visit, err error) {
+	defer func() {
+		if err != nil {
+			visitor.Close()
+		}
+	}()
 	if p.enclosure.fenced() {
 		return nil, p.explain(runtime.ErrFenced)
 	}
@@ -47,7 +55,9 @@ func (p *process) visit(ctx context.Context) (*visit, error) {
 		p.visits.Add(-1)
 		return nil, errTooManyCalls
 	}
-	visitor, err := p.branch(orderBranch, 0)
+	if visitor.File == nil {
+		visitor, err = p.branch(orderBranch, 0)
+	}
 	if err != nil {
 		p.enclosure.calls.Release(1)
 		p.visits.Add(-1)

@@ -108,7 +108,7 @@ const (
 	frameBase          // a namespace of a new base; the value is its place there
 	frameWatchedMounts // the body has their IDs
 	frameView          // a mount namespace for the berth's next sandbox; the value is when it was made
-	frameStays         // as frameGone, from an init that now waits for orderNext
+	frameStays         // as frameGone, from an init or a visitor that now waits for orderNext
 )
 
 type orderKind int64

@@ -82,7 +82,7 @@ static int64_t cpu_us(struct rusage *usage) {
     return (user.tv_sec + system.tv_sec) * 1000000 + user.tv_usec + system.tv_usec;
 }
 
-static struct rusage earlier; // of an init's earlier sandboxes
+static struct rusage earlier; // of an init's earlier sandboxes, or a visitor's earlier commands
 
 void forget_usage(void) { getrusage(RUSAGE_CHILDREN, &earlier); }
 
@@ -92,9 +92,8 @@ struct usage children_usage(struct children *children) {
     // If it is not there, it may have been reaped only just now.
     if (syscall(SYS_waitid, P_PID, children->first, NULL, WEXITED | WNOHANG | WNOWAIT | __WALL, &first) < 0)
         getrusage(RUSAGE_CHILDREN, &reaped);
-    if (getpid() == 1) // whose count of the largest cannot be reset
-        return (struct usage){cpu_us(&reaped) - cpu_us(&earlier) + cpu_us(&first), MAX(children->largest_kib, first.ru_maxrss)};
-    return (struct usage){cpu_us(&reaped) + cpu_us(&first), MAX(reaped.ru_maxrss, first.ru_maxrss)};
+    long largest_kib = MAX(children->largest_kib, reaped.ru_maxrss > earlier.ru_maxrss ? reaped.ru_maxrss : 0);
+    return (struct usage){cpu_us(&reaped) - cpu_us(&earlier) + cpu_us(&first), MAX(largest_kib, first.ru_maxrss)};
 }
 
 // kill(-1) walks every process of the host, and holds up every fork and exit meanwhile. So a sandbox

@@ -75,6 +75,8 @@ static bool waits_count;
 
 void count_waits_for_worker(void) { waits_count = true; }
 
+void forget_waits_for_worker(void) { waited_us = waits_count = 0; }
+
 int64_t program_time_us(void) {
     if (waits_count) return running_us();
     pthread_mutex_lock(&waiting);

@@ -25,7 +25,7 @@ static void join_cgroups(const int *fds, int count) {
     for (int i = 0; i < count; i++) must(write(fds[i], "0", 1), "join a cgroup");
 }
 
-static _Thread_local bool is_sealed; // this is an init's thread that forks its programs, or one of those
+static _Thread_local bool is_sealed; // this is the parked thread that forks a helper's programs, or one of those
 
 // Closing on exec would be too late: a path such as /proc/self/fd/7/.. could lead out before that.
 // A container's user namespaces stay open too, until one has been entered, and so do a pipe and a socket.
@@ -51,8 +51,9 @@ pid_t spawn(enum birth birth, const int stdio[3], void (*task)(struct request *)
     // Each join holds the host's one lock on cgroups, which allows only about 25,000 a second. So the thread that forks an init's
     // programs joins once, for them all. It keeps out of memory's, which is the first, and by which a sandbox's processes are listed.
     static bool thread_has_joined;
-    if (is_sealed && !thread_has_joined) join_cgroups(cgroups.fds + 1, cgroups.count - 1);
-    thread_has_joined |= is_sealed;
+    const bool inherits_cgroups = is_sealed && getpid() == 1;
+    if (inherits_cgroups && !thread_has_joined) join_cgroups(cgroups.fds + 1, cgroups.count - 1);
+    thread_has_joined |= inherits_cgroups;
     pid_t pid;
     if (cgroups.v2)
         pid = syscall(SYS_clone3, &in_cgroup, sizeof in_cgroup);
@@ -61,7 +62,7 @@ pid_t spawn(enum birth birth, const int stdio[3], void (*task)(struct request *)
     else
         pid = syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0);
     if (pid == 0) {
-        if (!cgroups.v2) join_cgroups(cgroups.fds, is_sealed ? 1 : cgroups.count);
+        if (!cgroups.v2) join_cgroups(cgroups.fds, inherits_cgroups ? 1 : cgroups.count);
         for (int i = 0; i < 3; i++)
             if (stdio[i] >= 0) must(dup2(stdio[i], i), "dup2");
         close_all_but_channel();
@@ -154,7 +155,7 @@ static void hand_over_listener(int listener) {
 // A filter belongs to a thread, and to what that forks.
 void seal_thread(void) {
     if (!is_sealed) hand_over_listener(install_seal());
-    is_sealed |= getpid() == 1; // and not in a child that has borrowed its parent's memory
+    is_sealed |= is_parked(REAPER); // and not in a child that has borrowed its parent's memory
 }
 
 const char *become_program(char *user) {

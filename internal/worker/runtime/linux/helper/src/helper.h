@@ -49,7 +49,7 @@ struct request {
     int fds[MAX_PASSED_FDS], fds_taken;
 };
 struct request receive_request(void);
-bool receive_next_request(struct request *); // after an ORDER_NEXT; false if the worker hangs up first
+bool receive_next_request(struct request *, int stop); // after an ORDER_NEXT; false if the worker hangs up, or stop is readable
 int64_t take_number(struct request *);
 char *take_bytes(struct request *, size_t *size);
 char *take_string(struct request *);
@@ -66,7 +66,7 @@ struct order {
         ORDER_SIGNAL,
         ORDER_RESIZE,
         ORDER_PING, // to the spawner or an init, which answers with FRAME_OK
-        ORDER_NEXT  // to an init that has stayed; a request of value bytes follows
+        ORDER_NEXT  // to a helper that has stayed; a request of value bytes follows
     } kind;
     int64_t value;
     int fd;
@@ -127,6 +127,7 @@ int64_t program_time_us(void); // it also leaves out this process's waits for th
 void begin_waiting_for_worker(void);
 void end_waiting_for_worker(void);
 void count_waits_for_worker(void); // past and future
+void forget_waits_for_worker(void);
 
 // ---- inherited.c: what a helper sets for those that it forks ----
 
@@ -156,10 +157,12 @@ extern struct sandbox {
 static inline bool in_container(void) { return sandbox.program_users; }
 enum { IDS_PER_CONTAINER = 1 << 16 };
 
-// ---- parked.c: the threads of an init that stays. The reaper also forks its programs. ----
+// ---- parked.c: the threads of an init or a visitor that stays. The reaper also forks its programs. ----
 
 enum parked_thread { READER, REAPER, PARKED_THREADS };
 pid_t park_thread(enum parked_thread);
+bool is_parked(enum parked_thread);
+bool await_parked_until(enum parked_thread, const struct timespec *); // false if it has yet to return by then
 // These return false, and do nothing, in a process that has no such thread.
 bool run_parked(enum parked_thread, void *(*run)(void *), void *argument);
 bool await_parked(enum parked_thread);

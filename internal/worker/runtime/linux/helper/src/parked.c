@@ -1,12 +1,12 @@
 // An init that stays makes its threads once, and parks them. Their directories in /proc would show the totals of
-// its earlier sandboxes, so stay.c covers them, which it could not do for threads that came and went.
+// its earlier sandboxes, so stay.c covers them, which it could not do for threads that came and went. A visitor that stays parks its own.
 #include "helper.h"
 
 static struct parked {
     sem_t begin, done;
     void *(*run)(void *), *argument;
     pthread_t handle;
-    pid_t id;
+    pid_t id, process;
 } threads[PARKED_THREADS];
 
 static void await(sem_t *event) {
@@ -24,6 +24,7 @@ static void *serve(void *argument) {
 
 pid_t park_thread(enum parked_thread which) {
     struct parked *thread = &threads[which];
+    thread->process = getpid();
     sem_init(&thread->begin, 0, 0);
     sem_init(&thread->done, 0, 0);
     thread->handle = start_thread(serve, thread);
@@ -32,7 +33,7 @@ pid_t park_thread(enum parked_thread which) {
 }
 
 // A visitor has a copy of our memory, and none of our threads.
-static bool is_parked(enum parked_thread which) { return threads[which].id && getpid() == 1; }
+bool is_parked(enum parked_thread which) { return threads[which].id && threads[which].process == getpid(); }
 
 bool run_parked(enum parked_thread which, void *(*run)(void *), void *argument) {
     if (!is_parked(which)) return false;
@@ -46,6 +47,10 @@ bool await_parked(enum parked_thread which) {
     if (!is_parked(which)) return false;
     await(&threads[which].done);
     return true;
+}
+
+bool await_parked_until(enum parked_thread which, const struct timespec *until) {
+    return sem_clockwait(&threads[which].done, CLOCK_MONOTONIC, until) == 0;
 }
 
 void end_parked(enum parked_thread which) {

@@ -214,7 +214,7 @@ static size_t write_seal_rules(struct filter_options options, struct sock_filter
         // A container's program has yet to enter its user namespace. It can get hold of no other.
         IF_EQUAL(__NR_setns, LOAD(args[1]), IF_NOT(CLONE_NEWUSER, REFUSE(EPERM)), ALLOW_IF(options.in_container, EPERM)),
         // A program that has inherited its seal has yet to do this. It takes a capability, which it then gives up for good.
-        IF_EQUAL(__NR_unshare, LOAD(args[0]), IF_NOT(CLONE_NEWCGROUP, REFUSE(EPERM)), ALLOW_IF(options.init_may_stay, EPERM)),
+        IF_EQUAL(__NR_unshare, LOAD(args[0]), IF_NOT(CLONE_NEWCGROUP, REFUSE(EPERM)), ALLOW),
         BUILDING_CALLS(NEVER),
 #endif
         ALLOW,

@@ -86,7 +86,7 @@ void cover_init(int last_pid) {
 bool stay(struct request *request, int locks[2]) {
     send_frame(FRAME_STAYS, 0, NULL, 0);
     free(request->buffer);
-    if (!receive_next_request(request) || !refresh_view()) return false;
+    if (!receive_next_request(request, -1) || !refresh_view()) return false;
     for (int i = 0; i < 2; i++) locks[i] = take_fd(request);
     int last_pid = take_fd(request);
     cover_init(last_pid);

@@ -77,15 +77,18 @@ static bool kill_children(struct program *command, int wait_ms) {
     return true;
 }
 
+static struct timespec end_of_round(void) {
+    int64_t until_us = now_us(CLOCK_MONOTONIC) + ROUND_MS * 1000;
+    return (struct timespec){until_us / 1000000, until_us % 1000000 * 1000};
+}
+
 // Waits for the rest of a command's output, for as long as the worker takes. But if something in the
 // sandbox keeps us from reading it, this returns false once the time is up, and no more is sent.
 static bool finish_forwarding(struct program *command) {
     stop_reader(command->output);
     for (int stuck_rounds = 0;;) {
-        int64_t until_us = now_us(CLOCK_MONOTONIC) + ROUND_MS * 1000;
-        struct timespec until = {until_us / 1000000, until_us % 1000000 * 1000};
-        if (!pthread_clockjoin_np(command->output->reader, NULL, CLOCK_MONOTONIC, &until))
-            return true;
+        struct timespec until = end_of_round();
+        if (await_parked_until(READER, &until)) return true;
         if (pthread_mutex_trylock(&sending)) {
             stuck_rounds = 0;
             continue;
@@ -104,7 +107,8 @@ static void obey_for_command(struct program *command, struct order order) {
     if (order.kind == ORDER_RESIZE) resize_terminal(command->output, order.value);
 }
 
-static void start_command(struct program *command, struct request *request) {
+// Returns whether it has a feeder.
+static bool start_command(struct program *command, struct request *request) {
     static struct input input;
     input.from = take_fd(request);
     int64_t terminal_size = take_number(request);
@@ -124,15 +128,45 @@ static void start_command(struct program *command, struct request *request) {
     start_program(command, FORKED, stdin_fd, request); // the sandbox could stop it before its exec
     pthread_mutex_unlock(&sending);
     if (stdin_fd >= 0) sem_post(&input.forked);
+    return stdin_fd >= 0;
 }
 
-static void serve_exec(struct request *request) {
+// Reaps a command and closes its pipes, unless something can still write to them.
+static void *close_unless_held(void *argument) {
+    struct output *output = argument;
+    struct pollfd pipes[] = {{output->pipes[0], 0, 0}, {output->pipes[1], 0, 0}};
+    for (int stream = 0; stream < 2; stream++) {
+        close(output->write_ends[stream]);
+        output->write_ends[stream] = -1;
+    }
+    if (poll(pipes, 2, 0) < 2) return NULL;
+    while (waitpid(-1, NULL, WNOHANG | __WALL) > 0) continue;
+    close_output(output);
+    output->pipes[0] = output->pipes[1] = -1;
+    return NULL;
+}
+
+// The sandbox decides how long this takes, so it is given only a round before we leave the drain.
+static bool leaves_nothing(struct program *command) {
+    if (command->children.has_reaper || has_live_children()) return false;
+    run_parked(READER, close_unless_held, command->output);
+    struct timespec until = end_of_round();
+    if (await_parked_until(READER, &until)) return command->output->pipes[0] < 0;
+    leave_drain();
+    await_parked(READER);
+    return false;
+}
+
+// Returns true if we can serve another command.
+static bool serve_exec(struct request *request) {
     // Threads use these until the process ends.
-    static struct output output = {.read = forward_output};
-    static struct program command = {.output = &output, .obey = obey_for_command};
+    static struct output output;
+    static struct program command;
+    output = (struct output){.read = forward_output};
+    command = (struct program){.output = &output, .obey = obey_for_command};
     must(prctl(PR_SET_CHILD_SUBREAPER, 1), "adopt orphans");
     command.stop = drain_request;
-    start_command(&command, request);
+    bool has_feeder = start_command(&command, request);
     enum reason reason = watch_program(&command);
     bool killing = reason != COMPLETED;
     signal_program(&command, SIGKILL);
@@ -142,19 +176,36 @@ static void serve_exec(struct request *request) {
     if ((reason == KILLED || !whole) && is_draining()) {
         send_frame(FRAME_DRAINED, 0, NULL, 0); // the worker reports a kill once the init has killed the rest
         leave_drain();
-        return;
+        return false;
     }
     // What was killed with it counts only once it has been reaped.
     while (reason != COMPLETED && waitpid(-1, NULL, WNOHANG | __WALL) > 0) continue;
     command.usage = children_usage(&command.children);
     send_ending(&command, whole ? reason : TIMEOUT, false, (struct iovec[2]){0});
+    if (reason == COMPLETED && whole && !has_feeder && leaves_nothing(&command)) return true;
     leave_drain();
     close(channel);
     while (killing) killing = kill_children(&command, PATIENT_ROUNDS * ROUND_MS);
     // From now on children leave no zombies, and those that they have left are reaped here.
     signal(SIGCHLD, SIG_IGN);
     while (waitpid(-1, NULL, WNOHANG | __WALL) > 0) continue;
-    if (whole && !output.is_terminal) discard_leftovers(&output);
+    if (whole && !output.is_terminal && output.pipes[0] >= 0) discard_leftovers(&output);
+    return false;
+}
+
+// ../../keptvisitor.go is the other side.
+static void serve_commands(struct request *request) {
+    park_thread(READER);
+    while (serve_exec(request)) {
+        forget_usage();
+        forget_waits_for_worker();
+        await_child(0);
+        free(request->buffer);
+        send_frame(FRAME_STAYS, 0, NULL, 0);
+        if (!receive_next_request(request, drain_request)) return;
+        take_number(request); // EXEC
+        if (!is_parked(REAPER)) park_thread(REAPER);
+    }
 }
 
 void start_visitor(int fd) {
@@ -173,7 +224,7 @@ void start_visitor(int fd) {
     if (visit != EXEC) leave_drain();
     switch (visit) {
     case EXEC:
-        serve_exec(&request);
+        serve_commands(&request);
         break;
     case READ_FILE:
         serve_read(&request);

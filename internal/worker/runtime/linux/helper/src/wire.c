@@ -47,9 +47,11 @@ struct request receive_request(void) {
 }
 
 // Orders that were meant for the last sandbox may come first.
-bool receive_next_request(struct request *request) {
+bool receive_next_request(struct request *request, int stop) {
     for (int64_t order[2];; close(request->fds[0])) {
         *request = (struct request){.fds = {-1}};
+        struct pollfd events[] = {{stop, POLLIN, 0}, {channel, POLLIN, 0}};
+        if (poll(events, COUNT(events), -1) < 0 || events[0].revents) return false;
         if (!receive(order, sizeof order, request->fds)) return false;
         if (order[0] != ORDER_NEXT) continue;
         receive_body(request, order[1]);
