@@ -10,8 +10,8 @@
 
 // Parked threads have pids that few programs reach, and that the lowest usual kernel.pid_max allows.
 #define PID_BEFORE_PARKED "32000"
-// Where /proc waits while what lies under it is bound: see coverInit in ../../kept.go.
-#define PROC_ASIDE "/dev/pts"
+// Where a mount waits while we reach what lies under it.
+#define ASIDE "/dev/pts"
 enum { KEPT_HEAP_BYTES = 512 << 10 };
 
 static const char *const scratch_dirs[] = {WORK_DIR, "/dev/shm", "/tmp"};
@@ -54,8 +54,11 @@ static bool work_dir_is_as_new(void) {
 // Emptying it would leave its count of inodes, and take a walk whose length the sandbox decides.
 static bool replace_scratch(void) {
     if (chdir("/") < 0) return false;
-    for (size_t i = 0; i < COUNT(scratch_dirs); i++)
-        while (syscall(SYS_umount2, scratch_dirs[i], UMOUNT_DETACH) == 0) continue;
+    // Each unmount waits for every CPU. So the three binds are first gathered under their filesystem's own mount, which one of them covers.
+    const char *moves[][2] = {{"/tmp", ASIDE}, {ASIDE, "/tmp/tmp"}, {WORK_DIR, "/tmp/work"}, {"/dev/shm", "/tmp/shm"}};
+    for (size_t i = 0; i < COUNT(moves); i++)
+        if (mount_on(moves[i][1], moves[i][0], NULL, MS_MOVE, NULL) < 0) return false;
+    if (syscall(SYS_umount2, "/tmp", UMOUNT_DETACH) < 0) return false;
     mount_private_directories();
     while (take_scratch_events()) continue;
     return watch_scratch();
@@ -67,20 +70,21 @@ bool clear_for_next(void) {
 
 static void set_last_pid(int setting, const char *pid) { must(pwrite(setting, pid, strlen(pid), 0), "set the next pid"); }
 
+// The files are in the root, under /proc: see coverInit in ../../kept.go.
 void cover_init(int last_pid) {
     if (is_covered) return;
     is_covered = true;
     mallopt(M_TRIM_THRESHOLD, KEPT_HEAP_BYTES);
     open_network_counters();
     set_last_pid(last_pid, PID_BEFORE_PARKED);
-    must(mount_on(PROC_ASIDE, "/proc", NULL, MS_MOVE, NULL), "move /proc");
-    must(mount_on(PROC_ASIDE "/1", "/proc/1", NULL, MS_BIND, NULL), "cover the init");
+    must(mount_on(ASIDE, "/proc", NULL, MS_MOVE, NULL), "move /proc");
+    must(mount_on(ASIDE "/1", "/proc/1", NULL, MS_BIND, NULL), "cover the init");
     for (enum parked_thread which = 0; which < PARKED_THREADS; which++) {
         char path[32];
-        snprintf(path, sizeof path, PROC_ASIDE "/%d", park_thread(which));
+        snprintf(path, sizeof path, ASIDE "/%d", park_thread(which));
         must(mount_on(path, "/proc/1", NULL, MS_BIND, NULL), "cover a thread");
     }
-    must(mount_on("/proc", PROC_ASIDE, NULL, MS_MOVE, NULL), "move /proc");
+    must(mount_on("/proc", ASIDE, NULL, MS_MOVE, NULL), "move /proc");
 }
 
 bool stay(struct request *request, int locks[2]) {
