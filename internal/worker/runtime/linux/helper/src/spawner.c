@@ -50,9 +50,9 @@ void run_spawner(void) {
     must(prctl(PR_SET_PDEATHSIG, SIGKILL), "tie the spawner to the holder");
     set_what_sandboxes_inherit();
     block_signals();
-    send_parts(FRAME_OK, 0, NULL, 0, opens);
     // One process cannot fork fast enough for a large host, so copies of it share the channel.
     while (--spawners > 0 && fork() != 0) continue;
+    if (getpid() == 1) send_parts(FRAME_OK, 0, NULL, 0, opens);
 
     for (struct order order; receive_order(&order); close(order.fd)) {
         if (order.kind == ORDER_PING) {
