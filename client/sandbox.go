@@ -74,6 +74,9 @@ func (c *Client) WaitResult(ctx context.Context, id string) (*apiv1.Result, erro
 		if err != nil {
 			return nil, err
 		}
+		if sb.Eviction != nil {
+			return nil, &Error{Kind: ErrLost, Message: "it was evicted, since it used more " + sb.Eviction.ShortOf.String() + " than it requested while its host was short"}
+		}
 		if !sb.ResultStored && (sb.State == apiv1.State_lost || sb.ResultLost) {
 			return nil, &Error{Kind: ErrLost, Message: "the worker " + sb.Worker + " went away with no result stored"}
 		}

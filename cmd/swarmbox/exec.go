@@ -52,6 +52,7 @@ exec with the same --key fails if the command has had input: use attach to add m
 func (e *execFlags) run(ctx context.Context, s session, args []string) (err error) {
 	req := &e.request
 	req.Id, req.Command, req.TimeoutS, req.OpenStdin = args[0], args[1:], e.timeout.Seconds(), e.stdin
+	req.CpuTimeS = e.cpuTime.Seconds()
 	req.Env, err = namedValues("env", e.env)
 	if err != nil {
 		return err

@@ -186,6 +186,7 @@ func workerCommand() *cobra.Command {
 		cfg.Advertise, cfg.SpoolBytes, cfg.ImageCacheBytes = n.advertised(cfg.Advertise), spoolMiB<<20, imageCacheMiB<<20
 		cfg.OpenRuntime = func(dir string) (runtime.Runtime, error) {
 			sandboxes.Dir, sandboxes.Slots, sandboxes.Logger = dir, int(c.Slots), n.logger
+			sandboxes.CapacityMiB = c.MemoryMiB
 			sandboxes.Cluster = fmt.Sprint(n.ledgers)
 			return openRuntime(runtimeName, sandboxes, killTime)
 		}
@@ -201,7 +202,7 @@ results are stored. Another SIGTERM changes nothing. SIGINT stops it at once, an
 	flags.StringVar(&cfg.Dir, "dir", "", "where to keep unshipped results and keys")
 	flags.StringVar(&cfg.Advertise, "advertise", "", advertiseHelp)
 	flags.StringVar(&cfg.Host, "host", hostname(), "what this worker fails together with; witnesses are spread over hosts")
-	flags.Int64Var(&cfg.Capacity.Slots, "slots", 70, "how many sandboxes it holds")
+	flags.Int64Var(&cfg.Capacity.Slots, "slots", int64(linux.DefaultSlots(1, 70)), "how many sandboxes it holds; by default 16 for each core, and at least 70")
 	flags.Int64Var(&cfg.Capacity.CPUMillis, "cpu-millis", 0, "CPU that sandboxes' requests may add up to; more than the host has oversells it (default: a core for each slot, but no more than its host and its cgroup have, shared with the host's other workers)")
 	flags.Int64Var(&cfg.Capacity.MemoryMiB, "memory-mib", 0, "memory that it declares (default: 512 for each slot, likewise)")
 	flags.Int64Var(&spoolMiB, "spool-mib", 0, "disk for results, reserved at admission; at least 16 (default: 1 for each slot, and 4096 more)")

@@ -29,12 +29,14 @@ type programFlags struct {
 	env     []string
 	stdin   bool
 	timeout time.Duration
+	cpuTime time.Duration
 }
 
 func (p *programFlags) add(flags *pflag.FlagSet, defaultTimeout time.Duration, stdinUsage string) {
 	flags.BoolVarP(&p.stdin, "stdin", "i", false, stdinUsage)
 	flags.StringArrayVarP(&p.env, "env", "e", nil, "set a variable, as NAME=VALUE (repeatable)")
 	flags.DurationVar(&p.timeout, "timeout", defaultTimeout, "kill the program after this long")
+	flags.DurationVar(&p.cpuTime, "cpu-time", 0, "kill the program once it has used this much CPU time")
 }
 
 func (p *programFlags) read(ctx context.Context) (env map[string]string, stdin []byte, err error) {
@@ -121,7 +123,8 @@ and some of its output is missing. Ctrl-C kills the sandbox.`,
 	flags.StringArrayVarP(&r.labels, "label", "l", nil, "attach a label, as NAME=VALUE (repeatable)")
 	flags.Uint32Var(&r.request.CpuMillis, "cpu-millis", sandbox.DefaultCPUMillis, "the limit on CPU, in thousandths of a core")
 	flags.Uint32Var(&r.request.CpuRequestMillis, "cpu-request-millis", 0, "the CPU that is reserved for it (default: --cpu-millis)")
-	flags.Uint32Var(&r.request.MemoryMib, "memory-mib", sandbox.DefaultMemoryMiB, "memory")
+	flags.Uint32Var(&r.request.MemoryMib, "memory-mib", sandbox.DefaultMemoryMiB, "the most memory that it can use")
+	flags.Uint32Var(&r.request.MemoryRequestMib, "memory-request-mib", 0, "the memory that is reserved for it, above which it can be evicted (default: --memory-mib)")
 	flags.Uint32Var(&r.request.MaxProcesses, "max-processes", 0, "how many processes and threads it may have (default 4096)")
 	flags.Uint32Var(&r.request.MaxResultBytes, "max-result-bytes", sandbox.DefaultResultBytes, "how much output to keep")
 	flags.StringVar(&r.request.Image, "image", "", "an OCI image to run in; with no COMMAND, its own is run")
@@ -139,7 +142,7 @@ and some of its output is missing. Ctrl-C kills the sandbox.`,
 
 func (r *runFlags) run(ctx context.Context, s session, command []string) error {
 	req := &r.request
-	req.Command, req.TimeoutS = command, r.timeout.Seconds()
+	req.Command, req.TimeoutS, req.CpuTimeS = command, r.timeout.Seconds(), r.cpuTime.Seconds()
 	var errs [3]error
 	req.Labels, errs[0] = namedValues("label", r.labels)
 	req.Files, errs[1] = console.LoadFiles(r.files)

@@ -36,12 +36,13 @@ left out keeps its last value. Workers can be added then, but not cells or ledge
   swarmbox up --root debian=/srv/debian --store 's3://results?region=us-east-1'`,
 		Args: cobra.NoArgs,
 	}
+	const defaultWorkers = 4
 	config := cluster.Config{Plan: cluster.Plan{Workers: make([]cluster.Workers, 1)}}
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&config.Dir, "dir", cluster.DefaultDir(), "where the nodes keep their disks and logs")
-	flags.IntVar(&config.Workers[0].Count, "workers", 4, "number of workers")
-	flags.IntVar(&config.Workers[0].Slots, "slots", 16, "the most sandboxes on each worker")
+	flags.IntVar(&config.Workers[0].Count, "workers", defaultWorkers, "number of workers")
+	flags.IntVar(&config.Workers[0].Slots, "slots", linux.DefaultSlots(defaultWorkers, 16), "the most sandboxes on each worker; by default 4 for each core, and at least 16")
 	flags.IntVar(&config.Workers[0].CPUMillis, "cpu-millis", 0, "CPU that each worker may promise, to oversell this machine (default: the workers share its cores)")
 	flags.Int64Var(&config.ScratchMiB, "scratch-mib", 0, "disk that each worker may promise to sandboxes with images (default: each one's request is reserved on DIR's disk)")
 	flags.IntVar(&config.Schedulers, "schedulers", 2, "number of schedulers")

@@ -27,7 +27,7 @@ func CheckExec(req *apiv1.ExecRequest) error {
 	case req.Key == "" && (req.Offset > 0 || req.OpenStdin || req.Terminal != nil || req.Call != nil):
 		return BadRequest("offset, open_stdin, terminal and call need a key")
 	}
-	return cmp.Or(CheckCommand(req.Command, req.Env), CheckTimeout(req.TimeoutS), CheckUser(req.User), CheckKey(req.Key), checkTerminal(req.Terminal))
+	return cmp.Or(CheckCommand(req.Command, req.Env), CheckTimeout(req.TimeoutS), checkCPUTime(req.CpuTimeS), CheckUser(req.User), CheckKey(req.Key), checkTerminal(req.Terminal))
 }
 
 // CheckExecKey checks the key of a command that has been started.

@@ -66,6 +66,8 @@ type Need struct {
 	Root, Image string
 	Features    Features
 	DiskMiB     uint32
+	// MemoryLimitMiB is 0 unless it is above the request. It must fit too, or the sandbox could never reach it.
+	MemoryLimitMiB int64
 }
 
 // NeedOf returns what a spec asks for.
@@ -73,6 +75,9 @@ func NeedOf(spec *Spec) Need {
 	n := Need{Shape: Shape(spec), Root: spec.Root, Image: spec.Image}
 	if spec.Image != "" {
 		n.Features, n.DiskMiB = n.Features|Images, DiskRequestMiB(spec)
+	}
+	if MemoryRequestMiB(spec) < spec.MemoryMib {
+		n.MemoryLimitMiB = int64(spec.MemoryMib)
 	}
 	if len(spec.AllowNetwork) > 0 {
 		n.Features |= Network
@@ -83,7 +88,7 @@ func NeedOf(spec *Spec) Need {
 // Lacks says why a worker of this kind could never run a create, or returns "". Placement and admission both go by it.
 func (k *Kind) Lacks(n Need) string {
 	switch missing := n.Features &^ k.Features; {
-	case !k.Capacity.Fits(n.Shape):
+	case !k.Capacity.Fits(n.Shape) || n.MemoryLimitMiB > k.Capacity.MemoryMiB:
 		return "it is too small"
 	case n.Root != "" && !slices.Contains(k.Roots, n.Root):
 		return "it does not have that root"
@@ -101,7 +106,7 @@ func (k *Kind) Lacks(n Need) string {
 
 // String completes the sentence "no worker has".
 func (n Need) String() string {
-	text := fmt.Sprintf("%d cpu_millis and %d memory_mib", n.Shape.CPUMillis, n.Shape.MemoryMiB)
+	text := fmt.Sprintf("%d cpu_millis and %d memory_mib", n.Shape.CPUMillis, max(n.Shape.MemoryMiB, n.MemoryLimitMiB))
 	if n.Root != "" {
 		text += " and the root " + n.Root
 	}

@@ -13,7 +13,7 @@ type Resources struct {
 
 // Shape returns what is reserved for one sandbox.
 func Shape(spec *Spec) Resources {
-	return Resources{1, int64(CPURequestMillis(spec)), int64(spec.MemoryMib)}
+	return Resources{1, int64(CPURequestMillis(spec)), int64(MemoryRequestMiB(spec))}
 }
 
 // Plus returns r + o.

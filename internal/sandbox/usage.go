@@ -30,3 +30,8 @@ func CheckScorable(o Outcome) error {
 	}
 	return nil
 }
+
+// Evicted says why a sandbox that was evicted is lost.
+func Evicted(shortOf apiv1.Supply) error {
+	return fmt.Errorf("it was evicted, since it used more than its %v_request_mib while its host was short", shortOf)
+}

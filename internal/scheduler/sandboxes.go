@@ -181,6 +181,8 @@ func (s *Scheduler) owner(ctx context.Context, text string) (none rpc.Target, er
 // forgotten in a repair, and not_found would read as a missing file, command or port.
 func lossIn(status *nodev1.Status, id string) error {
 	switch {
+	case status.Sandbox.GetEviction() != nil:
+		return sandbox.Lost("sandbox %s was lost: %v", id, sandbox.Evicted(status.Sandbox.Eviction.ShortOf))
 	case status.Sandbox.GetState() == apiv1.State_lost:
 		return sandbox.Lost("sandbox %s was lost", id)
 	case status.Error.GetCode() == apiv1.Error_not_found:

@@ -205,6 +205,7 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	usedSlotsMetric.Set(float64(w.desk.Used().Slots))
 	w.mu.Unlock()
 
+	showShortage(req.ShortOf)
 	spoolBytesMetric.Set(float64(w.spool.Bytes()))
 	req.SpoolAgeS = uint32(w.spool.Age() / time.Second)
 	req.StartsLate = shortOfCPU || w.pauses.JustWoke()

@@ -216,7 +216,7 @@ func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 	w.noteEnd(inc, b)
 	if result == nil {
 		w.noteLoss(inc, b)
-		w.release(inc, b, b.change(apiv1.State_lost))
+		w.release(inc, b, w.lossOf(b))
 		return
 	}
 	if w.killedBefore(b, result.EndedUs) {

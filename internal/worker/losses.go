@@ -9,6 +9,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/lease"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -36,6 +37,18 @@ func (w *worker) noteLoss(inc *incarnation, b *box) {
 	if inc.ctx.Err() != nil || !inc.lease.Accepting(time.Now()) { // or else its host lost it, and a publish will say so
 		w.losses = append(w.losses, loss{inc.life, binding, b.labels, inc.lease})
 	}
+}
+
+// lossOf is the last step of a sandbox that has no result.
+func (w *worker) lossOf(b *box) *nodev1.Change {
+	change := b.change(apiv1.State_lost)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if process, ok := b.process.(runtime.Evictable); ok && process.Eviction() != nil {
+		change.Eviction = process.Eviction()
+		evictionsMetric.WithLabelValues(change.Eviction.ShortOf.String()).Inc()
+	}
+	return change
 }
 
 // Fenced lets sandboxes read lost on time while their ledger has no quorum.

@@ -3,6 +3,8 @@ package worker
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
 var (
@@ -16,6 +18,12 @@ var (
 	exitsMetric = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "swarmbox_worker_exits_total", Help: "Sandboxes that exited.",
 	}, []string{"reason"})
+	evictionsMetric = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "swarmbox_worker_evictions_total", Help: "Sandboxes that were evicted, by what their host was short of.",
+	}, []string{"supply"})
+	shortOfMetric = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "swarmbox_worker_short_of", Help: "1 for what it is refusing creates for want of, as of its last publish.",
+	}, []string{"supply"})
 	fencesMetric = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "swarmbox_worker_fences_total", Help: "Times that it lost its lease, and so its sandboxes.",
 	})
@@ -29,3 +37,10 @@ var (
 		Name: "swarmbox_worker_spool_bytes", Help: "Results waiting to be shipped, as of its last publish.",
 	})
 )
+
+func showShortage(shortOf apiv1.Supply) {
+	shortOfMetric.Reset()
+	if shortOf != apiv1.Supply_supply_unspecified {
+		shortOfMetric.WithLabelValues(shortOf.String()).Set(1)
+	}
+}

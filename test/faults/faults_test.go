@@ -83,6 +83,9 @@ var proofs = map[string]func(t *testing.T, r *report.Report, dir string){
 	"worker-ships-backlog": func(t *testing.T, r *report.Report, _ string) {
 		require.Greater(t, r.Seconds[int(*r.Faults[0].UntilS)-1].Backlog, int64(400))
 	},
+	"worker-short-of-memory": func(t *testing.T, _ *report.Report, dir string) {
+		requireLogged(t, dir+"/logs/worker-*.log", "it was evicted")
+	},
 	"worker-cpus-saturated": func(t *testing.T, r *report.Report, _ string) {
 		require.Greater(t, r.PeakLive, int64(20))
 	},

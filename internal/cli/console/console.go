@@ -118,6 +118,9 @@ func (c Console) Sandboxes(sandboxes []*apiv1.Sandbox) {
 		if sb.State == apiv1.State_exited {
 			exit, reason = fmt.Sprint(sb.GetExitCode()), sb.Reason.String()
 		}
+		if e := sb.Eviction; e != nil {
+			reason = fmt.Sprintf("evicted (%v, at a peak of %.0f MiB of memory)", e.ShortOf, e.Usage.GetPeakMemoryMib())
+		}
 		var labels []string
 		for _, name := range slices.Sorted(maps.Keys(sb.Labels)) {
 			labels = append(labels, name+"="+sb.Labels[name])

@@ -62,8 +62,11 @@ func (c Console) Nodes(fleet *apiv1.Fleet) {
 	workers := slices.SortedFunc(slices.Values(fleet.Workers), func(a, b *apiv1.Fleet_Worker) int {
 		return cmp.Or(len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name)) // worker-9 before worker-10
 	})
-	table(c, workers, "WORKER CELL ADDRESS FREE-SLOTS FREE-CPU-MILLIS FREE-MIB RUNTIME WITNESS ROOTS ZONE", func(w *apiv1.Fleet_Worker) []any {
-		witness := ""
+	table(c, workers, "WORKER CELL ADDRESS FREE-SLOTS FREE-CPU-MILLIS FREE-MIB SHORT-OF RUNTIME WITNESS ROOTS ZONE", func(w *apiv1.Fleet_Worker) []any {
+		witness, shortOf := "", ""
+		if w.ShortOf != nil {
+			shortOf = w.ShortOf.String()
+		}
 		if w.Witness {
 			witness = "yes"
 		}
@@ -72,7 +75,7 @@ func (c Console) Nodes(fleet *apiv1.Fleet) {
 			outOf(w.Free.GetSlots(), w.Capacity.GetSlots()),
 			outOf(w.Free.GetCpuMillis(), w.Capacity.GetCpuMillis()),
 			outOf(w.Free.GetMemoryMib(), w.Capacity.GetMemoryMib()),
-			w.Runtime, witness, strings.Join(w.Roots, ","), w.Zone,
+			shortOf, w.Runtime, witness, strings.Join(w.Roots, ","), w.Zone,
 		}
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -201,6 +202,9 @@ func (r *run) observe() (*observer.Observer, error) {
 	watcher, err := observer.Start(r.dir.roots(), names, r.history, r.clock)
 	if err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(r.Workload.Shapes, func(s workload.Shape) bool { return s.HoldMiB > 0 }) {
+		watcher.MeasureMemory()
 	}
 	for _, n := range r.rig.Role(cluster.Worker) {
 		n.Command = append(n.Command, "--root", payload.Root+"="+watcher.Root(n.Name))

@@ -34,6 +34,7 @@ const (
 	kindVisit
 	kindExec
 	kindSnapshot
+	kindMemory
 )
 
 var blanks = [...]func() Record{
@@ -56,6 +57,7 @@ var blanks = [...]func() Record{
 	kindExec:     func() Record { return new(Exec) },
 	kindSnapshot: func() Record { return new(Snapshot) },
 	kindVisit:    func() Record { return new(Visit) },
+	kindMemory:   func() Record { return new(Memory) },
 }
 
 func (*Create) kind() kind  { return kindCreate }
@@ -75,6 +77,7 @@ func (*Watch) kind() kind   { return kindWatch }
 func (*Gap) kind() kind     { return kindGap }
 func (*Stall) kind() kind   { return kindStall }
 func (*Exec) kind() kind    { return kindExec }
+func (*Memory) kind() kind  { return kindMemory }
 func (*Visit) kind() kind   { return kindVisit }
 
 func (r *Create) fields(c *codec) {
@@ -152,6 +155,7 @@ func (r *Source) fields(c *codec) { c.json(r) }
 func (r *Watch) fields(c *codec)  { c.json(r) }
 func (r *Gap) fields(c *codec)    { c.json(r) }
 func (r *Stall) fields(c *codec)  { c.json(r) }
+func (r *Memory) fields(c *codec) { c.json(r) }
 func (r *Visit) fields(c *codec)  { c.json(r) }
 
 var errTruncated = errors.New("a record is cut short")

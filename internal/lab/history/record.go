@@ -187,6 +187,13 @@ type Hold struct {
 	CPUMillis, MemoryMiB uint32
 }
 
+// Memory is what the payloads on Worker surely held together at one moment, in MiB by key.
+type Memory struct {
+	Worker string
+	At     Time
+	MiB    map[string]int64
+}
+
 // Span is a time in which ID surely had a process on Worker. The Writer derives it, for Worker's
 // bucket.
 type Span struct {

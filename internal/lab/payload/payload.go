@@ -35,6 +35,7 @@ const (
 
 	optionDescendant = 1
 	optionSpin       = 2
+	holdMiBShift     = 8
 )
 
 //go:generate go run generate.go
@@ -84,11 +85,13 @@ type Spec struct {
 	Descendant bool
 	// Spin spends the lifetime computing, not sleeping. A Twin ignores it.
 	Spin bool
+	// HoldMiB is memory that it takes before its lifetime begins, at 100 MiB a second. A Twin ignores it.
+	HoldMiB int
 }
 
 // Command returns the command line of a sandbox that runs in Root.
 func (s Spec) Command() []string {
-	options := 0
+	options := s.HoldMiB << holdMiBShift
 	if s.Descendant {
 		options |= optionDescendant
 	}
@@ -117,7 +120,7 @@ func Parse(command []string) (Spec, error) {
 	return Spec{
 		Key: command[1], Lifetime: time.Duration(n[0]) * time.Microsecond, ResultBytes: n[1],
 		Compressible: float64(n[2]) / blockWords, ExitCode: n[3],
-		Descendant: n[4]&optionDescendant != 0, Spin: n[4]&optionSpin != 0,
+		Descendant: n[4]&optionDescendant != 0, HoldMiB: n[4] >> holdMiBShift, Spin: n[4]&optionSpin != 0,
 	}, nil
 }
 

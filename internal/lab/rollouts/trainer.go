@@ -199,7 +199,7 @@ func (t *trainer) grade(ctx context.Context, o *oracle.Rollout, files origin) {
 		b := t.newBox(fmt.Sprint("grade-", o.Number, "-", try), "grade", files)
 		b.request.TimeoutS = t.Grading.TimeoutS
 		if try > 0 { // as the SDK does
-			b.request.CpuRequestMillis, b.request.DiskRequestMib = 0, 0
+			b.request.CpuRequestMillis, b.request.MemoryRequestMib, b.request.DiskRequestMib = 0, 0, 0
 		}
 		var result *apiv1.Result
 		err := t.create(ctx, b)

@@ -19,6 +19,12 @@ func (s *State) Digest() *nodev1.Digest {
 		if !s.quiet(inc) {
 			free[i] = inc.Last.Free
 		}
+		if inc.Last.ShortOf != apiv1.Supply_supply_unspecified {
+			if d.ShortOf == nil {
+				d.ShortOf = map[uint32]apiv1.Supply{}
+			}
+			d.ShortOf[inc.number()] = inc.Last.ShortOf
+		}
 	}
 	d.Slots = column(free, (*apiv1.Resources).GetSlots)
 	d.CpuMillis = column(free, (*apiv1.Resources).GetCpuMillis)

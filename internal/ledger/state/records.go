@@ -127,7 +127,10 @@ func (s *State) step(inc *incarnation, c *nodev1.Change) *record {
 	case inc.closed() && !inc.Exited.Has(c.Seq):
 		s.moveToLost(inc, r)
 	case c.State == apiv1.State_lost:
-		s.lose(inc, r)
+		if r.state() < apiv1.State_exited {
+			s.lose(inc, r)
+			r.keepEviction(c.Eviction)
+		}
 	case c.State == apiv1.State_exited:
 		s.exit(inc, r, c)
 	default:
@@ -347,6 +350,7 @@ func (s *State) describe(inc *incarnation, r *record, now time.Time) *apiv1.Sand
 		ResultStored: r.segment != 0 && !r.resultLost,
 		ResultLost:   r.resultLost,
 		Labels:       inc.labelsOf(r),
+		Eviction:     r.eviction(),
 	}
 }
 

@@ -215,7 +215,7 @@ func (v *View) Describe(now time.Time, number uint32, withWorkers bool, seats []
 		if withWorkers {
 			workers = append(workers, &apiv1.Fleet_Worker{
 				Name: w.name, Cell: number, Address: w.address, Roots: w.Roots, Runtime: w.Runtime,
-				Capacity: w.Capacity.Proto(), Free: c.published(w).Proto(), Pid: w.pid, Zone: w.zone,
+				Capacity: w.Capacity.Proto(), Free: c.published(w).Proto(), Pid: w.pid, Zone: w.zone, ShortOf: c.shortOf(w),
 				Witness: slices.ContainsFunc(seats, func(seat *nodev1.Seat) bool { return seat.Boot == w.boot && seat.Name == w.name }),
 			})
 		}
@@ -229,6 +229,13 @@ func (v *View) Describe(now time.Time, number uint32, withWorkers bool, seats []
 		cell.LeastLeaseS, cell.BacklogAgeS = float64(d.LeastLeaseMs)/1000, float64(d.BacklogAgeS)
 	}
 	return cell, workers
+}
+
+func (c *cell) shortOf(w *worker) *apiv1.Supply {
+	if supply, isShort := c.digest.GetShortOf()[w.incarnation]; isShort {
+		return &supply
+	}
+	return nil
 }
 
 // Close closes every connection.

@@ -63,6 +63,7 @@ type Desk struct {
 	promised    Supplies
 	starting    []*Ticket // in the order that they won; the first has yet to start
 	wanted      wanted
+	lacked      lack
 }
 
 // A Ticket holds one sandbox's room until its result is recorded, so those that are starting or
@@ -130,7 +131,7 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 				resp.Behind = cmp.Or(resp.Behind, nodev1.PlaceResponse_DECISIONS)
 			}
 		case c.SpoolBytes+d.resultBytes+int64(spec.MaxResultBytes) > d.cfg.SpoolBytes:
-			refusal = "its spool is full"
+			refusal = spoolIsFull
 		case shortage != "":
 			refusal = shortage
 		case starts <= 0:
@@ -141,6 +142,9 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 				break
 			}
 			tickets[i], starts = d.reserve(c, spec), starts-1
+		}
+		if supplyOf[refusal] != apiv1.Supply_supply_unspecified {
+			d.lacked = lack{c.Now.Add(shortageShownFor), d.needs(spec), int64(spec.MaxResultBytes)}
 		}
 		resp.Placements[i] = &nodev1.Placement{Refusal: refusal, FetchingImage: fetching}
 	}
@@ -189,9 +193,9 @@ func (d *Desk) ClosedBecause(c Conditions) string {
 	case c.Supplies.Exhausted != "":
 		return c.Supplies.Exhausted
 	case c.DiskFailing:
-		return "its disk is full or failing"
+		return diskFails
 	case c.SpoolBytes+d.resultBytes >= d.cfg.SpoolBytes:
-		return "its spool is full"
+		return spoolIsFull
 	}
 	return ""
 }
@@ -274,7 +278,7 @@ func (d *Desk) Reply(c Conditions, resp *nodev1.PlaceResponse) {
 // Report fills in a publish. Room that is held for undecided keys counts as free, since schedulers use a digest for far
 // longer than a decision takes.
 func (d *Desk) Report(c Conditions, req *nodev1.PublishRequest) {
-	req.Free, req.Wanted = d.free(c, true).Proto(), d.wanted.recent(c.Now)
+	req.Free, req.Wanted, req.ShortOf = d.free(c, true).Proto(), d.wanted.recent(c.Now), d.shortOf(c)
 	d.cfg.Host.promise(d.promised) // in place of what the row's last worker left
 	d.cfg.Host.renewPromises(c.Now)
 	// A host forgets old starts in case their worker has died. This one has not, so count its stuck starts again.

@@ -40,29 +40,31 @@ func (d *Desk) usableOf(c Conditions, slots int64) int64 {
 	return min(slots, max(c.Supplies.Processes-d.promised.Processes, 0)/each)
 }
 
-// DiskRefusal is for want of room for a scratch disk.
-const DiskRefusal = "its disk has too little free room for that disk_mib"
-
 // shortage says what the host lacks for one more sandbox with these needs, if anything. It leaves them promised,
 // so Admit puts that right when it has decided.
 func (d *Desk) shortage(c Conditions, needs Supplies) string {
-	own, bounded := d.promised.plus(needs), d.cfg.ScratchMiB != 0
 	// The promise comes before the look, so of two workers that want the same room at least one sees the other.
-	d.cfg.Host.promise(own)
+	d.cfg.Host.promise(d.promised.plus(needs))
+	return d.lacks(c, needs)
+}
+
+// lacks is shortage without the promise.
+func (d *Desk) lacks(c Conditions, needs Supplies) string {
+	own, bounded := d.promised.plus(needs), d.cfg.ScratchMiB != 0
 	all := own.plus(d.cfg.Host.promisedByOthers(c.Now))
 	switch {
 	case bounded && own.DiskMiB > d.cfg.ScratchMiB:
-		return "its scratch space is full"
+		return scratchIsFull
 	case !bounded && needs.DiskMiB > 0 && all.DiskMiB+d.resultBytes>>20 > c.Supplies.DiskMiB:
 		return DiskRefusal
 	case all.CPUMillis > c.Supplies.CPUMillis:
-		return "its host's CPU has been promised to other sandboxes"
+		return cpuPromised
 	case all.MemoryMiB > c.Supplies.MemoryMiB:
-		return "its host's memory has been promised to other sandboxes"
+		return memoryPromised
 	case needs.Descriptors > 0 && all.Descriptors > c.Supplies.Descriptors:
-		return "its ulimit -n is too low for another sandbox with an image or a network"
+		return descriptorsPromised
 	case all.Processes > c.Supplies.Processes:
-		return "its host's limit on processes is too low for another sandbox"
+		return processesPromised
 	}
 	return ""
 }

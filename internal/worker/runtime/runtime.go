@@ -88,7 +88,7 @@ type Enclosure interface {
 	// killed it, or a failure of the host may have changed what it did. gone is called when the kernel has cleared every process away, which a sandbox can make
 	// take minutes. Only then is its slot free.
 	//
-	// The runtime enforces the spec's timeout and max_result_bytes.
+	// The runtime enforces the spec's timeout, cpu_time_s and max_result_bytes.
 	Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec, done func(*apiv1.Result), gone func()) (Process, error)
 	// Connected reports whether any sandbox, live or ended, has a connection open. Close would break it.
 	Connected() bool
@@ -124,6 +124,12 @@ type Process interface {
 
 // A FilesReader reads the upper directory of a sandbox's overlay, which has all that it has changed in its image.
 type FilesReader func(ctx context.Context, upper *os.File) error
+
+// Evictable is a Process of a runtime that evicts.
+type Evictable interface {
+	// Eviction is nil unless the sandbox was lost in that way.
+	Eviction() *apiv1.Eviction
+}
 
 // A Command is one that Exec has started.
 type Command interface {

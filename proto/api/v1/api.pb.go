@@ -81,7 +81,7 @@ func (State) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_api_proto_rawDescGZIP(), []int{0}
 }
 
-// Reason says why a sandbox exited.
+// Reason says why a sandbox exited, or that it was evicted.
 type Reason int32
 
 const (
@@ -94,6 +94,10 @@ const (
 	Reason_killed Reason = 4
 	// The program never ran; stderr says why.
 	Reason_failed_to_start Reason = 5
+	// It used more than its cpu_time_s.
+	Reason_cpu_limit Reason = 6
+	// Only of a sandbox that is lost. See Eviction.
+	Reason_evicted Reason = 7
 )
 
 // Enum value maps for Reason.
@@ -105,6 +109,8 @@ var (
 		3: "out_of_memory",
 		4: "killed",
 		5: "failed_to_start",
+		6: "cpu_limit",
+		7: "evicted",
 	}
 	Reason_value = map[string]int32{
 		"reason_unspecified": 0,
@@ -113,6 +119,8 @@ var (
 		"out_of_memory":      3,
 		"killed":             4,
 		"failed_to_start":    5,
+		"cpu_limit":          6,
+		"evicted":            7,
 	}
 )
 
@@ -141,6 +149,72 @@ func (x Reason) Number() protoreflect.EnumNumber {
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_api_proto_rawDescGZIP(), []int{1}
+}
+
+// A Supply is something that a worker can run out of.
+type Supply int32
+
+const (
+	Supply_supply_unspecified Supply = 0
+	Supply_cpu                Supply = 1
+	Supply_memory             Supply = 2
+	Supply_disk               Supply = 3
+	Supply_descriptors        Supply = 4
+	Supply_processes          Supply = 5
+	// Room for results that are not stored yet.
+	Supply_spool      Supply = 6
+	Supply_tcp_memory Supply = 7
+)
+
+// Enum value maps for Supply.
+var (
+	Supply_name = map[int32]string{
+		0: "supply_unspecified",
+		1: "cpu",
+		2: "memory",
+		3: "disk",
+		4: "descriptors",
+		5: "processes",
+		6: "spool",
+		7: "tcp_memory",
+	}
+	Supply_value = map[string]int32{
+		"supply_unspecified": 0,
+		"cpu":                1,
+		"memory":             2,
+		"disk":               3,
+		"descriptors":        4,
+		"processes":          5,
+		"spool":              6,
+		"tcp_memory":         7,
+	}
+)
+
+func (x Supply) Enum() *Supply {
+	p := new(Supply)
+	*p = x
+	return p
+}
+
+func (x Supply) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Supply) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_api_proto_enumTypes[2].Descriptor()
+}
+
+func (Supply) Type() protoreflect.EnumType {
+	return &file_api_v1_api_proto_enumTypes[2]
+}
+
+func (x Supply) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Supply.Descriptor instead.
+func (Supply) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{2}
 }
 
 type Error_Code int32
@@ -210,11 +284,11 @@ func (x Error_Code) String() string {
 }
 
 func (Error_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_api_proto_enumTypes[2].Descriptor()
+	return file_api_v1_api_proto_enumTypes[3].Descriptor()
 }
 
 func (Error_Code) Type() protoreflect.EnumType {
-	return &file_api_v1_api_proto_enumTypes[2]
+	return &file_api_v1_api_proto_enumTypes[3]
 }
 
 func (x Error_Code) Number() protoreflect.EnumNumber {
@@ -223,7 +297,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{1, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{2, 0}
 }
 
 type Snapshot_State int32
@@ -265,11 +339,11 @@ func (x Snapshot_State) String() string {
 }
 
 func (Snapshot_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_api_proto_enumTypes[3].Descriptor()
+	return file_api_v1_api_proto_enumTypes[4].Descriptor()
 }
 
 func (Snapshot_State) Type() protoreflect.EnumType {
-	return &file_api_v1_api_proto_enumTypes[3]
+	return &file_api_v1_api_proto_enumTypes[4]
 }
 
 func (x Snapshot_State) Number() protoreflect.EnumNumber {
@@ -278,7 +352,7 @@ func (x Snapshot_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Snapshot_State.Descriptor instead.
 func (Snapshot_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{14, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Empty struct {
@@ -317,6 +391,61 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_api_v1_api_proto_rawDescGZIP(), []int{0}
 }
 
+// An Eviction is the loss of a sandbox that used more than it requested while its host was short.
+// It says nothing about the program. With requests equal to its limits, a sandbox is never evicted.
+type Eviction struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShortOf Supply                 `protobuf:"varint,1,opt,name=short_of,json=shortOf,proto3,enum=swarmbox.v1.Supply" json:"short_of,omitempty"`
+	// Its cpu_s, peak_memory_mib and stalled_s until then.
+	Usage         *Usage `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Eviction) Reset() {
+	*x = Eviction{}
+	mi := &file_api_v1_api_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Eviction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Eviction) ProtoMessage() {}
+
+func (x *Eviction) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Eviction.ProtoReflect.Descriptor instead.
+func (*Eviction) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Eviction) GetShortOf() Supply {
+	if x != nil {
+		return x.ShortOf
+	}
+	return Supply_supply_unspecified
+}
+
+func (x *Eviction) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
 // Error is the body of every HTTP error, and a detail of every gRPC error.
 type Error struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -343,7 +472,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_v1_api_proto_msgTypes[1]
+	mi := &file_api_v1_api_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +484,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[1]
+	mi := &file_api_v1_api_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +497,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -439,7 +568,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_api_v1_api_proto_msgTypes[2]
+	mi := &file_api_v1_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +580,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[2]
+	mi := &file_api_v1_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +593,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *File) GetPath() string {
@@ -550,6 +679,10 @@ type CreateRequest struct {
 	DiskRequestMib uint32 `protobuf:"varint,42,opt,name=disk_request_mib,json=diskRequestMib,proto3" json:"disk_request_mib,omitempty"`
 	// How many processes and threads it may have at once, up to 32768. Default: 4096, or as few as 512 on a host that is short of them.
 	MaxProcesses uint32 `protobuf:"varint,43,opt,name=max_processes,json=maxProcesses,proto3" json:"max_processes,omitempty"`
+	// The memory that is reserved for it, at most memory_mib. Above that it can be evicted. Default: memory_mib.
+	MemoryRequestMib uint32 `protobuf:"varint,600,opt,name=memory_request_mib,json=memoryRequestMib,proto3" json:"memory_request_mib,omitempty"`
+	// The CPU time that all its processes may use, past which it ends with the reason cpu_limit. Default: no limit.
+	CpuTimeS float64 `protobuf:"fixed64,601,opt,name=cpu_time_s,json=cpuTimeS,proto3" json:"cpu_time_s,omitempty"`
 	// Set anew for each attempt. It is not part of what is asked for.
 	Date          *Date `protobuf:"bytes,320,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -558,7 +691,7 @@ type CreateRequest struct {
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[3]
+	mi := &file_api_v1_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +703,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[3]
+	mi := &file_api_v1_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +716,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateRequest) GetRun() string {
@@ -789,6 +922,20 @@ func (x *CreateRequest) GetMaxProcesses() uint32 {
 	return 0
 }
 
+func (x *CreateRequest) GetMemoryRequestMib() uint32 {
+	if x != nil {
+		return x.MemoryRequestMib
+	}
+	return 0
+}
+
+func (x *CreateRequest) GetCpuTimeS() float64 {
+	if x != nil {
+		return x.CpuTimeS
+	}
+	return 0
+}
+
 func (x *CreateRequest) GetDate() *Date {
 	if x != nil {
 		return x.Date
@@ -807,7 +954,7 @@ type RegistryAuth struct {
 
 func (x *RegistryAuth) Reset() {
 	*x = RegistryAuth{}
-	mi := &file_api_v1_api_proto_msgTypes[4]
+	mi := &file_api_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +966,7 @@ func (x *RegistryAuth) String() string {
 func (*RegistryAuth) ProtoMessage() {}
 
 func (x *RegistryAuth) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[4]
+	mi := &file_api_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +979,7 @@ func (x *RegistryAuth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryAuth.ProtoReflect.Descriptor instead.
 func (*RegistryAuth) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegistryAuth) GetUsername() string {
@@ -864,7 +1011,7 @@ type PrepareImageRequest struct {
 
 func (x *PrepareImageRequest) Reset() {
 	*x = PrepareImageRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[5]
+	mi := &file_api_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +1023,7 @@ func (x *PrepareImageRequest) String() string {
 func (*PrepareImageRequest) ProtoMessage() {}
 
 func (x *PrepareImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[5]
+	mi := &file_api_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +1036,7 @@ func (x *PrepareImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareImageRequest.ProtoReflect.Descriptor instead.
 func (*PrepareImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PrepareImageRequest) GetImage() string {
@@ -940,7 +1087,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_api_v1_api_proto_msgTypes[6]
+	mi := &file_api_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1099,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[6]
+	mi := &file_api_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1112,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Image) GetReady() bool {
@@ -1027,7 +1174,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[7]
+	mi := &file_api_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1186,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[7]
+	mi := &file_api_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1199,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListImagesRequest) GetPageToken() string {
@@ -1073,7 +1220,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[8]
+	mi := &file_api_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1232,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[8]
+	mi := &file_api_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1245,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListImagesResponse) GetImages() []*StoredImage {
@@ -1130,7 +1277,7 @@ type StoredImage struct {
 
 func (x *StoredImage) Reset() {
 	*x = StoredImage{}
-	mi := &file_api_v1_api_proto_msgTypes[9]
+	mi := &file_api_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1289,7 @@ func (x *StoredImage) String() string {
 func (*StoredImage) ProtoMessage() {}
 
 func (x *StoredImage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[9]
+	mi := &file_api_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1302,7 @@ func (x *StoredImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredImage.ProtoReflect.Descriptor instead.
 func (*StoredImage) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredImage) GetName() string {
@@ -1197,7 +1344,7 @@ type RemoveImageRequest struct {
 
 func (x *RemoveImageRequest) Reset() {
 	*x = RemoveImageRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[10]
+	mi := &file_api_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1356,7 @@ func (x *RemoveImageRequest) String() string {
 func (*RemoveImageRequest) ProtoMessage() {}
 
 func (x *RemoveImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[10]
+	mi := &file_api_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1369,7 @@ func (x *RemoveImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveImageRequest.ProtoReflect.Descriptor instead.
 func (*RemoveImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveImageRequest) GetImage() string {
@@ -1256,7 +1403,7 @@ type ImageConfig struct {
 
 func (x *ImageConfig) Reset() {
 	*x = ImageConfig{}
-	mi := &file_api_v1_api_proto_msgTypes[11]
+	mi := &file_api_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1415,7 @@ func (x *ImageConfig) String() string {
 func (*ImageConfig) ProtoMessage() {}
 
 func (x *ImageConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[11]
+	mi := &file_api_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1428,7 @@ func (x *ImageConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageConfig.ProtoReflect.Descriptor instead.
 func (*ImageConfig) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ImageConfig) GetCommand() []string {
@@ -1332,7 +1479,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[12]
+	mi := &file_api_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1491,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[12]
+	mi := &file_api_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1504,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateSnapshotRequest) GetId() string {
@@ -1392,7 +1539,7 @@ type GetSnapshotRequest struct {
 
 func (x *GetSnapshotRequest) Reset() {
 	*x = GetSnapshotRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[13]
+	mi := &file_api_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1551,7 @@ func (x *GetSnapshotRequest) String() string {
 func (*GetSnapshotRequest) ProtoMessage() {}
 
 func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[13]
+	mi := &file_api_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1564,7 @@ func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetSnapshotRequest) GetImage() string {
@@ -1456,7 +1603,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_v1_api_proto_msgTypes[14]
+	mi := &file_api_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1615,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[14]
+	mi := &file_api_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1628,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Snapshot) GetImage() string {
@@ -1548,15 +1695,17 @@ type Sandbox struct {
 	ResultStored bool   `protobuf:"varint,8,opt,name=result_stored,json=resultStored,proto3" json:"result_stored,omitempty"`
 	// It exited, but its worker went away before it shipped the result, which may still arrive. Or a
 	// read has found that the store spoiled the result.
-	ResultLost    bool              `protobuf:"varint,10,opt,name=result_lost,json=resultLost,proto3" json:"result_lost,omitempty"`
-	Labels        map[string]string `protobuf:"bytes,9,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	ResultLost bool              `protobuf:"varint,10,opt,name=result_lost,json=resultLost,proto3" json:"result_lost,omitempty"`
+	Labels     map[string]string `protobuf:"bytes,9,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Only with the reason evicted.
+	Eviction      *Eviction `protobuf:"bytes,600,opt,name=eviction,proto3,oneof" json:"eviction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sandbox) Reset() {
 	*x = Sandbox{}
-	mi := &file_api_v1_api_proto_msgTypes[15]
+	mi := &file_api_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1717,7 @@ func (x *Sandbox) String() string {
 func (*Sandbox) ProtoMessage() {}
 
 func (x *Sandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[15]
+	mi := &file_api_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1730,7 @@ func (x *Sandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sandbox.ProtoReflect.Descriptor instead.
 func (*Sandbox) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Sandbox) GetId() string {
@@ -1654,6 +1803,13 @@ func (x *Sandbox) GetLabels() map[string]string {
 	return nil
 }
 
+func (x *Sandbox) GetEviction() *Eviction {
+	if x != nil {
+		return x.Eviction
+	}
+	return nil
+}
+
 type CreateBatchRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*CreateRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -1668,7 +1824,7 @@ type CreateBatchRequest struct {
 
 func (x *CreateBatchRequest) Reset() {
 	*x = CreateBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[16]
+	mi := &file_api_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1836,7 @@ func (x *CreateBatchRequest) String() string {
 func (*CreateBatchRequest) ProtoMessage() {}
 
 func (x *CreateBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[16]
+	mi := &file_api_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1849,7 @@ func (x *CreateBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBatchRequest.ProtoReflect.Descriptor instead.
 func (*CreateBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateBatchRequest) GetRequests() []*CreateRequest {
@@ -1730,7 +1886,7 @@ type Date struct {
 
 func (x *Date) Reset() {
 	*x = Date{}
-	mi := &file_api_v1_api_proto_msgTypes[17]
+	mi := &file_api_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1898,7 @@ func (x *Date) String() string {
 func (*Date) ProtoMessage() {}
 
 func (x *Date) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[17]
+	mi := &file_api_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1911,7 @@ func (x *Date) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Date.ProtoReflect.Descriptor instead.
 func (*Date) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Date) GetSentUs() int64 {
@@ -1785,7 +1941,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_v1_api_proto_msgTypes[18]
+	mi := &file_api_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1953,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[18]
+	mi := &file_api_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1966,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Answer) GetSandbox() *Sandbox {
@@ -1854,7 +2010,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_api_v1_api_proto_msgTypes[19]
+	mi := &file_api_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2022,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[19]
+	mi := &file_api_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2035,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Answers) GetAnswers() []*Answer {
@@ -1928,7 +2084,7 @@ type SomeAnswers struct {
 
 func (x *SomeAnswers) Reset() {
 	*x = SomeAnswers{}
-	mi := &file_api_v1_api_proto_msgTypes[20]
+	mi := &file_api_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2096,7 @@ func (x *SomeAnswers) String() string {
 func (*SomeAnswers) ProtoMessage() {}
 
 func (x *SomeAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[20]
+	mi := &file_api_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2109,7 @@ func (x *SomeAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeAnswers.ProtoReflect.Descriptor instead.
 func (*SomeAnswers) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SomeAnswers) GetIndexes() []uint32 {
@@ -1979,7 +2135,7 @@ type SandboxRequest struct {
 
 func (x *SandboxRequest) Reset() {
 	*x = SandboxRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[21]
+	mi := &file_api_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2147,7 @@ func (x *SandboxRequest) String() string {
 func (*SandboxRequest) ProtoMessage() {}
 
 func (x *SandboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[21]
+	mi := &file_api_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2160,7 @@ func (x *SandboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SandboxRequest.ProtoReflect.Descriptor instead.
 func (*SandboxRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SandboxRequest) GetId() string {
@@ -2028,7 +2184,7 @@ type GetBatchRequest struct {
 
 func (x *GetBatchRequest) Reset() {
 	*x = GetBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[22]
+	mi := &file_api_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2196,7 @@ func (x *GetBatchRequest) String() string {
 func (*GetBatchRequest) ProtoMessage() {}
 
 func (x *GetBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[22]
+	mi := &file_api_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2209,7 @@ func (x *GetBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatchRequest.ProtoReflect.Descriptor instead.
 func (*GetBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetBatchRequest) GetIds() []string {
@@ -2088,7 +2244,7 @@ type WaitRequest struct {
 
 func (x *WaitRequest) Reset() {
 	*x = WaitRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[23]
+	mi := &file_api_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2256,7 @@ func (x *WaitRequest) String() string {
 func (*WaitRequest) ProtoMessage() {}
 
 func (x *WaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[23]
+	mi := &file_api_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2269,7 @@ func (x *WaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
 func (*WaitRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WaitRequest) GetId() string {
@@ -2163,7 +2319,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_v1_api_proto_msgTypes[24]
+	mi := &file_api_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2331,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[24]
+	mi := &file_api_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2344,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Result) GetId() string {
@@ -2337,7 +2493,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_v1_api_proto_msgTypes[25]
+	mi := &file_api_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2505,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[25]
+	mi := &file_api_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2518,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Usage) GetCpuS() float64 {
@@ -2411,7 +2567,7 @@ type UnreadFile struct {
 
 func (x *UnreadFile) Reset() {
 	*x = UnreadFile{}
-	mi := &file_api_v1_api_proto_msgTypes[26]
+	mi := &file_api_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2579,7 @@ func (x *UnreadFile) String() string {
 func (*UnreadFile) ProtoMessage() {}
 
 func (x *UnreadFile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[26]
+	mi := &file_api_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2592,7 @@ func (x *UnreadFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreadFile.ProtoReflect.Descriptor instead.
 func (*UnreadFile) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UnreadFile) GetPath() string {
@@ -2463,6 +2619,8 @@ type ExecRequest struct {
 	Cwd   string            `protobuf:"bytes,5,opt,name=cwd,proto3" json:"cwd,omitempty"`
 	// Default: until the sandbox ends.
 	TimeoutS float64 `protobuf:"fixed64,6,opt,name=timeout_s,json=timeoutS,proto3" json:"timeout_s,omitempty"`
+	// The CPU time that the command and its descendants may use, past which it ends with the reason cpu_limit. Default: no limit.
+	CpuTimeS float64 `protobuf:"fixed64,600,opt,name=cpu_time_s,json=cpuTimeS,proto3" json:"cpu_time_s,omitempty"`
 	// Names the command within its sandbox, for as long as that lives. The same key gives the same
 	// execution. With a request that differs in anything but offset and call, it gives conflict.
 	Key string `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
@@ -2484,7 +2642,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[27]
+	mi := &file_api_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2654,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[27]
+	mi := &file_api_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2667,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExecRequest) GetId() string {
@@ -2550,6 +2708,13 @@ func (x *ExecRequest) GetCwd() string {
 func (x *ExecRequest) GetTimeoutS() float64 {
 	if x != nil {
 		return x.TimeoutS
+	}
+	return 0
+}
+
+func (x *ExecRequest) GetCpuTimeS() float64 {
+	if x != nil {
+		return x.CpuTimeS
 	}
 	return 0
 }
@@ -2615,7 +2780,7 @@ type Terminal struct {
 
 func (x *Terminal) Reset() {
 	*x = Terminal{}
-	mi := &file_api_v1_api_proto_msgTypes[28]
+	mi := &file_api_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2792,7 @@ func (x *Terminal) String() string {
 func (*Terminal) ProtoMessage() {}
 
 func (x *Terminal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[28]
+	mi := &file_api_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2805,7 @@ func (x *Terminal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terminal.ProtoReflect.Descriptor instead.
 func (*Terminal) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Terminal) GetRows() uint32 {
@@ -2680,7 +2845,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_v1_api_proto_msgTypes[29]
+	mi := &file_api_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2857,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[29]
+	mi := &file_api_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2870,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExecEvent) GetStdout() []byte {
@@ -2750,7 +2915,7 @@ type AttachExecRequest struct {
 
 func (x *AttachExecRequest) Reset() {
 	*x = AttachExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2927,7 @@ func (x *AttachExecRequest) String() string {
 func (*AttachExecRequest) ProtoMessage() {}
 
 func (x *AttachExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2940,7 @@ func (x *AttachExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachExecRequest.ProtoReflect.Descriptor instead.
 func (*AttachExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AttachExecRequest) GetId() string {
@@ -2822,7 +2987,7 @@ type CallID struct {
 
 func (x *CallID) Reset() {
 	*x = CallID{}
-	mi := &file_api_v1_api_proto_msgTypes[31]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2999,7 @@ func (x *CallID) String() string {
 func (*CallID) ProtoMessage() {}
 
 func (x *CallID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[31]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +3012,7 @@ func (x *CallID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallID.ProtoReflect.Descriptor instead.
 func (*CallID) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CallID) GetSession() string {
@@ -2874,7 +3039,7 @@ type AbandonCallRequest struct {
 
 func (x *AbandonCallRequest) Reset() {
 	*x = AbandonCallRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[32]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +3051,7 @@ func (x *AbandonCallRequest) String() string {
 func (*AbandonCallRequest) ProtoMessage() {}
 
 func (x *AbandonCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[32]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +3064,7 @@ func (x *AbandonCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCallRequest.ProtoReflect.Descriptor instead.
 func (*AbandonCallRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AbandonCallRequest) GetId() string {
@@ -2939,7 +3104,7 @@ type WriteStdinRequest struct {
 
 func (x *WriteStdinRequest) Reset() {
 	*x = WriteStdinRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[33]
+	mi := &file_api_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3116,7 @@ func (x *WriteStdinRequest) String() string {
 func (*WriteStdinRequest) ProtoMessage() {}
 
 func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[33]
+	mi := &file_api_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3129,7 @@ func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinRequest.ProtoReflect.Descriptor instead.
 func (*WriteStdinRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WriteStdinRequest) GetId() string {
@@ -3028,7 +3193,7 @@ type WriteStdinResponse struct {
 
 func (x *WriteStdinResponse) Reset() {
 	*x = WriteStdinResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[34]
+	mi := &file_api_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +3205,7 @@ func (x *WriteStdinResponse) String() string {
 func (*WriteStdinResponse) ProtoMessage() {}
 
 func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[34]
+	mi := &file_api_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +3218,7 @@ func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinResponse.ProtoReflect.Descriptor instead.
 func (*WriteStdinResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WriteStdinResponse) GetOffset() uint64 {
@@ -3085,7 +3250,7 @@ type SignalExecRequest struct {
 
 func (x *SignalExecRequest) Reset() {
 	*x = SignalExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[35]
+	mi := &file_api_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3262,7 @@ func (x *SignalExecRequest) String() string {
 func (*SignalExecRequest) ProtoMessage() {}
 
 func (x *SignalExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[35]
+	mi := &file_api_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3275,7 @@ func (x *SignalExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalExecRequest.ProtoReflect.Descriptor instead.
 func (*SignalExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SignalExecRequest) GetId() string {
@@ -3153,7 +3318,7 @@ type ResizeTerminalRequest struct {
 
 func (x *ResizeTerminalRequest) Reset() {
 	*x = ResizeTerminalRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3330,7 @@ func (x *ResizeTerminalRequest) String() string {
 func (*ResizeTerminalRequest) ProtoMessage() {}
 
 func (x *ResizeTerminalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3343,7 @@ func (x *ResizeTerminalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeTerminalRequest.ProtoReflect.Descriptor instead.
 func (*ResizeTerminalRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ResizeTerminalRequest) GetId() string {
@@ -3221,7 +3386,7 @@ type SetTimeoutRequest struct {
 
 func (x *SetTimeoutRequest) Reset() {
 	*x = SetTimeoutRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +3398,7 @@ func (x *SetTimeoutRequest) String() string {
 func (*SetTimeoutRequest) ProtoMessage() {}
 
 func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3411,7 @@ func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*SetTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetTimeoutRequest) GetId() string {
@@ -3290,7 +3455,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3467,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3480,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Details) GetStartedUs() int64 {
@@ -3376,7 +3541,7 @@ type ExecBatchRequest struct {
 
 func (x *ExecBatchRequest) Reset() {
 	*x = ExecBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3388,7 +3553,7 @@ func (x *ExecBatchRequest) String() string {
 func (*ExecBatchRequest) ProtoMessage() {}
 
 func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3401,7 +3566,7 @@ func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchRequest.ProtoReflect.Descriptor instead.
 func (*ExecBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ExecBatchRequest) GetRequests() []*ExecRequest {
@@ -3420,7 +3585,7 @@ type ExecBatchEvents struct {
 
 func (x *ExecBatchEvents) Reset() {
 	*x = ExecBatchEvents{}
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3597,7 @@ func (x *ExecBatchEvents) String() string {
 func (*ExecBatchEvents) ProtoMessage() {}
 
 func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3445,7 +3610,7 @@ func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ExecBatchEvents) GetEvents() []*ExecBatchEvents_Item {
@@ -3467,7 +3632,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3644,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3657,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReadFileRequest) GetId() string {
@@ -3529,7 +3694,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3706,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3719,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WriteFileRequest) GetId() string {
@@ -3598,7 +3763,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3775,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3788,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Counts) GetRunning() uint64 {
@@ -3669,7 +3834,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3681,7 +3846,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3694,7 +3859,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListRunsRequest) GetRun() string {
@@ -3738,7 +3903,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3915,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3928,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Run) GetName() string {
@@ -3805,7 +3970,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3817,7 +3982,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3830,7 +3995,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListRunsResponse) GetIncomplete() bool {
@@ -3886,7 +4051,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3898,7 +4063,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3911,7 +4076,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListRequest) GetRun() string {
@@ -3971,7 +4136,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3983,7 +4148,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3996,7 +4161,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListResponse) GetSandboxes() []*Sandbox {
@@ -4039,7 +4204,7 @@ type KillRunRequest struct {
 
 func (x *KillRunRequest) Reset() {
 	*x = KillRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[49]
+	mi := &file_api_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4051,7 +4216,7 @@ func (x *KillRunRequest) String() string {
 func (*KillRunRequest) ProtoMessage() {}
 
 func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[49]
+	mi := &file_api_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4064,7 +4229,7 @@ func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunRequest.ProtoReflect.Descriptor instead.
 func (*KillRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *KillRunRequest) GetRun() string {
@@ -4103,7 +4268,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[50]
+	mi := &file_api_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4115,7 +4280,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[50]
+	mi := &file_api_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4293,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReadFeedRequest) GetRun() string {
@@ -4201,7 +4366,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[51]
+	mi := &file_api_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4378,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[51]
+	mi := &file_api_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4391,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReadFeedResponse) GetResults() []*Result {
@@ -4282,7 +4447,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4294,7 +4459,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4307,7 +4472,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Resources) GetSlots() int64 {
@@ -4341,7 +4506,7 @@ type GetFleetRequest struct {
 
 func (x *GetFleetRequest) Reset() {
 	*x = GetFleetRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4353,7 +4518,7 @@ func (x *GetFleetRequest) String() string {
 func (*GetFleetRequest) ProtoMessage() {}
 
 func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4366,7 +4531,7 @@ func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetFleetRequest) GetCellsOnly() bool {
@@ -4386,7 +4551,7 @@ type Fleet struct {
 
 func (x *Fleet) Reset() {
 	*x = Fleet{}
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4398,7 +4563,7 @@ func (x *Fleet) String() string {
 func (*Fleet) ProtoMessage() {}
 
 func (x *Fleet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4411,7 +4576,7 @@ func (x *Fleet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet.ProtoReflect.Descriptor instead.
 func (*Fleet) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Fleet) GetCells() []*Fleet_Cell {
@@ -4437,7 +4602,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4449,7 +4614,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4462,7 +4627,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DrainRequest) GetWorker() string {
@@ -4481,7 +4646,7 @@ type AcceptKeyLossRequest struct {
 
 func (x *AcceptKeyLossRequest) Reset() {
 	*x = AcceptKeyLossRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4493,7 +4658,7 @@ func (x *AcceptKeyLossRequest) String() string {
 func (*AcceptKeyLossRequest) ProtoMessage() {}
 
 func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4506,7 +4671,7 @@ func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptKeyLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptKeyLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AcceptKeyLossRequest) GetCell() uint32 {
@@ -4529,7 +4694,7 @@ type ExecEvent_Exit struct {
 
 func (x *ExecEvent_Exit) Reset() {
 	*x = ExecEvent_Exit{}
-	mi := &file_api_v1_api_proto_msgTypes[63]
+	mi := &file_api_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4541,7 +4706,7 @@ func (x *ExecEvent_Exit) String() string {
 func (*ExecEvent_Exit) ProtoMessage() {}
 
 func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[63]
+	mi := &file_api_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4554,7 +4719,7 @@ func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent_Exit.ProtoReflect.Descriptor instead.
 func (*ExecEvent_Exit) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{29, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *ExecEvent_Exit) GetExitCode() int32 {
@@ -4597,7 +4762,7 @@ type ExecEvent_Attached struct {
 
 func (x *ExecEvent_Attached) Reset() {
 	*x = ExecEvent_Attached{}
-	mi := &file_api_v1_api_proto_msgTypes[64]
+	mi := &file_api_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4609,7 +4774,7 @@ func (x *ExecEvent_Attached) String() string {
 func (*ExecEvent_Attached) ProtoMessage() {}
 
 func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[64]
+	mi := &file_api_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4622,7 +4787,7 @@ func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent_Attached.ProtoReflect.Descriptor instead.
 func (*ExecEvent_Attached) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{29, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{30, 1}
 }
 
 func (x *ExecEvent_Attached) GetPid() uint32 {
@@ -4656,7 +4821,7 @@ type Details_Command struct {
 
 func (x *Details_Command) Reset() {
 	*x = Details_Command{}
-	mi := &file_api_v1_api_proto_msgTypes[65]
+	mi := &file_api_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4668,7 +4833,7 @@ func (x *Details_Command) String() string {
 func (*Details_Command) ProtoMessage() {}
 
 func (x *Details_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[65]
+	mi := &file_api_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4681,7 +4846,7 @@ func (x *Details_Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details_Command.ProtoReflect.Descriptor instead.
 func (*Details_Command) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{38, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *Details_Command) GetKey() string {
@@ -4738,7 +4903,7 @@ type ExecBatchEvents_Item struct {
 
 func (x *ExecBatchEvents_Item) Reset() {
 	*x = ExecBatchEvents_Item{}
-	mi := &file_api_v1_api_proto_msgTypes[66]
+	mi := &file_api_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4750,7 +4915,7 @@ func (x *ExecBatchEvents_Item) String() string {
 func (*ExecBatchEvents_Item) ProtoMessage() {}
 
 func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[66]
+	mi := &file_api_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4763,7 +4928,7 @@ func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents_Item.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents_Item) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{40, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *ExecBatchEvents_Item) GetIndex() uint32 {
@@ -4799,15 +4964,17 @@ type Fleet_Worker struct {
 	Witness bool       `protobuf:"varint,7,opt,name=witness,proto3" json:"witness,omitempty"`
 	Runtime string     `protobuf:"bytes,8,opt,name=runtime,proto3" json:"runtime,omitempty"`
 	// Its process, on its own machine. Just after a restart, this may still be the one before.
-	Pid           uint32 `protobuf:"varint,9,opt,name=pid,proto3" json:"pid,omitempty"`
-	Zone          string `protobuf:"bytes,640,opt,name=zone,proto3" json:"zone,omitempty"`
+	Pid  uint32 `protobuf:"varint,9,opt,name=pid,proto3" json:"pid,omitempty"`
+	Zone string `protobuf:"bytes,640,opt,name=zone,proto3" json:"zone,omitempty"`
+	// What it is refusing creates for want of, although it may have free room. Left out if nothing.
+	ShortOf       *Supply `protobuf:"varint,600,opt,name=short_of,json=shortOf,proto3,enum=swarmbox.v1.Supply,oneof" json:"short_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fleet_Worker) Reset() {
 	*x = Fleet_Worker{}
-	mi := &file_api_v1_api_proto_msgTypes[67]
+	mi := &file_api_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4819,7 +4986,7 @@ func (x *Fleet_Worker) String() string {
 func (*Fleet_Worker) ProtoMessage() {}
 
 func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[67]
+	mi := &file_api_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4832,7 +4999,7 @@ func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Worker.ProtoReflect.Descriptor instead.
 func (*Fleet_Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{54, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{55, 0}
 }
 
 func (x *Fleet_Worker) GetName() string {
@@ -4905,6 +5072,13 @@ func (x *Fleet_Worker) GetZone() string {
 	return ""
 }
 
+func (x *Fleet_Worker) GetShortOf() Supply {
+	if x != nil && x.ShortOf != nil {
+		return *x.ShortOf
+	}
+	return Supply_supply_unspecified
+}
+
 type Fleet_Cell struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -4942,7 +5116,7 @@ type Fleet_Cell struct {
 
 func (x *Fleet_Cell) Reset() {
 	*x = Fleet_Cell{}
-	mi := &file_api_v1_api_proto_msgTypes[68]
+	mi := &file_api_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4954,7 +5128,7 @@ func (x *Fleet_Cell) String() string {
 func (*Fleet_Cell) ProtoMessage() {}
 
 func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[68]
+	mi := &file_api_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4967,7 +5141,7 @@ func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Cell.ProtoReflect.Descriptor instead.
 func (*Fleet_Cell) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{54, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{55, 1}
 }
 
 func (x *Fleet_Cell) GetCell() uint32 {
@@ -5108,7 +5282,10 @@ var File_api_v1_api_proto protoreflect.FileDescriptor
 const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/v1/api.proto\x12\vswarmbox.v1\"\a\n" +
-	"\x05Empty\"\xb0\x04\n" +
+	"\x05Empty\"d\n" +
+	"\bEviction\x12.\n" +
+	"\bshort_of\x18\x01 \x01(\x0e2\x13.swarmbox.v1.SupplyR\ashortOf\x12(\n" +
+	"\x05usage\x18\x02 \x01(\v2\x12.swarmbox.v1.UsageR\x05usage\"\xb0\x04\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.swarmbox.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
@@ -5141,7 +5318,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x03 \x01(\bR\n" +
-	"executable\"\x8a\t\n" +
+	"executable\"\xd8\t\n" +
 	"\rCreateRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -5175,7 +5352,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\rfirst_attempt\x18( \x01(\bR\ffirstAttempt\x12,\n" +
 	"\x12cpu_request_millis\x18) \x01(\rR\x10cpuRequestMillis\x12(\n" +
 	"\x10disk_request_mib\x18* \x01(\rR\x0ediskRequestMib\x12#\n" +
-	"\rmax_processes\x18+ \x01(\rR\fmaxProcesses\x12&\n" +
+	"\rmax_processes\x18+ \x01(\rR\fmaxProcesses\x12-\n" +
+	"\x12memory_request_mib\x18\xd8\x04 \x01(\rR\x10memoryRequestMib\x12\x1d\n" +
+	"\n" +
+	"cpu_time_s\x18\xd9\x04 \x01(\x01R\bcpuTimeS\x12&\n" +
 	"\x04date\x18\xc0\x02 \x01(\v2\x11.swarmbox.v1.DateR\x04date\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -5249,7 +5429,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06stored\x10\x02\x12\b\n" +
 	"\x04lost\x10\x03B\b\n" +
 	"\x06_errorB\a\n" +
-	"\x05_fork\"\x9b\x03\n" +
+	"\x05_fork\"\xe1\x03\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12(\n" +
@@ -5262,12 +5442,14 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\vresult_lost\x18\n" +
 	" \x01(\bR\n" +
 	"resultLost\x128\n" +
-	"\x06labels\x18\t \x03(\v2 .swarmbox.v1.Sandbox.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\t \x03(\v2 .swarmbox.v1.Sandbox.LabelsEntryR\x06labels\x127\n" +
+	"\beviction\x18\xd8\x04 \x01(\v2\x15.swarmbox.v1.EvictionH\x01R\beviction\x88\x01\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
-	"_exit_code\"\x88\x01\n" +
+	"_exit_codeB\v\n" +
+	"\t_eviction\"\x88\x01\n" +
 	"\x12CreateBatchRequest\x126\n" +
 	"\brequests\x18\x01 \x03(\v2\x1a.swarmbox.v1.CreateRequestR\brequests\x12\x12\n" +
 	"\x04void\x18x \x01(\bR\x04void\x12&\n" +
@@ -5336,14 +5518,16 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"UnreadFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xc9\x03\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\xe8\x03\n" +
 	"\vExecRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x123\n" +
 	"\x03env\x18\x03 \x03(\v2!.swarmbox.v1.ExecRequest.EnvEntryR\x03env\x12\x14\n" +
 	"\x05stdin\x18\x04 \x01(\fR\x05stdin\x12\x10\n" +
 	"\x03cwd\x18\x05 \x01(\tR\x03cwd\x12\x1b\n" +
-	"\ttimeout_s\x18\x06 \x01(\x01R\btimeoutS\x12\x10\n" +
+	"\ttimeout_s\x18\x06 \x01(\x01R\btimeoutS\x12\x1d\n" +
+	"\n" +
+	"cpu_time_s\x18\xd8\x04 \x01(\x01R\bcpuTimeS\x12\x10\n" +
 	"\x03key\x18\a \x01(\tR\x03key\x12\x16\n" +
 	"\x06offset\x18\b \x01(\x04R\x06offset\x12\x1d\n" +
 	"\n" +
@@ -5521,10 +5705,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"memory_mib\x18\x03 \x01(\x03R\tmemoryMib\"0\n" +
 	"\x0fGetFleetRequest\x12\x1d\n" +
 	"\n" +
-	"cells_only\x18\x01 \x01(\bR\tcellsOnly\"\xf7\a\n" +
+	"cells_only\x18\x01 \x01(\bR\tcellsOnly\"\xba\b\n" +
 	"\x05Fleet\x12-\n" +
 	"\x05cells\x18\x01 \x03(\v2\x17.swarmbox.v1.Fleet.CellR\x05cells\x123\n" +
-	"\aworkers\x18\x02 \x03(\v2\x19.swarmbox.v1.Fleet.WorkerR\aworkers\x1a\x9b\x02\n" +
+	"\aworkers\x18\x02 \x03(\v2\x19.swarmbox.v1.Fleet.WorkerR\aworkers\x1a\xde\x02\n" +
 	"\x06Worker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x18\n" +
@@ -5535,7 +5719,9 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\awitness\x18\a \x01(\bR\awitness\x12\x18\n" +
 	"\aruntime\x18\b \x01(\tR\aruntime\x12\x10\n" +
 	"\x03pid\x18\t \x01(\rR\x03pid\x12\x13\n" +
-	"\x04zone\x18\x80\x05 \x01(\tR\x04zone\x1a\xeb\x04\n" +
+	"\x04zone\x18\x80\x05 \x01(\tR\x04zone\x124\n" +
+	"\bshort_of\x18\xd8\x04 \x01(\x0e2\x13.swarmbox.v1.SupplyH\x00R\ashortOf\x88\x01\x01B\v\n" +
+	"\t_short_of\x1a\xeb\x04\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x18\n" +
@@ -5570,7 +5756,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\arunning\x10\x02\x12\n" +
 	"\n" +
 	"\x06exited\x10\x03\x12\b\n" +
-	"\x04lost\x10\x04*p\n" +
+	"\x04lost\x10\x04*\x8c\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12reason_unspecified\x10\x00\x12\r\n" +
 	"\tcompleted\x10\x01\x12\v\n" +
@@ -5578,7 +5764,20 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\rout_of_memory\x10\x03\x12\n" +
 	"\n" +
 	"\x06killed\x10\x04\x12\x13\n" +
-	"\x0ffailed_to_start\x10\x052\xf7\x10\n" +
+	"\x0ffailed_to_start\x10\x05\x12\r\n" +
+	"\tcpu_limit\x10\x06\x12\v\n" +
+	"\aevicted\x10\a*z\n" +
+	"\x06Supply\x12\x16\n" +
+	"\x12supply_unspecified\x10\x00\x12\a\n" +
+	"\x03cpu\x10\x01\x12\n" +
+	"\n" +
+	"\x06memory\x10\x02\x12\b\n" +
+	"\x04disk\x10\x03\x12\x0f\n" +
+	"\vdescriptors\x10\x04\x12\r\n" +
+	"\tprocesses\x10\x05\x12\t\n" +
+	"\x05spool\x10\x06\x12\x0e\n" +
+	"\n" +
+	"tcp_memory\x10\a2\xf7\x10\n" +
 	"\bSwarmbox\x12:\n" +
 	"\x06Create\x12\x1a.swarmbox.v1.CreateRequest\x1a\x14.swarmbox.v1.Sandbox\x12D\n" +
 	"\vCreateBatch\x12\x1f.swarmbox.v1.CreateBatchRequest\x1a\x14.swarmbox.v1.Answers\x12K\n" +
@@ -5630,214 +5829,220 @@ func file_api_v1_api_proto_rawDescGZIP() []byte {
 	return file_api_v1_api_proto_rawDescData
 }
 
-var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_api_v1_api_proto_goTypes = []any{
 	(State)(0),                    // 0: swarmbox.v1.State
 	(Reason)(0),                   // 1: swarmbox.v1.Reason
-	(Error_Code)(0),               // 2: swarmbox.v1.Error.Code
-	(Snapshot_State)(0),           // 3: swarmbox.v1.Snapshot.State
-	(*Empty)(nil),                 // 4: swarmbox.v1.Empty
-	(*Error)(nil),                 // 5: swarmbox.v1.Error
-	(*File)(nil),                  // 6: swarmbox.v1.File
-	(*CreateRequest)(nil),         // 7: swarmbox.v1.CreateRequest
-	(*RegistryAuth)(nil),          // 8: swarmbox.v1.RegistryAuth
-	(*PrepareImageRequest)(nil),   // 9: swarmbox.v1.PrepareImageRequest
-	(*Image)(nil),                 // 10: swarmbox.v1.Image
-	(*ListImagesRequest)(nil),     // 11: swarmbox.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),    // 12: swarmbox.v1.ListImagesResponse
-	(*StoredImage)(nil),           // 13: swarmbox.v1.StoredImage
-	(*RemoveImageRequest)(nil),    // 14: swarmbox.v1.RemoveImageRequest
-	(*ImageConfig)(nil),           // 15: swarmbox.v1.ImageConfig
-	(*CreateSnapshotRequest)(nil), // 16: swarmbox.v1.CreateSnapshotRequest
-	(*GetSnapshotRequest)(nil),    // 17: swarmbox.v1.GetSnapshotRequest
-	(*Snapshot)(nil),              // 18: swarmbox.v1.Snapshot
-	(*Sandbox)(nil),               // 19: swarmbox.v1.Sandbox
-	(*CreateBatchRequest)(nil),    // 20: swarmbox.v1.CreateBatchRequest
-	(*Date)(nil),                  // 21: swarmbox.v1.Date
-	(*Answer)(nil),                // 22: swarmbox.v1.Answer
-	(*Answers)(nil),               // 23: swarmbox.v1.Answers
-	(*SomeAnswers)(nil),           // 24: swarmbox.v1.SomeAnswers
-	(*SandboxRequest)(nil),        // 25: swarmbox.v1.SandboxRequest
-	(*GetBatchRequest)(nil),       // 26: swarmbox.v1.GetBatchRequest
-	(*WaitRequest)(nil),           // 27: swarmbox.v1.WaitRequest
-	(*Result)(nil),                // 28: swarmbox.v1.Result
-	(*Usage)(nil),                 // 29: swarmbox.v1.Usage
-	(*UnreadFile)(nil),            // 30: swarmbox.v1.UnreadFile
-	(*ExecRequest)(nil),           // 31: swarmbox.v1.ExecRequest
-	(*Terminal)(nil),              // 32: swarmbox.v1.Terminal
-	(*ExecEvent)(nil),             // 33: swarmbox.v1.ExecEvent
-	(*AttachExecRequest)(nil),     // 34: swarmbox.v1.AttachExecRequest
-	(*CallID)(nil),                // 35: swarmbox.v1.CallID
-	(*AbandonCallRequest)(nil),    // 36: swarmbox.v1.AbandonCallRequest
-	(*WriteStdinRequest)(nil),     // 37: swarmbox.v1.WriteStdinRequest
-	(*WriteStdinResponse)(nil),    // 38: swarmbox.v1.WriteStdinResponse
-	(*SignalExecRequest)(nil),     // 39: swarmbox.v1.SignalExecRequest
-	(*ResizeTerminalRequest)(nil), // 40: swarmbox.v1.ResizeTerminalRequest
-	(*SetTimeoutRequest)(nil),     // 41: swarmbox.v1.SetTimeoutRequest
-	(*Details)(nil),               // 42: swarmbox.v1.Details
-	(*ExecBatchRequest)(nil),      // 43: swarmbox.v1.ExecBatchRequest
-	(*ExecBatchEvents)(nil),       // 44: swarmbox.v1.ExecBatchEvents
-	(*ReadFileRequest)(nil),       // 45: swarmbox.v1.ReadFileRequest
-	(*WriteFileRequest)(nil),      // 46: swarmbox.v1.WriteFileRequest
-	(*Counts)(nil),                // 47: swarmbox.v1.Counts
-	(*ListRunsRequest)(nil),       // 48: swarmbox.v1.ListRunsRequest
-	(*Run)(nil),                   // 49: swarmbox.v1.Run
-	(*ListRunsResponse)(nil),      // 50: swarmbox.v1.ListRunsResponse
-	(*ListRequest)(nil),           // 51: swarmbox.v1.ListRequest
-	(*ListResponse)(nil),          // 52: swarmbox.v1.ListResponse
-	(*KillRunRequest)(nil),        // 53: swarmbox.v1.KillRunRequest
-	(*ReadFeedRequest)(nil),       // 54: swarmbox.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),      // 55: swarmbox.v1.ReadFeedResponse
-	(*Resources)(nil),             // 56: swarmbox.v1.Resources
-	(*GetFleetRequest)(nil),       // 57: swarmbox.v1.GetFleetRequest
-	(*Fleet)(nil),                 // 58: swarmbox.v1.Fleet
-	(*DrainRequest)(nil),          // 59: swarmbox.v1.DrainRequest
-	(*AcceptKeyLossRequest)(nil),  // 60: swarmbox.v1.AcceptKeyLossRequest
-	nil,                           // 61: swarmbox.v1.CreateRequest.EnvEntry
-	nil,                           // 62: swarmbox.v1.CreateRequest.LabelsEntry
-	nil,                           // 63: swarmbox.v1.ImageConfig.EnvEntry
-	nil,                           // 64: swarmbox.v1.Sandbox.LabelsEntry
-	nil,                           // 65: swarmbox.v1.Result.LabelsEntry
-	nil,                           // 66: swarmbox.v1.ExecRequest.EnvEntry
-	(*ExecEvent_Exit)(nil),        // 67: swarmbox.v1.ExecEvent.Exit
-	(*ExecEvent_Attached)(nil),    // 68: swarmbox.v1.ExecEvent.Attached
-	(*Details_Command)(nil),       // 69: swarmbox.v1.Details.Command
-	(*ExecBatchEvents_Item)(nil),  // 70: swarmbox.v1.ExecBatchEvents.Item
-	(*Fleet_Worker)(nil),          // 71: swarmbox.v1.Fleet.Worker
-	(*Fleet_Cell)(nil),            // 72: swarmbox.v1.Fleet.Cell
+	(Supply)(0),                   // 2: swarmbox.v1.Supply
+	(Error_Code)(0),               // 3: swarmbox.v1.Error.Code
+	(Snapshot_State)(0),           // 4: swarmbox.v1.Snapshot.State
+	(*Empty)(nil),                 // 5: swarmbox.v1.Empty
+	(*Eviction)(nil),              // 6: swarmbox.v1.Eviction
+	(*Error)(nil),                 // 7: swarmbox.v1.Error
+	(*File)(nil),                  // 8: swarmbox.v1.File
+	(*CreateRequest)(nil),         // 9: swarmbox.v1.CreateRequest
+	(*RegistryAuth)(nil),          // 10: swarmbox.v1.RegistryAuth
+	(*PrepareImageRequest)(nil),   // 11: swarmbox.v1.PrepareImageRequest
+	(*Image)(nil),                 // 12: swarmbox.v1.Image
+	(*ListImagesRequest)(nil),     // 13: swarmbox.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),    // 14: swarmbox.v1.ListImagesResponse
+	(*StoredImage)(nil),           // 15: swarmbox.v1.StoredImage
+	(*RemoveImageRequest)(nil),    // 16: swarmbox.v1.RemoveImageRequest
+	(*ImageConfig)(nil),           // 17: swarmbox.v1.ImageConfig
+	(*CreateSnapshotRequest)(nil), // 18: swarmbox.v1.CreateSnapshotRequest
+	(*GetSnapshotRequest)(nil),    // 19: swarmbox.v1.GetSnapshotRequest
+	(*Snapshot)(nil),              // 20: swarmbox.v1.Snapshot
+	(*Sandbox)(nil),               // 21: swarmbox.v1.Sandbox
+	(*CreateBatchRequest)(nil),    // 22: swarmbox.v1.CreateBatchRequest
+	(*Date)(nil),                  // 23: swarmbox.v1.Date
+	(*Answer)(nil),                // 24: swarmbox.v1.Answer
+	(*Answers)(nil),               // 25: swarmbox.v1.Answers
+	(*SomeAnswers)(nil),           // 26: swarmbox.v1.SomeAnswers
+	(*SandboxRequest)(nil),        // 27: swarmbox.v1.SandboxRequest
+	(*GetBatchRequest)(nil),       // 28: swarmbox.v1.GetBatchRequest
+	(*WaitRequest)(nil),           // 29: swarmbox.v1.WaitRequest
+	(*Result)(nil),                // 30: swarmbox.v1.Result
+	(*Usage)(nil),                 // 31: swarmbox.v1.Usage
+	(*UnreadFile)(nil),            // 32: swarmbox.v1.UnreadFile
+	(*ExecRequest)(nil),           // 33: swarmbox.v1.ExecRequest
+	(*Terminal)(nil),              // 34: swarmbox.v1.Terminal
+	(*ExecEvent)(nil),             // 35: swarmbox.v1.ExecEvent
+	(*AttachExecRequest)(nil),     // 36: swarmbox.v1.AttachExecRequest
+	(*CallID)(nil),                // 37: swarmbox.v1.CallID
+	(*AbandonCallRequest)(nil),    // 38: swarmbox.v1.AbandonCallRequest
+	(*WriteStdinRequest)(nil),     // 39: swarmbox.v1.WriteStdinRequest
+	(*WriteStdinResponse)(nil),    // 40: swarmbox.v1.WriteStdinResponse
+	(*SignalExecRequest)(nil),     // 41: swarmbox.v1.SignalExecRequest
+	(*ResizeTerminalRequest)(nil), // 42: swarmbox.v1.ResizeTerminalRequest
+	(*SetTimeoutRequest)(nil),     // 43: swarmbox.v1.SetTimeoutRequest
+	(*Details)(nil),               // 44: swarmbox.v1.Details
+	(*ExecBatchRequest)(nil),      // 45: swarmbox.v1.ExecBatchRequest
+	(*ExecBatchEvents)(nil),       // 46: swarmbox.v1.ExecBatchEvents
+	(*ReadFileRequest)(nil),       // 47: swarmbox.v1.ReadFileRequest
+	(*WriteFileRequest)(nil),      // 48: swarmbox.v1.WriteFileRequest
+	(*Counts)(nil),                // 49: swarmbox.v1.Counts
+	(*ListRunsRequest)(nil),       // 50: swarmbox.v1.ListRunsRequest
+	(*Run)(nil),                   // 51: swarmbox.v1.Run
+	(*ListRunsResponse)(nil),      // 52: swarmbox.v1.ListRunsResponse
+	(*ListRequest)(nil),           // 53: swarmbox.v1.ListRequest
+	(*ListResponse)(nil),          // 54: swarmbox.v1.ListResponse
+	(*KillRunRequest)(nil),        // 55: swarmbox.v1.KillRunRequest
+	(*ReadFeedRequest)(nil),       // 56: swarmbox.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),      // 57: swarmbox.v1.ReadFeedResponse
+	(*Resources)(nil),             // 58: swarmbox.v1.Resources
+	(*GetFleetRequest)(nil),       // 59: swarmbox.v1.GetFleetRequest
+	(*Fleet)(nil),                 // 60: swarmbox.v1.Fleet
+	(*DrainRequest)(nil),          // 61: swarmbox.v1.DrainRequest
+	(*AcceptKeyLossRequest)(nil),  // 62: swarmbox.v1.AcceptKeyLossRequest
+	nil,                           // 63: swarmbox.v1.CreateRequest.EnvEntry
+	nil,                           // 64: swarmbox.v1.CreateRequest.LabelsEntry
+	nil,                           // 65: swarmbox.v1.ImageConfig.EnvEntry
+	nil,                           // 66: swarmbox.v1.Sandbox.LabelsEntry
+	nil,                           // 67: swarmbox.v1.Result.LabelsEntry
+	nil,                           // 68: swarmbox.v1.ExecRequest.EnvEntry
+	(*ExecEvent_Exit)(nil),        // 69: swarmbox.v1.ExecEvent.Exit
+	(*ExecEvent_Attached)(nil),    // 70: swarmbox.v1.ExecEvent.Attached
+	(*Details_Command)(nil),       // 71: swarmbox.v1.Details.Command
+	(*ExecBatchEvents_Item)(nil),  // 72: swarmbox.v1.ExecBatchEvents.Item
+	(*Fleet_Worker)(nil),          // 73: swarmbox.v1.Fleet.Worker
+	(*Fleet_Cell)(nil),            // 74: swarmbox.v1.Fleet.Cell
 }
 var file_api_v1_api_proto_depIdxs = []int32{
-	2,  // 0: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
-	10, // 1: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
-	61, // 2: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
-	6,  // 3: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
-	62, // 4: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
-	8,  // 5: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	21, // 6: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
-	8,  // 7: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	15, // 8: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
-	13, // 9: swarmbox.v1.ListImagesResponse.images:type_name -> swarmbox.v1.StoredImage
-	8,  // 10: swarmbox.v1.RemoveImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	63, // 11: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
-	3,  // 12: swarmbox.v1.Snapshot.state:type_name -> swarmbox.v1.Snapshot.State
-	5,  // 13: swarmbox.v1.Snapshot.error:type_name -> swarmbox.v1.Error
-	7,  // 14: swarmbox.v1.Snapshot.fork:type_name -> swarmbox.v1.CreateRequest
-	0,  // 15: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
-	1,  // 16: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
-	64, // 17: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
-	7,  // 18: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
-	21, // 19: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
-	19, // 20: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
-	5,  // 21: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
-	22, // 22: swarmbox.v1.Answers.answers:type_name -> swarmbox.v1.Answer
-	22, // 23: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
-	1,  // 24: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
-	6,  // 25: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
-	65, // 26: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
-	30, // 27: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
-	29, // 28: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
-	66, // 29: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
-	32, // 30: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
-	35, // 31: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
-	67, // 32: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	68, // 33: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
-	35, // 34: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
-	35, // 35: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
-	35, // 36: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
-	32, // 37: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
-	35, // 38: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
-	35, // 39: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
-	69, // 40: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
-	31, // 41: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
-	70, // 42: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
-	6,  // 43: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
-	35, // 44: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
-	47, // 45: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	49, // 46: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
-	0,  // 47: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	19, // 48: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	28, // 49: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
-	72, // 50: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
-	71, // 51: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
-	1,  // 52: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
-	29, // 53: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
-	33, // 54: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
-	5,  // 55: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
-	56, // 56: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
-	56, // 57: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
-	56, // 58: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
-	56, // 59: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
-	47, // 60: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
-	7,  // 61: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
-	20, // 62: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
-	20, // 63: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
-	25, // 64: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
-	26, // 65: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
-	27, // 66: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
-	25, // 67: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
-	27, // 68: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
-	31, // 69: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
-	34, // 70: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	37, // 71: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	39, // 72: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	40, // 73: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	43, // 74: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
-	45, // 75: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	46, // 76: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	25, // 77: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	41, // 78: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	36, // 79: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	16, // 80: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
-	17, // 81: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
-	48, // 82: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	51, // 83: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
-	53, // 84: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	54, // 85: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	54, // 86: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
-	9,  // 87: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
-	11, // 88: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
-	14, // 89: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
-	57, // 90: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	59, // 91: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	60, // 92: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	19, // 93: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	23, // 94: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	24, // 95: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	19, // 96: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	23, // 97: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	19, // 98: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	19, // 99: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	28, // 100: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	33, // 101: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	33, // 102: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	38, // 103: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	4,  // 104: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
-	4,  // 105: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	44, // 106: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
-	6,  // 107: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	4,  // 108: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	42, // 109: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
-	42, // 110: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
-	4,  // 111: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
-	18, // 112: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
-	18, // 113: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
-	50, // 114: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	52, // 115: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	4,  // 116: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
-	55, // 117: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	55, // 118: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
-	10, // 119: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
-	12, // 120: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	4,  // 121: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
-	58, // 122: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	4,  // 123: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	4,  // 124: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	93, // [93:125] is the sub-list for method output_type
-	61, // [61:93] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	2,  // 0: swarmbox.v1.Eviction.short_of:type_name -> swarmbox.v1.Supply
+	31, // 1: swarmbox.v1.Eviction.usage:type_name -> swarmbox.v1.Usage
+	3,  // 2: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
+	12, // 3: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
+	63, // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
+	8,  // 5: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
+	64, // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
+	10, // 7: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	23, // 8: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
+	10, // 9: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	17, // 10: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
+	15, // 11: swarmbox.v1.ListImagesResponse.images:type_name -> swarmbox.v1.StoredImage
+	10, // 12: swarmbox.v1.RemoveImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	65, // 13: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
+	4,  // 14: swarmbox.v1.Snapshot.state:type_name -> swarmbox.v1.Snapshot.State
+	7,  // 15: swarmbox.v1.Snapshot.error:type_name -> swarmbox.v1.Error
+	9,  // 16: swarmbox.v1.Snapshot.fork:type_name -> swarmbox.v1.CreateRequest
+	0,  // 17: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
+	1,  // 18: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
+	66, // 19: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
+	6,  // 20: swarmbox.v1.Sandbox.eviction:type_name -> swarmbox.v1.Eviction
+	9,  // 21: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
+	23, // 22: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
+	21, // 23: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
+	7,  // 24: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
+	24, // 25: swarmbox.v1.Answers.answers:type_name -> swarmbox.v1.Answer
+	24, // 26: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
+	1,  // 27: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
+	8,  // 28: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
+	67, // 29: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
+	32, // 30: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
+	31, // 31: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
+	68, // 32: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
+	34, // 33: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
+	37, // 34: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
+	69, // 35: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	70, // 36: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
+	37, // 37: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
+	37, // 38: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
+	37, // 39: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
+	34, // 40: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
+	37, // 41: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
+	37, // 42: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
+	71, // 43: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
+	33, // 44: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
+	72, // 45: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
+	8,  // 46: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
+	37, // 47: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
+	49, // 48: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	51, // 49: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
+	0,  // 50: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	21, // 51: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	30, // 52: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
+	74, // 53: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
+	73, // 54: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
+	1,  // 55: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
+	31, // 56: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
+	35, // 57: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
+	7,  // 58: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
+	58, // 59: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
+	58, // 60: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
+	2,  // 61: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
+	58, // 62: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
+	58, // 63: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
+	49, // 64: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
+	9,  // 65: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
+	22, // 66: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
+	22, // 67: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
+	27, // 68: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
+	28, // 69: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
+	29, // 70: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
+	27, // 71: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
+	29, // 72: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
+	33, // 73: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
+	36, // 74: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	39, // 75: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	41, // 76: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	42, // 77: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	45, // 78: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
+	47, // 79: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	48, // 80: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	27, // 81: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	43, // 82: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	38, // 83: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	18, // 84: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	19, // 85: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
+	50, // 86: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	53, // 87: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
+	55, // 88: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
+	56, // 89: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
+	56, // 90: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	11, // 91: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
+	13, // 92: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
+	16, // 93: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
+	59, // 94: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	61, // 95: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	62, // 96: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	21, // 97: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	25, // 98: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	26, // 99: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	21, // 100: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	25, // 101: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	21, // 102: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	21, // 103: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	30, // 104: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	35, // 105: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	35, // 106: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	40, // 107: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	5,  // 108: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
+	5,  // 109: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	46, // 110: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
+	8,  // 111: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	5,  // 112: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	44, // 113: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
+	44, // 114: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
+	5,  // 115: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
+	20, // 116: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
+	20, // 117: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
+	52, // 118: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	54, // 119: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	5,  // 120: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
+	57, // 121: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	57, // 122: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	12, // 123: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
+	14, // 124: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	5,  // 125: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
+	60, // 126: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	5,  // 127: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	5,  // 128: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	97, // [97:129] is the sub-list for method output_type
+	65, // [65:97] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_api_proto_init() }
@@ -5845,23 +6050,24 @@ func file_api_v1_api_proto_init() {
 	if File_api_v1_api_proto != nil {
 		return
 	}
-	file_api_v1_api_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[5].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[2].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[6].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[15].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[24].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[33].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[45].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[16].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[34].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[46].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[48].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[47].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[49].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[68].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_api_proto_rawDesc), len(file_api_v1_api_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   69,
+			NumEnums:      5,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

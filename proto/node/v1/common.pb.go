@@ -100,7 +100,9 @@ type Change struct {
 	// Its recorded result could not be read back from the spool.
 	ResultLost bool `protobuf:"varint,9,opt,name=result_lost,json=resultLost,proto3" json:"result_lost,omitempty"`
 	// It is a candidate that will never run, and its worker does not know whether it won its key. Only seq is set.
-	Abandoned     bool `protobuf:"varint,80,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned bool `protobuf:"varint,80,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// Set if it is lost by an eviction.
+	Eviction      *v1.Eviction `protobuf:"bytes,600,opt,name=eviction,proto3" json:"eviction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,13 @@ func (x *Change) GetAbandoned() bool {
 	return false
 }
 
+func (x *Change) GetEviction() *v1.Eviction {
+	if x != nil {
+		return x.Eviction
+	}
+	return nil
+}
+
 var File_node_v1_common_proto protoreflect.FileDescriptor
 
 const file_node_v1_common_proto_rawDesc = "" +
@@ -213,7 +222,7 @@ const file_node_v1_common_proto_rawDesc = "" +
 	"\x02ID\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\x87\x03\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xbb\x03\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
@@ -225,7 +234,8 @@ const file_node_v1_common_proto_rawDesc = "" +
 	"\x06labels\x18\b \x03(\v2$.swarmbox.node.v1.Change.LabelsEntryR\x06labels\x12\x1f\n" +
 	"\vresult_lost\x18\t \x01(\bR\n" +
 	"resultLost\x12\x1c\n" +
-	"\tabandoned\x18P \x01(\bR\tabandoned\x1a9\n" +
+	"\tabandoned\x18P \x01(\bR\tabandoned\x122\n" +
+	"\beviction\x18\xd8\x04 \x01(\v2\x15.swarmbox.v1.EvictionR\beviction\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
@@ -244,21 +254,23 @@ func file_node_v1_common_proto_rawDescGZIP() []byte {
 
 var file_node_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_node_v1_common_proto_goTypes = []any{
-	(*ID)(nil),     // 0: swarmbox.node.v1.ID
-	(*Change)(nil), // 1: swarmbox.node.v1.Change
-	nil,            // 2: swarmbox.node.v1.Change.LabelsEntry
-	(v1.State)(0),  // 3: swarmbox.v1.State
-	(v1.Reason)(0), // 4: swarmbox.v1.Reason
+	(*ID)(nil),          // 0: swarmbox.node.v1.ID
+	(*Change)(nil),      // 1: swarmbox.node.v1.Change
+	nil,                 // 2: swarmbox.node.v1.Change.LabelsEntry
+	(v1.State)(0),       // 3: swarmbox.v1.State
+	(v1.Reason)(0),      // 4: swarmbox.v1.Reason
+	(*v1.Eviction)(nil), // 5: swarmbox.v1.Eviction
 }
 var file_node_v1_common_proto_depIdxs = []int32{
 	3, // 0: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
 	4, // 1: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
 	2, // 2: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 3: swarmbox.node.v1.Change.eviction:type_name -> swarmbox.v1.Eviction
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_common_proto_init() }

@@ -552,6 +552,8 @@ type PublishRequest struct {
 	KillingRuns []uint32 `protobuf:"fixed32,22,rep,packed,name=killing_runs,json=killingRuns,proto3" json:"killing_runs,omitempty"`
 	// The large shapes that it has lately been offered, whether or not they fitted.
 	Wanted []*v1.Resources `protobuf:"bytes,16,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	// What it is refusing creates for want of, other than its free room.
+	ShortOf v1.Supply `protobuf:"varint,600,opt,name=short_of,json=shortOf,proto3,enum=swarmbox.v1.Supply" json:"short_of,omitempty"`
 	// It has yet to hand in some results or losses of its earlier incarnations.
 	EarlierNews bool `protobuf:"varint,60,opt,name=earlier_news,json=earlierNews,proto3" json:"earlier_news,omitempty"`
 	// How long its oldest result has waited to be stored, rounded down.
@@ -777,6 +779,13 @@ func (x *PublishRequest) GetWanted() []*v1.Resources {
 		return x.Wanted
 	}
 	return nil
+}
+
+func (x *PublishRequest) GetShortOf() v1.Supply {
+	if x != nil {
+		return x.ShortOf
+	}
+	return v1.Supply(0)
 }
 
 func (x *PublishRequest) GetEarlierNews() bool {
@@ -1031,6 +1040,8 @@ type Digest struct {
 	Leader     string      `protobuf:"bytes,10,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Largest first. Schedulers keep room for these.
 	Wanted []*Digest_Want `protobuf:"bytes,11,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	// By incarnation, for the workers that are short of something.
+	ShortOf map[uint32]v1.Supply `protobuf:"bytes,600,rep,name=short_of,json=shortOf,proto3" json:"short_of,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=swarmbox.v1.Supply"`
 	// How long workers hold their news back; see PublishResponse.
 	LingerMs uint32 `protobuf:"varint,12,opt,name=linger_ms,json=lingerMs,proto3" json:"linger_ms,omitempty"`
 	// Only in a stream's first: one of each kind of worker that has left the cell and may come back,
@@ -1161,6 +1172,13 @@ func (x *Digest) GetLeader() string {
 func (x *Digest) GetWanted() []*Digest_Want {
 	if x != nil {
 		return x.Wanted
+	}
+	return nil
+}
+
+func (x *Digest) GetShortOf() map[uint32]v1.Supply {
+	if x != nil {
+		return x.ShortOf
 	}
 	return nil
 }
@@ -3196,7 +3214,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[33]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3226,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[33]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3303,7 @@ type FeedResponse_Chunk struct {
 
 func (x *FeedResponse_Chunk) Reset() {
 	*x = FeedResponse_Chunk{}
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3297,7 +3315,7 @@ func (x *FeedResponse_Chunk) String() string {
 func (*FeedResponse_Chunk) ProtoMessage() {}
 
 func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3392,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\acancels\x18\x02 \x01(\x04R\acancels\x12-\n" +
 	"\x05panel\x18\x03 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1b\n" +
 	"\tfirst_seq\x18\x04 \x01(\x04R\bfirstSeq\x12/\n" +
-	"\x13result_retention_ms\x18\xc4\x04 \x01(\x03R\x11resultRetentionMs\"\xcd\a\n" +
+	"\x13result_retention_ms\x18\xc4\x04 \x01(\x03R\x11resultRetentionMs\"\xfe\a\n" +
 	"\x0ePublishRequest\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
@@ -3406,7 +3424,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x11handed_over_epoch\x18\f \x01(\rR\x0fhandedOverEpoch\x12\x18\n" +
 	"\acancels\x18\x0e \x01(\x04R\acancels\x12!\n" +
 	"\fkilling_runs\x18\x16 \x03(\aR\vkillingRuns\x12.\n" +
-	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wanted\x12!\n" +
+	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wanted\x12/\n" +
+	"\bshort_of\x18\xd8\x04 \x01(\x0e2\x13.swarmbox.v1.SupplyR\ashortOf\x12!\n" +
 	"\fearlier_news\x18< \x01(\bR\vearlierNews\x12\x1f\n" +
 	"\vspool_age_s\x18\x80\x05 \x01(\rR\tspoolAgeSJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\x9f\x04\n" +
 	"\x0fPublishResponse\x12$\n" +
@@ -3430,7 +3449,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x10changes_deferred\x18\x10 \x01(\bR\x0fchangesDeferred\x12!\n" +
 	"\fmore_cancels\x18F \x01(\bR\vmoreCancels\x12\x1c\n" +
 	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\"\x1a\n" +
-	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xec\a\n" +
+	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x80\t\n" +
 	"\x06Digest\x124\n" +
 	"\x06joined\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06joined\x12\x12\n" +
 	"\x04left\x18\x02 \x03(\rR\x04left\x125\n" +
@@ -3448,7 +3467,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\abacklog\x18\t \x01(\x04R\abacklog\x12\x16\n" +
 	"\x06leader\x18\n" +
 	" \x01(\tR\x06leader\x125\n" +
-	"\x06wanted\x18\v \x03(\v2\x1d.swarmbox.node.v1.Digest.WantR\x06wanted\x12\x1b\n" +
+	"\x06wanted\x18\v \x03(\v2\x1d.swarmbox.node.v1.Digest.WantR\x06wanted\x12A\n" +
+	"\bshort_of\x18\xd8\x04 \x03(\v2%.swarmbox.node.v1.Digest.ShortOfEntryR\ashortOf\x12\x1b\n" +
 	"\tlinger_ms\x18\f \x01(\rR\blingerMs\x124\n" +
 	"\x06absent\x18\r \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06absent\x12\x1f\n" +
 	"\vkey_trouble\x18P \x01(\tR\n" +
@@ -3464,7 +3484,10 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\aamounts\x18\x02 \x03(\rR\aamounts\x1aN\n" +
 	"\x04Want\x12,\n" +
 	"\x05shape\x18\x01 \x01(\v2\x16.swarmbox.v1.ResourcesR\x05shape\x12\x18\n" +
-	"\aworkers\x18\x02 \x01(\rR\aworkers\"7\n" +
+	"\aworkers\x18\x02 \x01(\rR\aworkers\x1aO\n" +
+	"\fShortOfEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x13.swarmbox.v1.SupplyR\x05value:\x028\x01\"7\n" +
 	"\rStatusRequest\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\"\xc8\x01\n" +
 	"\x06Status\x12.\n" +
@@ -3670,7 +3693,7 @@ func file_node_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_node_v1_ledger_proto_goTypes = []any{
 	(AuditResponse_Fate)(0),     // 0: swarmbox.node.v1.AuditResponse.Fate
 	(*WorkerInfo)(nil),          // 1: swarmbox.node.v1.WorkerInfo
@@ -3706,137 +3729,142 @@ var file_node_v1_ledger_proto_goTypes = []any{
 	(*IndexFile)(nil),           // 31: swarmbox.node.v1.IndexFile
 	(*Digest_Column)(nil),       // 32: swarmbox.node.v1.Digest.Column
 	(*Digest_Want)(nil),         // 33: swarmbox.node.v1.Digest.Want
-	(*CommitRequest_Entry)(nil), // 34: swarmbox.node.v1.CommitRequest.Entry
-	(*FeedResponse_Chunk)(nil),  // 35: swarmbox.node.v1.FeedResponse.Chunk
-	(*v1.Resources)(nil),        // 36: swarmbox.v1.Resources
-	(*Panel)(nil),               // 37: swarmbox.node.v1.Panel
-	(*ClusterMap)(nil),          // 38: swarmbox.node.v1.ClusterMap
-	(*Change)(nil),              // 39: swarmbox.node.v1.Change
-	(*SeqSet)(nil),              // 40: swarmbox.node.v1.SeqSet
-	(*v1.Counts)(nil),           // 41: swarmbox.v1.Counts
-	(*ID)(nil),                  // 42: swarmbox.node.v1.ID
-	(*v1.Sandbox)(nil),          // 43: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),            // 44: swarmbox.v1.Error
-	(*Extent)(nil),              // 45: swarmbox.node.v1.Extent
-	(v1.State)(0),               // 46: swarmbox.v1.State
-	(*Binding)(nil),             // 47: swarmbox.node.v1.Binding
-	(*Segment)(nil),             // 48: swarmbox.node.v1.Segment
-	(*Notes)(nil),               // 49: swarmbox.node.v1.Notes
-	(*v1.Empty)(nil),            // 50: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),  // 51: swarmbox.v1.ListRunsRequest
-	(*FoundRequest)(nil),        // 52: swarmbox.node.v1.FoundRequest
-	(*Segments)(nil),            // 53: swarmbox.node.v1.Segments
-	(*v1.ListRunsResponse)(nil), // 54: swarmbox.v1.ListRunsResponse
-	(*CopyChunk)(nil),           // 55: swarmbox.node.v1.CopyChunk
-	(*CellDescription)(nil),     // 56: swarmbox.node.v1.CellDescription
+	nil,                         // 34: swarmbox.node.v1.Digest.ShortOfEntry
+	(*CommitRequest_Entry)(nil), // 35: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),  // 36: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.Resources)(nil),        // 37: swarmbox.v1.Resources
+	(*Panel)(nil),               // 38: swarmbox.node.v1.Panel
+	(*ClusterMap)(nil),          // 39: swarmbox.node.v1.ClusterMap
+	(*Change)(nil),              // 40: swarmbox.node.v1.Change
+	(*SeqSet)(nil),              // 41: swarmbox.node.v1.SeqSet
+	(v1.Supply)(0),              // 42: swarmbox.v1.Supply
+	(*v1.Counts)(nil),           // 43: swarmbox.v1.Counts
+	(*ID)(nil),                  // 44: swarmbox.node.v1.ID
+	(*v1.Sandbox)(nil),          // 45: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),            // 46: swarmbox.v1.Error
+	(*Extent)(nil),              // 47: swarmbox.node.v1.Extent
+	(v1.State)(0),               // 48: swarmbox.v1.State
+	(*Binding)(nil),             // 49: swarmbox.node.v1.Binding
+	(*Segment)(nil),             // 50: swarmbox.node.v1.Segment
+	(*Notes)(nil),               // 51: swarmbox.node.v1.Notes
+	(*v1.Empty)(nil),            // 52: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),  // 53: swarmbox.v1.ListRunsRequest
+	(*FoundRequest)(nil),        // 54: swarmbox.node.v1.FoundRequest
+	(*Segments)(nil),            // 55: swarmbox.node.v1.Segments
+	(*v1.ListRunsResponse)(nil), // 56: swarmbox.v1.ListRunsResponse
+	(*CopyChunk)(nil),           // 57: swarmbox.node.v1.CopyChunk
+	(*CellDescription)(nil),     // 58: swarmbox.node.v1.CellDescription
 }
 var file_node_v1_ledger_proto_depIdxs = []int32{
-	36, // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	37, // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	1,  // 1: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	37, // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
-	38, // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
-	37, // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
-	39, // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	40, // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
-	36, // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	36, // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	37, // 9: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	1,  // 10: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	32, // 11: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	32, // 12: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	32, // 13: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	37, // 14: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	38, // 15: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
-	41, // 16: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	33, // 17: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
-	1,  // 18: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	42, // 19: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	43, // 20: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	44, // 21: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	45, // 22: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	9,  // 23: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	46, // 24: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	42, // 25: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	43, // 26: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	13, // 27: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
-	47, // 28: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	47, // 29: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	37, // 30: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	42, // 31: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	0,  // 32: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	47, // 33: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	48, // 34: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	42, // 35: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	42, // 36: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	48, // 37: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	34, // 38: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	49, // 39: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	45, // 40: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	42, // 41: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	42, // 42: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	29, // 43: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	35, // 44: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	48, // 45: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	36, // 46: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	39, // 47: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	45, // 48: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	2,  // 49: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	4,  // 50: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	4,  // 51: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
-	50, // 52: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	6,  // 53: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	8,  // 54: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	11, // 55: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	51, // 56: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	50, // 57: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	14, // 58: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	15, // 59: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	17, // 60: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	18, // 61: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	20, // 62: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	50, // 63: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	50, // 64: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	52, // 65: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	23, // 66: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	25, // 67: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	27, // 68: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	28, // 69: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	31, // 70: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	22, // 71: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	53, // 72: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	21, // 73: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	50, // 74: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	3,  // 75: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	5,  // 76: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	50, // 77: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
-	13, // 78: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	7,  // 79: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	10, // 80: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	12, // 81: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	54, // 82: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	13, // 83: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	50, // 84: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	16, // 85: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	55, // 86: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	19, // 87: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	50, // 88: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	50, // 89: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	56, // 90: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	50, // 91: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	24, // 92: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	26, // 93: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	30, // 94: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	30, // 95: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	50, // 96: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	50, // 97: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	53, // 98: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	53, // 99: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	49, // 100: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	75, // [75:101] is the sub-list for method output_type
-	49, // [49:75] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	38, // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
+	39, // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
+	38, // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
+	40, // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	41, // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
+	37, // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	37, // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	42, // 9: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
+	38, // 10: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	1,  // 11: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
+	32, // 12: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	32, // 13: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	32, // 14: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	38, // 15: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	39, // 16: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
+	43, // 17: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	33, // 18: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	34, // 19: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
+	1,  // 20: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
+	44, // 21: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	45, // 22: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	46, // 23: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	47, // 24: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	9,  // 25: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	48, // 26: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	44, // 27: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	45, // 28: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	13, // 29: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
+	49, // 30: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	49, // 31: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	38, // 32: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	44, // 33: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	0,  // 34: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	49, // 35: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	50, // 36: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	44, // 37: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	44, // 38: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	50, // 39: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	35, // 40: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	51, // 41: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	47, // 42: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	44, // 43: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	44, // 44: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	29, // 45: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	36, // 46: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	50, // 47: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	37, // 48: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	42, // 49: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
+	40, // 50: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	47, // 51: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	2,  // 52: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	4,  // 53: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	4,  // 54: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
+	52, // 55: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	6,  // 56: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	8,  // 57: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	11, // 58: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	53, // 59: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	52, // 60: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	14, // 61: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	15, // 62: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	17, // 63: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	18, // 64: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	20, // 65: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	52, // 66: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	52, // 67: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	54, // 68: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	23, // 69: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	25, // 70: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	27, // 71: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	28, // 72: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	31, // 73: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	22, // 74: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	55, // 75: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	21, // 76: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	52, // 77: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	3,  // 78: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	5,  // 79: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	52, // 80: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
+	13, // 81: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	7,  // 82: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	10, // 83: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	12, // 84: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	56, // 85: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	13, // 86: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	52, // 87: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	16, // 88: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	57, // 89: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	19, // 90: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	52, // 91: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	52, // 92: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	58, // 93: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	52, // 94: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	24, // 95: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	26, // 96: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	30, // 97: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	30, // 98: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	52, // 99: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	52, // 100: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	55, // 101: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	55, // 102: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	51, // 103: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	78, // [78:104] is the sub-list for method output_type
+	52, // [52:78] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_ledger_proto_init() }
@@ -3855,7 +3883,7 @@ func file_node_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_ledger_proto_rawDesc), len(file_node_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -162,6 +162,7 @@ func (m *PublishRequest) CloneVT() *PublishRequest {
 	r.SettledEpoch = m.SettledEpoch
 	r.HandedOverEpoch = m.HandedOverEpoch
 	r.Cancels = m.Cancels
+	r.ShortOf = m.ShortOf
 	r.EarlierNews = m.EarlierNews
 	r.SpoolAgeS = m.SpoolAgeS
 	if rhs := m.Receipt; rhs != nil {
@@ -376,6 +377,13 @@ func (m *Digest) CloneVT() *Digest {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Wanted = tmpContainer
+	}
+	if rhs := m.ShortOf; rhs != nil {
+		tmpContainer := make(map[uint32]v1.Supply, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.ShortOf = tmpContainer
 	}
 	if rhs := m.Absent; rhs != nil {
 		tmpContainer := make([]*WorkerInfo, len(rhs))
@@ -1568,6 +1576,13 @@ func (m *PublishRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.ShortOf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShortOf))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.SentNs) > 0 {
 		for iNdEx := len(m.SentNs) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 4
@@ -2238,6 +2253,23 @@ func (m *Digest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 		i--
 		dAtA[i] = 0x82
+	}
+	if len(m.ShortOf) > 0 {
+		for k := range m.ShortOf {
+			v := m.ShortOf[k]
+			baseI := i
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(v))
+			i--
+			dAtA[i] = 0x10
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(k))
+			i--
+			dAtA[i] = 0x8
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(baseI-i))
+			i--
+			dAtA[i] = 0x25
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.Map != nil {
 		size, err := m.Map.MarshalToSizedBufferVT(dAtA[:i])
@@ -4716,6 +4748,9 @@ func (m *PublishRequest) SizeVT() (n int) {
 	if len(m.SentNs) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SentNs)*4)) + len(m.SentNs)*4
 	}
+	if m.ShortOf != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShortOf))
+	}
 	if m.SpoolAgeS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpoolAgeS))
 	}
@@ -4936,6 +4971,14 @@ func (m *Digest) SizeVT() (n int) {
 	if m.Map != nil {
 		l = m.Map.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ShortOf) > 0 {
+		for k, v := range m.ShortOf {
+			_ = k
+			_ = v
+			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
+			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
+		}
 	}
 	l = len(m.ZoneRisk)
 	if l > 0 {
@@ -7583,6 +7626,25 @@ func (m *PublishRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SentNs", wireType)
 			}
+		case 600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortOf", wireType)
+			}
+			m.ShortOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShortOf |= v1.Supply(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SpoolAgeS", wireType)
@@ -9043,6 +9105,105 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 			if err := m.Map.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortOf", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ShortOf == nil {
+				m.ShortOf = make(map[uint32]v1.Supply)
+			}
+			var mapkey uint32
+			var mapvalue v1.Supply
+			for iNdEx < postIndex {
+				entryPreIndex := iNdEx
+				var wire uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					wire |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				fieldNum := int32(wire >> 3)
+				if fieldNum == 1 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapkey |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else if fieldNum == 2 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapvalue |= v1.Supply(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else {
+					iNdEx = entryPreIndex
+					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+					if err != nil {
+						return err
+					}
+					if (skippy < 0) || (iNdEx+skippy) < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if (iNdEx + skippy) > postIndex {
+						return io.ErrUnexpectedEOF
+					}
+					iNdEx += skippy
+				}
+			}
+			m.ShortOf[mapkey] = mapvalue
 			iNdEx = postIndex
 		case 640:
 			if wireType != 2 {
@@ -15695,6 +15856,25 @@ func (m *PublishRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SentNs", wireType)
 			}
+		case 600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortOf", wireType)
+			}
+			m.ShortOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShortOf |= v1.Supply(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SpoolAgeS", wireType)
@@ -17176,6 +17356,105 @@ func (m *Digest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Map.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortOf", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ShortOf == nil {
+				m.ShortOf = make(map[uint32]v1.Supply)
+			}
+			var mapkey uint32
+			var mapvalue v1.Supply
+			for iNdEx < postIndex {
+				entryPreIndex := iNdEx
+				var wire uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					wire |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				fieldNum := int32(wire >> 3)
+				if fieldNum == 1 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapkey |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else if fieldNum == 2 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapvalue |= v1.Supply(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else {
+					iNdEx = entryPreIndex
+					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+					if err != nil {
+						return err
+					}
+					if (skippy < 0) || (iNdEx+skippy) < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if (iNdEx + skippy) > postIndex {
+						return io.ErrUnexpectedEOF
+					}
+					iNdEx += skippy
+				}
+			}
+			m.ShortOf[mapkey] = mapvalue
 			iNdEx = postIndex
 		case 640:
 			if wireType != 2 {

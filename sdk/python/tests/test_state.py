@@ -394,3 +394,15 @@ def test_a_starved_failure_is_run_again_with_its_limits_reserved(rejection: pb.E
         story.answer("k~rerun1", pb.Answer(error=pb.Error(code=rejection)))
     assert [request.cpu_request_millis for request in story.sent] == [70, 70, 0, 70]
     assert story.state.jobs.open == story.state.offers.unanswered == 0
+
+
+@pytest.mark.parametrize(("reason", "request_mib"), [(pb.evicted, 0), (pb.reason_unspecified, 64)])
+def test_only_an_eviction_raises_a_lost_jobs_requests(reason: pb.Reason, request_mib: int) -> None:
+    story = Story(max_reruns=1)
+    job = Job(["true"], key="k", memory_request_mib=64)
+    story.state.submit([RequestMaker("run", named=False).make(job)], 0)
+    story.wait(0)
+    story.accept("k", "a")
+    story.page(lost=["a"])
+    story.look_up(status(pb.lost, reason=reason))
+    assert [request.memory_request_mib for request in story.sent] == [64, request_mib]

@@ -64,6 +64,7 @@ func (g *Generator) job(d *dice, seq int) job {
 		},
 		retryAfter: never, killAfter: never,
 	}
+	j.spec.HoldMiB = int(j.shape.HoldMiB)
 	if w.LabelBytes > 0 {
 		j.labels = map[string]string{"task": strings.Repeat("x", w.LabelBytes)}
 	}
@@ -103,7 +104,7 @@ func commandIn(imageDir string, spec payload.Spec) []string {
 func newCreate(j job, purpose history.Purpose) *create {
 	return &create{job: j, purpose: purpose, request: apiv1.CreateRequest{
 		Run: j.run, Key: j.spec.Key, Command: commandIn(j.imageDir, j.spec), Root: payload.Root, Image: j.image, Labels: j.labels,
-		CpuMillis: j.shape.CPUMillis, CpuRequestMillis: j.shape.CPURequestMillis, MemoryMib: j.shape.MemoryMiB,
+		CpuMillis: j.shape.CPUMillis, CpuRequestMillis: j.shape.CPURequestMillis, MemoryMib: j.shape.MemoryMiB, MemoryRequestMib: j.shape.MemoryRequestMiB,
 		MaxResultBytes: uint32(j.spec.ResultBytes + resultSlackBytes),
 		TimeoutS:       (j.spec.Lifetime + timeoutSlack).Seconds(),
 	}}
@@ -162,7 +163,7 @@ func (g *Generator) settle(ctx context.Context, through *client.Client, creates 
 
 func (c *create) record(record history.Create, again bool) *history.Create {
 	record.Run, record.Key, record.Purpose = c.run, c.spec.Key, c.purpose
-	record.CPUMillis, record.MemoryMiB = c.shape.ReservedCPUMillis(), c.shape.MemoryMiB
+	record.CPUMillis, record.MemoryMiB = c.shape.ReservedCPUMillis(), c.shape.ReservedMemoryMiB()
 	record.Lifetime, record.ResultBytes, record.ExitCode = c.spec.Lifetime, uint32(c.spec.ResultBytes), int32(c.spec.ExitCode)
 	if again && c.purpose == history.Offer {
 		record.Purpose = history.Failover

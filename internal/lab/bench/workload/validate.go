@@ -91,6 +91,7 @@ func (p *problems) shapes(shapes []Shape, fleet Fleet) {
 	p.need(len(shapes) > 0 && len(shapes) <= maxShapes, "shapes must have from 1 to %d entries", maxShapes)
 	for i, s := range shapes {
 		p.need(s.Weight > 0 && s.CPUMillis > 0 && s.MemoryMiB > 0, "shapes[%d]: weight, cpu_millis and memory_mib must be above 0", i)
+		p.need(s.MemoryRequestMiB <= s.MemoryMiB && s.HoldMiB <= s.MemoryMiB*9/10, "shapes[%d]: memory_request_mib must be at most memory_mib, and hold_mib at most nine tenths of it", i)
 		p.need(s.CPURequestMillis <= s.CPUMillis, "shapes[%d]: cpu_request_millis must be at most cpu_millis", i)
 		p.need(slices.ContainsFunc(fleet.Workers, func(g Workers) bool {
 			return int(s.ReservedCPUMillis()) <= g.CPUMillis && int(s.MemoryMiB) <= g.MemoryMiB

@@ -120,7 +120,14 @@ type Shape struct {
 	MemoryMiB uint32  `json:"memory_mib"`
 	// CPURequestMillis is 0 to reserve all of CPUMillis.
 	CPURequestMillis uint32 `json:"cpu_request_millis,omitempty"`
+	// MemoryRequestMiB is 0 to reserve all of MemoryMiB.
+	MemoryRequestMiB uint32 `json:"memory_request_mib,omitempty"`
+	// HoldMiB is how much memory its program takes.
+	HoldMiB uint32 `json:"hold_mib,omitempty"`
 }
+
+// ReservedMemoryMiB is what counts against a worker's capacity.
+func (s Shape) ReservedMemoryMiB() uint32 { return cmp.Or(s.MemoryRequestMiB, s.MemoryMiB) }
 
 // ReservedCPUMillis is what counts against a worker's capacity.
 func (s Shape) ReservedCPUMillis() uint32 { return cmp.Or(s.CPURequestMillis, s.CPUMillis) }

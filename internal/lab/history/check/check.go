@@ -177,6 +177,7 @@ func (j *judge) bucket(b *bucket) {
 	j.ids(b)
 	for _, w := range j.workersIn[b.number] {
 		j.capacity(w, b.holds[w.Name], b.spans[w.Name])
+		j.measuredUse(w)
 	}
 }
 

@@ -35,7 +35,7 @@ var scenes = map[string]scene{
 	"keys that are freed": freedKeys, "late answers": lateAnswers, "commands": commands,
 	"snapshots":        snapshots,
 	"an accepted loss": acceptedLoss, "an accepted loss of keys": acceptedKeyLoss, "a lost index": lostIndex,
-	"a restored segment": restoredSegment,
+	"a restored segment": restoredSegment, "an eviction": eviction,
 }
 
 func TestEachPlantedBugIsCaught(t *testing.T) {

@@ -34,7 +34,7 @@ func (j *judge) process(s *sandbox, p *history.Proc) {
 		}
 	}
 	if p.Gone != 0 && p.Gone <= j.meta.End {
-		excused := p.Finished != 0 || s.killedBy(p.Gone.Add(j.e)) || j.mayHaveKilled(s, p.Gone)
+		excused := p.Finished != 0 || s.killedBy(p.Gone.Add(j.e)) || j.mayHaveKilled(s, p.Gone) || j.mayHaveEvicted(s)
 		j.require(noNeedlessKill, excused, "a process was killed, and neither a client nor a fault explains it", p, s.fault())
 	}
 }

@@ -25,6 +25,7 @@ type setting struct {
 	snapshots []*history.Snapshot
 	stalls    []*history.Stall
 	runKills  map[string][]*history.Kill
+	memory    map[string][]*history.Memory // by worker
 	// Losses are by ID, and visits by run. resumedVisits are some of visits, in order.
 	losses, resumedLosses map[string][]*history.Loss
 	visits, resumedVisits map[string][]*history.Visit
@@ -61,7 +62,7 @@ func newSetting() *setting {
 	return &setting{
 		nodes: map[string]*history.Node{}, closed: map[string]bool{}, runKills: map[string][]*history.Kill{},
 		losses: map[string][]*history.Loss{}, faultsOf: map[string]faults{}, members: map[cellRole][]*history.Node{},
-		workers: map[string]*worker{}, watchesOf: map[string][]*history.Watch{},
+		workers: map[string]*worker{}, watchesOf: map[string][]*history.Watch{}, memory: map[string][]*history.Memory{},
 		resumedLosses: map[string][]*history.Loss{}, visits: map[string][]*history.Visit{}, resumedVisits: map[string][]*history.Visit{},
 	}
 }
@@ -78,6 +79,8 @@ func (s *setting) add(record history.Record) {
 		s.closed[r.Name] = s.closed[r.Name] || r.Closed
 	case *history.Watch:
 		s.watches = append(s.watches, r)
+	case *history.Memory:
+		s.memory[r.Worker] = append(s.memory[r.Worker], r)
 	case *history.Gap:
 		s.gaps = append(s.gaps, r)
 	case *history.Snapshot:

@@ -230,7 +230,7 @@ func (j *judge) loss(s *sandbox) {
 	if p != nil && p.Gone != 0 {
 		by = min(by, j.knownBy(w, p.Gone))
 	}
-	explained := j.mayHaveTaken(s, by) || j.mayHaveAbandoned(s, by)
+	explained := j.mayHaveTaken(s, by) || j.mayHaveAbandoned(s, by) || j.mayHaveEvicted(s)
 	j.require(lossExplained, explained, "a sandbox was lost, and no fault explains it", s.accepted, p, s.fault(), lost.record)
 	if p != nil && p.Alive != 0 {
 		j.deadBy(lostIsDead, w, p, lost.returned, "it was reported lost", lost.record)

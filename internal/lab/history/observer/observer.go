@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/lab/history"
@@ -26,6 +27,7 @@ type Observer struct {
 	dir           string
 	roots         []*root
 	stop, stopped chan struct{}
+	measuring     sync.WaitGroup
 }
 
 // Start makes a root directory in dir for each worker, and records their payloads until Close. It
@@ -87,6 +89,7 @@ func (o *Observer) watch() {
 func (o *Observer) Close() error {
 	close(o.stop)
 	<-o.stopped
+	o.measuring.Wait()
 	return o.closeRoots()
 }
 

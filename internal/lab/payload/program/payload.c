@@ -6,7 +6,7 @@ typedef unsigned long u64;
 typedef unsigned int u32;
 
 #if defined(__x86_64__)
-enum { WRITE = 1, NANOSLEEP = 35, GETPID = 39, CLONE = 56, FCNTL = 72, SETSID = 112,
+enum { WRITE = 1, BRK = 12, NANOSLEEP = 35, GETPID = 39, CLONE = 56, FCNTL = 72, SETSID = 112,
        CLOCK_GETTIME = 228, EXIT_GROUP = 231, OPENAT = 257 };
 __asm__(".text\n.globl _start\n_start: mov %rsp, %rdi\ncall run");
 static long sys(long n, long a, long b, long c) {
@@ -14,7 +14,7 @@ static long sys(long n, long a, long b, long c) {
 	return n;
 }
 #elif defined(__aarch64__)
-enum { WRITE = 64, NANOSLEEP = 101, GETPID = 172, CLONE = 220, FCNTL = 25, SETSID = 157,
+enum { WRITE = 64, BRK = 214, NANOSLEEP = 101, GETPID = 172, CLONE = 220, FCNTL = 25, SETSID = 157,
        CLOCK_GETTIME = 113, EXIT_GROUP = 94, OPENAT = 56 };
 __asm__(".text\n.globl _start\n_start: mov x0, sp\nbl run");
 static long sys(long n, long a, long b, long c) {
@@ -29,7 +29,7 @@ static long sys(long n, long a, long b, long c) {
 enum { AT_FDCWD = -100, AT_RANDOM = 25, O_RDWR = 2, O_NONBLOCK = 04000, F_OFD_SETLK = 37,
        CLOCK_MONOTONIC = 1, SIGCHLD = 17, EINTR = 4 };
 enum { STARTED = 1, FINISHED = 2 };
-enum { OPTION_DESCENDANT = 1, OPTION_SPIN = 2 };
+enum { OPTION_DESCENDANT = 1, OPTION_SPIN = 2, HOLD_MIB_SHIFT = 8 };
 enum { BLOCK_WORDS = 32, BUFFER_WORDS = 4096, TEXT_BYTES = 48, BROKEN = 125 };
 
 struct timespec { long s, ns; };
@@ -79,6 +79,16 @@ static u64 now_ns(void) {
 static void spin_us(u64 us) {
 	for (u64 end = now_ns() + us * 1000; now_ns() < end;)
 		for (volatile int i = 0; i < 100000; i++) {}
+}
+
+// take_memory is slow enough for an observer to follow.
+static void take_memory(u64 mib) {
+	enum { MIB = 1 << 20, PAGE = 4096, US_PER_MIB = 10000 };
+	for (long end = mib ? sys(BRK, 0, 0, 0) : 0; mib > 0; mib--, end += MIB) {
+		if (sys(BRK, end + MIB, 0, 0) != end + MIB) quit(BROKEN);
+		for (long at = end; at < end + MIB; at += PAGE) *(volatile char *)at = 1;
+		sleep_us(US_PER_MIB);
+	}
 }
 
 // send never waits. The observer notices when the pipe has been full.
@@ -138,6 +148,7 @@ void run(long *stack) {
 		sleep_us(lifetime_us + 600000000);
 		quit(0);
 	}
+	take_memory(options >> HOLD_MIB_SHIFT);
 	(options & OPTION_SPIN ? spin_us : sleep_us)(lifetime_us);
 	emit(argv[1], r.nonce, number(argv[3]), number(argv[4]));
 	send(pipe, &r, FINISHED);

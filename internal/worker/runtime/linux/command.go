@@ -27,6 +27,8 @@ type command struct {
 	stopTimer    func()
 	startedAwake time.Duration
 	timeout      *timeout
+	cpuBudget    *cpuBudget
+	stopBudget   func()
 	stdin        channel       // to the visitor, if the command has any input
 	fed          chan struct{} // closed once the request's own stdin has been written
 }
@@ -72,6 +74,8 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 	c.pid, c.startErr = uint32(started.number()), err
 	c.startedAwake = p.enclosure.awake.now()
 	c.timeout = p.stalls.watch(c.channel, cmp.Or(sandbox.Seconds(req.TimeoutS), sandbox.MaxTimeout))
+	c.cpuBudget = newCPUBudget(req.CpuTimeS)
+	c.stopBudget = c.limitCPUTime()
 	if req.TimeoutS > 0 {
 		c.keepTime(sandbox.Seconds(req.TimeoutS))
 	}
@@ -126,6 +130,7 @@ func (c *command) Follow(emit func(*apiv1.ExecEvent) error) error {
 	defer c.stdin.Close()
 	defer c.end()
 	defer c.stopTimer()
+	defer c.stopBudget()
 	defer c.process.stalls.forget(c.timeout)
 	exit, err := c.forwardOutput(emit)
 	if errors.Is(err, runtime.ErrEnded) && c.startErr == nil {
@@ -228,6 +233,7 @@ func (c *command) parseExit(ending frame) (*apiv1.ExecEvent_Exit, error) {
 		return nil, err
 	}
 	result.EndedUs = ending.value
+	c.cpuBudget.judge(result)
 	c.process.loseIfCutShort(c.timeout, result)
 	kills, err := c.process.vouchForCommand(result, c.delaysBefore)
 	if err != nil {

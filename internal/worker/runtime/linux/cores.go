@@ -45,3 +45,11 @@ func (c *cgroups) quotaMillis(dir string) int64 {
 	}
 	return 1000 * quotaUs / periodUs
 }
+
+// DefaultSlots is for each of so many workers on this host. It is enough that idle sandboxes run out of CPU or memory first.
+func DefaultSlots(workers, least int) int {
+	const slotsPerCore, filesPerSlot = 16, 32
+	var files unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // it cannot fail
+	return max(least, min(int(CPUMillis())*slotsPerCore/1000/workers, int(min(files.Cur, math.MaxInt32))/filesPerSlot))
+}

@@ -51,6 +51,8 @@ type Config struct {
 	SharedCPUMillis int64
 	// CPUMillis and MemoryMiB, if not 0, are what the host has for the sandboxes of all its workers.
 	CPUMillis, MemoryMiB int64
+	// CapacityMiB, if not 0, is the most memory that this worker's sandboxes may use together.
+	CapacityMiB int64
 	// Cluster names the worker's cluster. The workers of one count each other's promises of CPU, disk, memory and processes.
 	Cluster string
 	// Logger is told why sandboxes were lost. The default is slog's.
@@ -95,6 +97,10 @@ type linuxRuntime struct {
 	oomLog     *oomLog
 	rootDirs   rootDirs
 
+	memory           memorySupply
+	memoryEvictor    *evictor
+	diskEvictor      *evictor
+	hostLacksMemory  atomic.Bool
 	totals           hostTotals
 	strangers        *strangers
 	spareFiles       spareFiles
@@ -172,6 +178,7 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	r.berths, r.networks = newBerthPool(config.Slots, cgroups, r.dock), make(chan *os.File, config.Slots)
 	r.views.begin(config.Slots, config.Spares, r.spareFiles)
 	r.undo = append(r.undo, r.berths.close, r.closeNetworks, r.views.close)
+	r.startEvictors(cgroups, config.CapacityMiB)
 	if cgroups != nil {
 		cgroups.files = files
 		r.berths.alarm, err = newMemoryAlarm(cgroups)

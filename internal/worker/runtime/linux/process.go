@@ -68,6 +68,11 @@ type process struct {
 	root             rootWatch
 	suspension       suspension
 
+	memoryRequestBytes int64
+	cpuBudget          *cpuBudget
+	eviction           atomic.Pointer[apiv1.Eviction]
+	isGone             atomic.Bool // and so is the memory of its processes
+
 	timing     sync.Mutex // guards deadlineUs, and is held while the init is asked to move it
 	deadlineUs int64
 
@@ -109,10 +114,14 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 	}
 	e.guard.add(p)
 	p.suspension.keepsFiles = spec.SnapshotAtExit
+	p.memoryRequestBytes, p.cpuBudget = int64(sandbox.MemoryRequestMiB(spec))<<20, newCPUBudget(spec.CpuTimeS)
+	p.limitCPUTime()
+	e.lend(p, spec)
 	// This goroutine sleeps until the end. Its stack is about 1% of what the kernel spends.
 	go func() {
 		defer e.users.Done()
 		p.finish(done)
+		p.isGone.Store(true)
 		gone()
 	}()
 	return p, nil
@@ -457,6 +466,7 @@ func (p *process) collect(report func(*apiv1.Result)) error {
 	}
 	p.loseIfCutShort(p.timeout, result)
 	p.completeUsage(result.Usage)
+	p.cpuBudget.judge(result)
 	report(p.settle(result))
 	gone, err := p.init.receive()
 	p.enclosure.giveNetwork(gone.file)

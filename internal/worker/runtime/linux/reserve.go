@@ -109,7 +109,6 @@ func (p *scratchPool) reserve(d *scratchDisk, requestMiB uint32) error {
 
 // allocate takes the blocks of a disk's file that its filesystem will use first: the start of its tables, and the start of its data.
 func (d *scratchDisk) allocate(requestMiB uint32) error {
-	const tablesFraction, bitmapsFraction = 16, 16 << 10 // by mkfsOptions
 	size, request := int64(d.sizeMiB)<<20, int64(requestMiB)<<20
 	take := func(from, bytes int64) error {
 		return ignoreInterrupts(func() error { return unix.Fallocate(int(d.file.Fd()), 0, from, min(bytes, size-from)) })
@@ -118,9 +117,19 @@ func (d *scratchDisk) allocate(requestMiB uint32) error {
 		return take(0, size)
 	}
 	d.fillInOrder()
-	bitmaps := size / bitmapsFraction
-	return errors.Join(take(0, bitmaps+request/tablesFraction), take(size/tablesFraction, bitmaps+request-request/tablesFraction),
+	return errors.Join(take(0, d.bitmapBytes()+request/tablesFraction), take(d.firstData(requestMiB)),
 		d.withRoot(unix.Syncfs)) // the directories that it has already may be anywhere
+}
+
+// By mkfsOptions, a disk begins with its bitmaps and its tables of inodes, which take these fractions of it.
+const bitmapsFraction, tablesFraction = 16 << 10, 16
+
+func (d *scratchDisk) bitmapBytes() int64 { return int64(d.sizeMiB) << 20 / bitmapsFraction }
+
+// firstData is the part of the file that holds a request's data.
+func (d *scratchDisk) firstData(requestMiB uint32) (from, bytes int64) {
+	request := int64(requestMiB) << 20
+	return int64(d.sizeMiB) << 20 / tablesFraction, d.bitmapBytes() + request - request/tablesFraction
 }
 
 // withRoot opens the root of its filesystem, since a mount's own descriptor allows few calls.

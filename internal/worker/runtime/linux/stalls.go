@@ -50,6 +50,7 @@ type stallMeter struct {
 	rate    float64       // the fraction of the last interval that was a stall
 	// recentRate is the highest rate of late. One interval can miss a stall, and a late look must not then lose the sandbox.
 	recentRate float64
+	holds      int // by evictors, during which all its time is a stall
 
 	lookedAt, throttledAt time.Time
 	used                  time.Duration
@@ -72,6 +73,7 @@ type timeout struct {
 	// leastExcess is the lowest that its stall, less starvedFraction of its age, has been. The worst stretch begins there.
 	leastExcess time.Duration
 	starved     bool
+	swappedIn   bool // its program has waited for swap, for a time that is not known
 }
 
 func (t *timeout) noteStall(stalled time.Duration, now time.Time) {
@@ -105,6 +107,41 @@ func (m *stallMeter) end() {
 	if m.timer != nil {
 		m.timer.Stop()
 	}
+}
+
+func (m *stallMeter) noteHoldLocked(begins bool) {
+	if begins {
+		m.holds++
+	} else {
+		m.holds = max(m.holds-1, 0)
+	}
+	now := time.Now()
+	m.stalled, m.lookedAt, m.rate, m.uncounted = m.total(now), now, 0, 0
+	m.used, _ = m.cgroups.cpuUsed() // if these fail, so will the next look
+	if m.holds > 0 {
+		m.rate = 1
+	} else {
+		m.throttles, _ = m.cgroups.timesThrottled()
+		m.threads, _ = m.cgroups.threadsSince(nil)
+	}
+	if m.timer != nil {
+		m.timer.Reset(0)
+	}
+}
+
+// noteSwapIn casts doubt on whatever is running.
+func (m *stallMeter) noteSwapIn() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, t := range m.timeouts {
+		t.starved, t.swappedIn = true, true
+	}
+}
+
+func (m *stallMeter) waitedForSwap(t *timeout) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return t != nil && t.swappedIn
 }
 
 // projected is the stall since the last look, if the sandbox has had to wait for its CPU time as it did before.
@@ -256,7 +293,7 @@ func (m *stallMeter) extension(t *timeout, now time.Time, gap time.Duration) tim
 // measure costs a sandbox that is asleep one read, and two more if it has a scratch disk.
 func (m *stallMeter) measure(now time.Time) {
 	used, err := m.cgroups.cpuUsed()
-	if err != nil {
+	if err != nil || m.holds > 0 {
 		return
 	}
 	diskStall := m.disk.stall() + m.imageStall(used != m.used)
@@ -300,6 +337,9 @@ func (m *stallMeter) measure(now time.Time) {
 
 // loseIfCutShort is called with the ending of a sandbox or a command, and the timeout that it had.
 func (p *process) loseIfCutShort(t *timeout, ending *apiv1.Result) {
+	if ending.Reason == apiv1.Reason_timeout && !(p.idle && t == p.timeout) && p.stalls.waitedForSwap(t) {
+		p.evict(apiv1.Supply_memory)
+	}
 	if ending.Reason == apiv1.Reason_timeout && p.stalls.cutShort(t, time.UnixMicro(ending.EndedUs)) {
 		p.logLoss(errStalledTooLong)
 		p.lose(errStalledTooLong)

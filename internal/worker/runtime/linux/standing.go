@@ -107,6 +107,7 @@ func (p *process) examineLocked() {
 		err = errHostRefusedFork
 	}
 	if err != nil {
+		err = p.blameExcessLocked(err)
 		p.logLoss(err)
 		p.loseLocked(err)
 	}

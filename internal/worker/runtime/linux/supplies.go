@@ -44,7 +44,7 @@ func (f spareFiles) unusedDisks() int64 { return int64(f) / 12 / (filesPerDisk +
 
 func (r *linuxRuntime) Needs(spec *sandbox.Spec) admission.Supplies {
 	needs := admission.Supplies{
-		CPUMillis: int64(sandbox.CPURequestMillis(spec)), MemoryMiB: int64(spec.MemoryMib),
+		CPUMillis: int64(sandbox.CPURequestMillis(spec)), MemoryMiB: int64(sandbox.MemoryRequestMiB(spec)),
 		Descriptors: egress.MostDescriptors(len(spec.AllowNetwork)), Processes: r.maxProcesses(spec) + helperProcesses,
 	}
 	if spec.Image != "" {
@@ -61,8 +61,18 @@ func (r *linuxRuntime) Supplies() admission.Supplies {
 		MemoryMiB:   r.memoryMiB,
 		Descriptors: r.spareFiles.sandboxes() - r.lingeringFiles.Load(),
 		Processes:   r.processLimit.Load() - ownProcesses,
-		Exhausted:   r.totals.refusal(),
+		Exhausted:   r.exhausted(),
 	}
+}
+
+func (r *linuxRuntime) exhausted() string {
+	switch {
+	case r.hostLacksMemory.Load() || r.memoryEvictor.isShort.Load():
+		return admission.MemoryIsShort
+	case r.diskEvictor.isShort.Load():
+		return admission.DiskIsShort
+	}
+	return r.totals.refusal()
 }
 
 func (r *linuxRuntime) DiskMiB() int64 { return r.diskSizeMiB }
@@ -116,6 +126,9 @@ func identify(path string) string {
 // measureKernelLimits reads only what cannot hang.
 func (e *enclosure) measureKernelLimits() {
 	e.totals.measure()
+	e.memory.findLimits()
+	room := e.memory.hostHeadroom() // of whose margin the worker itself may use much
+	e.hostLacksMemory.Store(room.freeBytes < room.marginBytes/4)
 	e.forks.locate()
 	limit, cgroup := e.forks.limit()
 	sources := e.sources

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
 )
 
 // The kernel has one limit on open files and one on the memory of TCP's buffers, for the whole host. Neither can be promised,
@@ -35,7 +37,7 @@ type hostTotal struct {
 }
 
 func (h *hostTotals) read() [2]hostTotal {
-	files, tcp := hostTotal{refusal: "its host is near fs.file-max"}, hostTotal{refusal: "its host is near net.ipv4.tcp_mem"}
+	files, tcp := hostTotal{refusal: admission.FilesAreShort}, hostTotal{refusal: admission.TCPMemoryIsShort}
 	var unused int64
 	text, _ := readStart(h.proc + "/sys/fs/file-nr")
 	_, _ = fmt.Sscan(text, &files.used, &unused, &files.limit)

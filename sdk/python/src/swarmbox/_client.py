@@ -87,6 +87,7 @@ class AsyncClient:
     ) -> AsyncSandbox:
         """Start one sandbox. By default it idles for up to an hour, waiting for `exec`.
 
+        On a full cluster it waits for as long as this client's other sandboxes keep ending.
         `progress` says whether to show a wait for its image; by default, only in a terminal.
         If this fails or is cancelled, any sandbox that it made is killed. A job that has a key can
         be started again to find it. So its sandbox is killed only if this was cancelled, and the

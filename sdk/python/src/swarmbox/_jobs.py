@@ -185,7 +185,7 @@ class Jobs:
             self._close(job, Lost(sandbox_id, job.key, dict(job.request.labels), cause))
         else:
             self.reruns += cause != "killed"
-            self.try_again(job, reserve_limits=cause == "starved")
+            self.try_again(job, reserve_limits=cause in ("starved", "evicted"))
 
     def try_again(self, job: OpenJob, *, reserve_limits: bool = False) -> None:
         self.tried_again = True

@@ -27,7 +27,7 @@ _STDIN, _FILES = pb.CreateRequest.STDIN_FIELD_NUMBER, pb.CreateRequest.FILES_FIE
 _FIRST_ATTEMPT = pb.CreateRequest(first_attempt=True).SerializeToString()
 VOID = pb.CreateBatchRequest(void=True).SerializeToString()
 """Appended to a batch, it makes that bar its keys and start nothing."""
-_REQUESTS = "cpu_request_millis", "disk_request_mib"
+_REQUESTS = "cpu_request_millis", "memory_request_mib", "disk_request_mib"
 _CONTENT = pb.File.CONTENT_FIELD_NUMBER
 
 
@@ -248,6 +248,8 @@ def _settings(job: Job, run: str) -> pb.CreateRequest:
         request.max_processes = job.max_processes
     if job.whole_image:
         request.whole_image = True
+    if job.memory_request_mib or job.cpu_time_s:
+        request.memory_request_mib, request.cpu_time_s = job.memory_request_mib, job.cpu_time_s
     if job.idle or job.allow_network:
         request.idle = job.idle
         request.allow_network.extend(job.allow_network)

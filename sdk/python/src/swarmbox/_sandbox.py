@@ -58,6 +58,8 @@ class ExecOptions(TypedDict, total=False):
     """Laid over the sandbox's environment."""
     timeout_s: float
     """By default, until the sandbox ends."""
+    cpu_time_s: float
+    """The CPU time that it and its descendants may use. By default there is no limit."""
     user: str
     """In a sandbox that has an image, whom to run as. By default, the sandbox's user."""
 

@@ -3,7 +3,10 @@
 import asyncio
 import contextlib
 import functools
+import math
 import secrets
+import time
+from collections import deque
 from collections.abc import Callable
 
 from ._errors import (
@@ -24,6 +27,14 @@ from ._transport import QUICK, SETTLE_CREATES_S, Transport
 from ._types import Job
 
 _TAG_BYTES = 8
+_MAX_FOLLOWED = 10_000  # the most that one GetBatch takes
+_LOOK_EVERY_S = 1.0
+
+
+def _has_ended(answer: pb.Answer) -> bool:
+    if answer.HasField("error"):
+        return not answer.error.retryable
+    return answer.sandbox.state in (pb.exited, pb.lost)
 
 
 class Starts:
@@ -33,6 +44,28 @@ class Starts:
         # By run and key, until a start has given that sandbox to its caller. The tag tells a
         # sandbox that these starts made from one that they only found.
         self._tags: dict[tuple[str, str], bytes] = {}
+        self._started: deque[str] = deque(maxlen=_MAX_FOLLOWED)  # and not yet seen to have ended
+        self._progress_at = -math.inf  # when one was last started, or seen to have ended
+        self._looked_at = -math.inf
+        self._looking = asyncio.Lock()
+
+    async def _progressed_since(self, since: float) -> bool:
+        """Whether this client's sandboxes are ending or starting, so that a turn will come."""
+        async with self._looking:
+            if self._progress_at <= since and time.monotonic() > self._looked_at + _LOOK_EVERY_S:
+                await self._forget_ended()
+                self._looked_at = time.monotonic()
+        return self._progress_at > since
+
+    async def _forget_ended(self) -> None:
+        ids = list(self._started)
+        if not ids:
+            return
+        reply = await self._transport.call("GetBatch", pb.GetBatchRequest(ids=ids), pb.Answers)
+        ended = {i for i, answer in zip(ids, reply.answers, strict=True) if _has_ended(answer)}
+        if ended:
+            self._started = deque((i for i in self._started if i not in ended), _MAX_FOLLOWED)
+            self._progress_at = time.monotonic()
 
     async def start(
         self, job: Job, run: str, on_image: Callable[[str], None], inherited: bytes = b""
@@ -40,7 +73,13 @@ class Starts:
         transport = self._transport
         request = Request(job, run, job.key or secrets.token_urlsafe(16), inherited)
         name = run, request.key
-        unrefused = 0
+        unrefused, waiting_since = 0, time.monotonic()
+
+        async def room_is_coming() -> bool:
+            nonlocal waiting_since
+            progressed = await self._progressed_since(waiting_since)
+            waiting_since = time.monotonic()
+            return progressed
 
         async def attempt(scheduler: Scheduler) -> pb.Sandbox:
             nonlocal unrefused
@@ -59,7 +98,9 @@ class Starts:
         with transport.starting():
             request.tag = self._tags.setdefault(name, secrets.token_bytes(_TAG_BYTES))
             try:
-                sandbox = await transport.retry(attempt, on_image, creates=True)
+                sandbox = await transport.retry(
+                    attempt, on_image, creates=True, room_is_coming=room_is_coming
+                )
                 transport.check_not_closing()
             except BaseException as error:
                 # After a failure, a caller that has a key is to send it again.
@@ -70,6 +111,8 @@ class Starts:
                     self._forget(name)
                 raise
         self._forget(name)
+        self._started.append(sandbox.id)
+        self._progress_at = time.monotonic()
         return self._attach(sandbox.id)
 
     async def start_fork(self, fork: pb.CreateRequest, key: str | None) -> AsyncSandbox:

@@ -320,7 +320,11 @@ class RunState:
         for result in page.results:
             jobs.result(result, to_disk=to_disk)
         for sandbox_id in page.lost:
-            jobs.no_result(sandbox_id, "lost")
+            job = jobs.by_id.get(sandbox_id)
+            if job and job.request.requests_less:
+                self._look_up([sandbox_id], now)  # only its status says whether it was evicted
+            else:
+                jobs.no_result(sandbox_id, "lost")
         # Its result may have come since. A job that has no ID yet is looked up later.
         self._look_up([i for i in page.result_lost if i in jobs.by_id], now)
         awaits_store = self._unreadable.on_page(page, now)
@@ -414,6 +418,8 @@ class RunState:
                 self._patience.reset()  # it has made room
             if answer.HasField("error") or sandbox.result_stored:
                 self._overdue.append(_Overdue(now, job, job.request, answer.HasField("error")))
+            elif sandbox.reason == pb.evicted:
+                self.jobs.no_result(sandbox_id, "evicted")
             elif sandbox.state == pb.lost or sandbox.result_lost:
                 self.jobs.no_result(sandbox_id, "result_lost" if sandbox.result_lost else "lost")
             else:

@@ -104,21 +104,32 @@ class Transport:
         *,
         after: SwarmboxError | None = None,
         creates: bool = False,
+        room_is_coming: Callable[[], Awaitable[bool]] | None = None,
     ) -> T:
-        """Repeat an attempt until it has an answer. `after` is the failure of an earlier one."""
+        """Repeat an attempt until it has an answer. `after` is the failure of an earlier one.
+
+        Refusals use up no patience while `room_is_coming` says so.
+        """
         await self.connect()
         patience, error = Patience(self.patience_s), after
         unknown = paid = False
         while True:
             if error and not self.can_move(error):
                 patience.failed(time.monotonic())
+                in_line = room_is_coming if isinstance(error, Refused) else None
+                if patience.exhausted and in_line and await in_line():
+                    patience.reset()
                 if patience.exhausted and unknown and isinstance(error, Refused):
                     # A refusal speaks only for its own try.
                     raise Unavailable(f"a try went unanswered, and then: {error}")
                 if patience.exhausted:
                     raise error
                 await asyncio.sleep(pause_s(error))
-                await self._take_token(refused_create=creates and isinstance(error, Refused))
+                while not await self._take_token(creates and isinstance(error, Refused)):
+                    if not (in_line and await in_line()):
+                        raise Unavailable(
+                            "too many of this client's calls are failing to retry them"
+                        )
                 paid = True
             self.check_open()
             if creates:
@@ -186,13 +197,14 @@ class Transport:
             await self.pool.close()
         await asyncio.gather(*leaving)  # to raise, if one failed
 
-    async def _take_token(self, *, refused_create: bool) -> None:
+    async def _take_token(self, refused_create: bool) -> bool:
         """Wait for a token. A call that is still in line when its patience is over gives up."""
         try:
             async with asyncio.timeout(self.patience_s + CONNECT_TIMEOUT_S):
                 await (self.budget.take_for_creates() if refused_create else self.budget.take())
         except TimeoutError:
-            raise Unavailable("too many of this client's calls are failing to retry them") from None
+            return False
+        return True
 
 
 class Block:

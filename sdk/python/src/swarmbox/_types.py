@@ -39,6 +39,8 @@ class Reason(StrEnum):
     """By itself, with any exit code."""
     TIMEOUT = "timeout"
     OUT_OF_MEMORY = "out_of_memory"
+    CPU_LIMIT = "cpu_limit"
+    """It used more than its `cpu_time_s`."""
     KILLED = "killed"
     """A client killed it."""
     FAILED_TO_START = "failed_to_start"
@@ -72,7 +74,11 @@ class Job:
     cpu_request_millis: int = 0
     """The CPU that is reserved for it. Default `cpu_millis`."""
     memory_mib: int = 0
-    """Default 512."""
+    """The most memory that it can use. Default 512."""
+    memory_request_mib: int = 0
+    """The memory that is reserved for it, above which it can be evicted. Default `memory_mib`."""
+    cpu_time_s: float = 0
+    """The CPU time that all its processes may use. By default there is no limit."""
     max_processes: int = 0
     """How many processes and threads it may have at once."""
     timeout_s: float = 0
@@ -175,7 +181,9 @@ class Result(ExecResult):
     """The image that has its last files, if the job had `snapshot_at_exit`."""
 
 
-LossCause = Literal["lost", "result_lost", "killed", "frozen", "starved", "snapshot_lost"]
+LossCause = Literal[
+    "lost", "result_lost", "killed", "frozen", "starved", "evicted", "snapshot_lost"
+]
 
 
 def spoiled_by(usage: Usage | pb.Usage, failed: bool) -> LossCause | None:
@@ -194,8 +202,8 @@ class Lost:
     labels: dict[str, str]
     cause: LossCause
     """Its worker went away before it exited, or before shipping its result; or it was killed; or
-    its host froze it; or it failed while starved of a CPU or a disk; or its image is a snapshot
-    that was lost, and then it has no `id`."""
+    its host froze it; or it failed while starved of a CPU or a disk; or it was evicted; or its
+    image is a snapshot that was lost, and then it has no `id`."""
 
 
 Outcome = Result | Lost

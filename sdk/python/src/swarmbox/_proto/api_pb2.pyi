@@ -22,6 +22,19 @@ class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     out_of_memory: _ClassVar[Reason]
     killed: _ClassVar[Reason]
     failed_to_start: _ClassVar[Reason]
+    cpu_limit: _ClassVar[Reason]
+    evicted: _ClassVar[Reason]
+
+class Supply(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    supply_unspecified: _ClassVar[Supply]
+    cpu: _ClassVar[Supply]
+    memory: _ClassVar[Supply]
+    disk: _ClassVar[Supply]
+    descriptors: _ClassVar[Supply]
+    processes: _ClassVar[Supply]
+    spool: _ClassVar[Supply]
+    tcp_memory: _ClassVar[Supply]
 unknown: State
 accepted: State
 running: State
@@ -33,10 +46,28 @@ timeout: Reason
 out_of_memory: Reason
 killed: Reason
 failed_to_start: Reason
+cpu_limit: Reason
+evicted: Reason
+supply_unspecified: Supply
+cpu: Supply
+memory: Supply
+disk: Supply
+descriptors: Supply
+processes: Supply
+spool: Supply
+tcp_memory: Supply
 
 class Empty(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
+
+class Eviction(_message.Message):
+    __slots__ = ("short_of", "usage")
+    SHORT_OF_FIELD_NUMBER: _ClassVar[int]
+    USAGE_FIELD_NUMBER: _ClassVar[int]
+    short_of: Supply
+    usage: Usage
+    def __init__(self, short_of: _Optional[_Union[Supply, str]] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ...) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("code", "message", "retryable", "retry_after_s", "cursor", "image", "object_failing", "scheduler_time_us")
@@ -93,7 +124,7 @@ class File(_message.Message):
     def __init__(self, path: _Optional[str] = ..., content: _Optional[bytes] = ..., executable: bool = ...) -> None: ...
 
 class CreateRequest(_message.Message):
-    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root", "tag", "idle", "allow_network", "image", "registry_auth", "user", "disk_mib", "snapshot_at_exit", "snapshot_keep_s", "pinned_image", "whole_image", "first_attempt", "cpu_request_millis", "disk_request_mib", "max_processes", "date")
+    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root", "tag", "idle", "allow_network", "image", "registry_auth", "user", "disk_mib", "snapshot_at_exit", "snapshot_keep_s", "pinned_image", "whole_image", "first_attempt", "cpu_request_millis", "disk_request_mib", "max_processes", "memory_request_mib", "cpu_time_s", "date")
     class EnvEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -137,6 +168,8 @@ class CreateRequest(_message.Message):
     CPU_REQUEST_MILLIS_FIELD_NUMBER: _ClassVar[int]
     DISK_REQUEST_MIB_FIELD_NUMBER: _ClassVar[int]
     MAX_PROCESSES_FIELD_NUMBER: _ClassVar[int]
+    MEMORY_REQUEST_MIB_FIELD_NUMBER: _ClassVar[int]
+    CPU_TIME_S_FIELD_NUMBER: _ClassVar[int]
     DATE_FIELD_NUMBER: _ClassVar[int]
     run: str
     key: str
@@ -167,8 +200,10 @@ class CreateRequest(_message.Message):
     cpu_request_millis: int
     disk_request_mib: int
     max_processes: int
+    memory_request_mib: int
+    cpu_time_s: float
     date: Date
-    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ..., tag: _Optional[bytes] = ..., idle: bool = ..., allow_network: _Optional[_Iterable[str]] = ..., image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., user: _Optional[str] = ..., disk_mib: _Optional[int] = ..., snapshot_at_exit: bool = ..., snapshot_keep_s: _Optional[float] = ..., pinned_image: _Optional[bytes] = ..., whole_image: bool = ..., first_attempt: bool = ..., cpu_request_millis: _Optional[int] = ..., disk_request_mib: _Optional[int] = ..., max_processes: _Optional[int] = ..., date: _Optional[_Union[Date, _Mapping]] = ...) -> None: ...
+    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ..., tag: _Optional[bytes] = ..., idle: bool = ..., allow_network: _Optional[_Iterable[str]] = ..., image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., user: _Optional[str] = ..., disk_mib: _Optional[int] = ..., snapshot_at_exit: bool = ..., snapshot_keep_s: _Optional[float] = ..., pinned_image: _Optional[bytes] = ..., whole_image: bool = ..., first_attempt: bool = ..., cpu_request_millis: _Optional[int] = ..., disk_request_mib: _Optional[int] = ..., max_processes: _Optional[int] = ..., memory_request_mib: _Optional[int] = ..., cpu_time_s: _Optional[float] = ..., date: _Optional[_Union[Date, _Mapping]] = ...) -> None: ...
 
 class RegistryAuth(_message.Message):
     __slots__ = ("username", "password")
@@ -310,7 +345,7 @@ class Snapshot(_message.Message):
     def __init__(self, image: _Optional[str] = ..., state: _Optional[_Union[Snapshot.State, str]] = ..., sandbox: _Optional[str] = ..., digest: _Optional[str] = ..., expires_us: _Optional[int] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., fork: _Optional[_Union[CreateRequest, _Mapping]] = ...) -> None: ...
 
 class Sandbox(_message.Message):
-    __slots__ = ("id", "worker", "state", "stale", "run", "exit_code", "reason", "result_stored", "result_lost", "labels")
+    __slots__ = ("id", "worker", "state", "stale", "run", "exit_code", "reason", "result_stored", "result_lost", "labels", "eviction")
     class LabelsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -328,6 +363,7 @@ class Sandbox(_message.Message):
     RESULT_STORED_FIELD_NUMBER: _ClassVar[int]
     RESULT_LOST_FIELD_NUMBER: _ClassVar[int]
     LABELS_FIELD_NUMBER: _ClassVar[int]
+    EVICTION_FIELD_NUMBER: _ClassVar[int]
     id: str
     worker: str
     state: State
@@ -338,7 +374,8 @@ class Sandbox(_message.Message):
     result_stored: bool
     result_lost: bool
     labels: _containers.ScalarMap[str, str]
-    def __init__(self, id: _Optional[str] = ..., worker: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., stale: bool = ..., run: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., result_stored: bool = ..., result_lost: bool = ..., labels: _Optional[_Mapping[str, str]] = ...) -> None: ...
+    eviction: Eviction
+    def __init__(self, id: _Optional[str] = ..., worker: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., stale: bool = ..., run: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., result_stored: bool = ..., result_lost: bool = ..., labels: _Optional[_Mapping[str, str]] = ..., eviction: _Optional[_Union[Eviction, _Mapping]] = ...) -> None: ...
 
 class CreateBatchRequest(_message.Message):
     __slots__ = ("requests", "void", "date")
@@ -484,7 +521,7 @@ class UnreadFile(_message.Message):
     def __init__(self, path: _Optional[str] = ..., error: _Optional[str] = ...) -> None: ...
 
 class ExecRequest(_message.Message):
-    __slots__ = ("id", "command", "env", "stdin", "cwd", "timeout_s", "key", "offset", "open_stdin", "terminal", "drop_unread", "call", "user")
+    __slots__ = ("id", "command", "env", "stdin", "cwd", "timeout_s", "cpu_time_s", "key", "offset", "open_stdin", "terminal", "drop_unread", "call", "user")
     class EnvEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -498,6 +535,7 @@ class ExecRequest(_message.Message):
     STDIN_FIELD_NUMBER: _ClassVar[int]
     CWD_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_S_FIELD_NUMBER: _ClassVar[int]
+    CPU_TIME_S_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     OFFSET_FIELD_NUMBER: _ClassVar[int]
     OPEN_STDIN_FIELD_NUMBER: _ClassVar[int]
@@ -511,6 +549,7 @@ class ExecRequest(_message.Message):
     stdin: bytes
     cwd: str
     timeout_s: float
+    cpu_time_s: float
     key: str
     offset: int
     open_stdin: bool
@@ -518,7 +557,7 @@ class ExecRequest(_message.Message):
     drop_unread: bool
     call: CallID
     user: str
-    def __init__(self, id: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., cwd: _Optional[str] = ..., timeout_s: _Optional[float] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., open_stdin: bool = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ..., drop_unread: bool = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., user: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., cwd: _Optional[str] = ..., timeout_s: _Optional[float] = ..., cpu_time_s: _Optional[float] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., open_stdin: bool = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ..., drop_unread: bool = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., user: _Optional[str] = ...) -> None: ...
 
 class Terminal(_message.Message):
     __slots__ = ("rows", "columns")
@@ -859,7 +898,7 @@ class GetFleetRequest(_message.Message):
 class Fleet(_message.Message):
     __slots__ = ("cells", "workers")
     class Worker(_message.Message):
-        __slots__ = ("name", "cell", "address", "capacity", "free", "roots", "witness", "runtime", "pid", "zone")
+        __slots__ = ("name", "cell", "address", "capacity", "free", "roots", "witness", "runtime", "pid", "zone", "short_of")
         NAME_FIELD_NUMBER: _ClassVar[int]
         CELL_FIELD_NUMBER: _ClassVar[int]
         ADDRESS_FIELD_NUMBER: _ClassVar[int]
@@ -870,6 +909,7 @@ class Fleet(_message.Message):
         RUNTIME_FIELD_NUMBER: _ClassVar[int]
         PID_FIELD_NUMBER: _ClassVar[int]
         ZONE_FIELD_NUMBER: _ClassVar[int]
+        SHORT_OF_FIELD_NUMBER: _ClassVar[int]
         name: str
         cell: int
         address: str
@@ -880,7 +920,8 @@ class Fleet(_message.Message):
         runtime: str
         pid: int
         zone: str
-        def __init__(self, name: _Optional[str] = ..., cell: _Optional[int] = ..., address: _Optional[str] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., roots: _Optional[_Iterable[str]] = ..., witness: bool = ..., runtime: _Optional[str] = ..., pid: _Optional[int] = ..., zone: _Optional[str] = ...) -> None: ...
+        short_of: Supply
+        def __init__(self, name: _Optional[str] = ..., cell: _Optional[int] = ..., address: _Optional[str] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., roots: _Optional[_Iterable[str]] = ..., witness: bool = ..., runtime: _Optional[str] = ..., pid: _Optional[int] = ..., zone: _Optional[str] = ..., short_of: _Optional[_Union[Supply, str]] = ...) -> None: ...
     class Cell(_message.Message):
         __slots__ = ("cell", "reachable", "ledgers", "leader", "collectors", "witnesses", "epoch", "fast_path", "workers", "capacity", "free", "counts", "backlog", "why_unreachable", "key_trouble", "zone_risk", "least_lease_s", "backlog_age_s", "draining")
         CELL_FIELD_NUMBER: _ClassVar[int]

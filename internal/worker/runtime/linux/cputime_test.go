@@ -1,0 +1,65 @@
+package linux_test
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+func TestCPUTimeIsLimitedForSandboxesAndForCommands(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	const spin = "sh -c 'while :; do :; done'"
+	h := enclose(t, linux.Config{})
+	agent := h.Begin(runtimetest.Shell(spin)) // whose time is not its commands'
+	for script, overruns := range map[string]bool{
+		spin:                                  true,
+		"(setsid " + spin + " &); sleep 1000": true,
+		"while :; do /bin/true; done":         true,
+		"sleep 0.5":                           false,
+	} {
+		spec, command := runtimetest.Shell(script), shell(script)
+		spec.CpuTimeS, command.CpuTimeS = 0.2, 0.2
+		for _, result := range []*apiv1.Result{h.Run(spec), agent.Do(command)} {
+			if overruns {
+				runtimetest.RequireEnding(t, result, apiv1.Reason_cpu_limit, runtime.KilledExitCode)
+			} else {
+				runtimetest.RequireEnding(t, result, apiv1.Reason_completed, 0)
+			}
+			require.Equal(t, overruns, result.Usage.CpuS > 0.2, script)
+			t.Log(script, result.Usage)
+		}
+	}
+	brief := runtimetest.Command("true")
+	brief.CpuTimeS = 1e-6
+	require.Equal(t, apiv1.Reason_cpu_limit, h.Run(brief).Reason, "although it ended before it could be killed")
+}
+
+func TestUsageIsWithinATwentiethOfTheKernelsCount(t *testing.T) {
+	t.Parallel()
+	const program = `
+import os, resource, time
+x = b"x" * (300 << 20)
+while time.process_time() < 1.5: pass
+print(resource.getrusage(0).ru_maxrss / 1024)
+del x
+print(time.process_time(), flush=True), os._exit(0)`
+	h := enclose(t, linux.Config{})
+	spec := runtimetest.Command("python3", "-c", program)
+	for _, result := range []*apiv1.Result{h.Run(spec), h.Begin(runtimetest.Command("sleep", "1000")).Do(&apiv1.ExecRequest{Command: spec.Command})} {
+		counts := strings.Fields(string(result.Stdout))
+		for i, reported := range []float64{result.Usage.PeakMemoryMib, result.Usage.CpuS} {
+			counted, err := strconv.ParseFloat(counts[i], 64)
+			require.NoError(t, err)
+			require.InEpsilon(t, counted, reported, 0.05)
+			t.Log(counted, reported)
+		}
+	}
+}

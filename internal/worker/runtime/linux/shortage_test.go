@@ -1,0 +1,86 @@
+package linux_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// holding is a sandbox that takes so much memory as fast as it can, and keeps it for a time.
+func holding(mib int, seconds float64, requestMiB, limitMiB uint32) *sandbox.Spec {
+	spec := runtimetest.Command("python3", "-c", fmt.Sprintf("import time; x = b'x' * (%d << 20); open('held', 'w'); time.sleep(%v)", mib, seconds))
+	spec.MemoryRequestMib, spec.MemoryMib = requestMiB, limitMiB
+	return spec
+}
+
+const awaitHeld = "until test -e held; do sleep 0.05; done"
+
+func evictionOf(s *runtimetest.Sandbox) *apiv1.Eviction {
+	return s.Process.(runtime.Evictable).Eviction()
+}
+
+func TestOnlyASandboxAboveItsRequestIsEvictedThoughOthersAreLarger(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{CapacityMiB: 1536})
+	whole, within := h.Begin(holding(500, 1000, 0, 550)), h.Begin(holding(500, 1000, 550, 1024))
+	whole.Output(awaitHeld)
+	within.Output(awaitHeld)
+
+	greedy := h.Begin(holding(900, 1000, 64, 1024))
+	require.Nil(t, greedy.Wait())
+	require.Equal(t, apiv1.Supply_memory, evictionOf(greedy).GetShortOf())
+	require.Greater(t, evictionOf(greedy).Usage.PeakMemoryMib, 64.0)
+	require.Positive(t, evictionOf(greedy).Usage.CpuS)
+	whole.Output("true")
+	within.Output("true")
+
+	overrun := h.Run(holding(200, 0, 16, 100))
+	runtimetest.RequireEnding(t, overrun, apiv1.Reason_out_of_memory, runtime.KilledExitCode)
+}
+
+func TestSandboxesWhosePeaksDoNotFitTogetherTakeTurns(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{CapacityMiB: 1536})
+	var all []*runtimetest.Sandbox
+	for range 3 {
+		all = append(all, h.Begin(holding(600, 0.2, 64, 768)))
+	}
+	for _, s := range all {
+		runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_completed, 0)
+	}
+}
+
+func TestASandboxThatFillsTheDiskIsEvictedAndOneThatRemovesItsFilesIsNot(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	r := open(t, linux.Config{Dir: smallDisk(t) + "/worker", Slots: 2})
+	require.NoError(t, r.CheckImages())
+	pinned, h := mountBusybox(t, r), runtimetest.Enclose(t, r, runtimetest.Patience*10)
+	begin := func(script string) *runtimetest.Sandbox {
+		spec := runtimetest.Shell(script)
+		spec.Image, spec.DiskMib, spec.DiskRequestMib = "busybox", 1000, 20
+		require.NoError(t, sandbox.Normalize(spec))
+		spec.PinnedImage = pinned
+		release, err := r.ReserveDisk(spec)
+		require.NoError(t, err)
+		t.Cleanup(release)
+		s, err := h.TryNormalized(spec)
+		require.NoError(t, err)
+		return s
+	}
+	tidy := begin("sleep 1000")
+	tidy.Output("dd if=/dev/zero of=/f bs=1M count=70 oflag=direct && rm /f")
+	greedy := begin("dd if=/dev/zero of=/f bs=1M count=300 oflag=direct; sleep 1000")
+	require.Nil(t, greedy.Wait())
+	require.Equal(t, apiv1.Supply_disk, evictionOf(greedy).GetShortOf())
+	tidy.Output("dd if=/dev/zero of=/f bs=1M count=10 oflag=direct")
+}
