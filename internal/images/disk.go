@@ -56,6 +56,21 @@ func NewDisk(blobs ...Blob) *Disk {
 // Bytes is the disk's size.
 func (d *Disk) Bytes() int64 { return d.bytes }
 
+// SlotsAround returns the offsets of the group of so many slots that an offset is in, if it is in a blob that has slots.
+func (d *Disk) SlotsAround(offset, count int64) (first, end, stride int64) {
+	i := d.blobAt(offset)
+	if i == len(d.blobs) || d.blobs[i].StrideBytes == 0 {
+		return 0, 0, 0
+	}
+	start, stride := d.ends[i]-d.blobs[i].Bytes, d.blobs[i].StrideBytes
+	first = offset - (offset-start)%(count*stride)
+	return first, min(first+count*stride, d.ends[i]), stride
+}
+
+func (d *Disk) blobAt(offset int64) int {
+	return sort.Search(len(d.ends), func(i int) bool { return d.ends[i] > offset })
+}
+
 // ReadAt returns io.EOF only at the disk's end.
 func (d *Disk) ReadAt(into []byte, offset int64) (done int, err error) {
 	for done < len(into) {
@@ -63,7 +78,7 @@ func (d *Disk) ReadAt(into []byte, offset int64) (done int, err error) {
 		if at >= d.bytes {
 			return done, io.EOF
 		}
-		i := sort.Search(len(d.ends), func(i int) bool { return d.ends[i] > at })
+		i := d.blobAt(at)
 		blob, left := &d.blobs[i], d.ends[i]-at
 		n, err := blob.readSome(atMost(into[done:], left), blob.Bytes-left)
 		if err != nil {

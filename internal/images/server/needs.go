@@ -70,7 +70,7 @@ func (p *process) meetNeeds(needs *os.File) {
 			if err := p.meet(need); err != nil {
 				answer.Error = strings.ToValidUTF8(err.Error(), "?")
 			}
-			if !need.WereRead {
+			if need.Id != 0 {
 				send(p.lifeline, answer)
 			}
 		}()
@@ -83,6 +83,10 @@ func (p *process) meet(need *nodev1.ChunksNeeded) error {
 		return errors.New("the image is no longer mounted")
 	}
 	file := found.(*File)
+	if len(need.LikelyBlocks) > 0 {
+		file.readAhead(need.LikelyBlocks)
+		return nil
+	}
 	if need.WereRead {
 		file.source.NoteReads(int(need.Layer), need.Chunks)
 		return nil

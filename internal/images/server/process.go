@@ -20,6 +20,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/timing"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 const (
@@ -55,7 +56,12 @@ func serve() error {
 	if err := exitWithWorker(); err != nil {
 		return err
 	}
-	d := &directory{worker: &asker{to: os.NewFile(4, "needs")}, composing: make(chan struct{}, maxCPUs)}
+	d := &directory{worker: &asker{to: os.NewFile(4, "needs")}, composing: make(chan struct{}, maxCPUs), hints: make(chan *nodev1.ChunksNeeded, maxGroupsWatched)}
+	go func() {
+		for hint := range d.hints {
+			send(d.worker.to, hint)
+		}
+	}()
 	_, err := fs.Mount("/dev/fd/3", d, &fs.Options{MountOptions: fuse.MountOptions{
 		MaxBackground: maxReads, MaxWrite: maxReadBytes, ExtraCapabilities: fuse.CAP_ASYNC_DIO, DisableSplice: true,
 	}})
@@ -106,8 +112,9 @@ func dieIfStopped() error {
 type directory struct {
 	fs.Inode
 	worker    *asker
-	composing chan struct{} // holds a token for each tree in memory
-	indexes   sync.Map      // of weak.Pointer[images.Index], by sum, so that images share those of their layers
+	hints     chan *nodev1.ChunksNeeded // for the worker
+	composing chan struct{}             // holds a token for each tree in memory
+	indexes   sync.Map                  // of weak.Pointer[images.Index], by sum, so that images share those of their layers
 }
 
 func (d *directory) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
@@ -133,6 +140,7 @@ type file struct {
 	indexes   []*images.Index
 	disk      *images.Disk
 	startup   startup
+	walks     walks
 	reported  sync.Once
 }
 
@@ -151,6 +159,7 @@ func (f *file) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Err
 }
 
 func (f *file) Read(_ context.Context, _ fs.FileHandle, into []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+	f.noteWalk(offset)
 	n, err := f.disk.ReadAt(into, offset)
 	if err != nil && err != io.EOF {
 		return nil, f.fail(err)

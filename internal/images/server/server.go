@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -72,6 +73,7 @@ type Mount struct {
 type File struct {
 	*os.File
 	Waits
+	device  atomic.Pointer[string]
 	source  *Source
 	process *process
 }

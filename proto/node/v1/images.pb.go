@@ -1365,7 +1365,9 @@ type ChunksNeeded struct {
 	// It only says that those chunks were read soon after the mount, and gets no answer.
 	WereRead bool `protobuf:"varint,5,opt,name=were_read,json=wereRead,proto3" json:"were_read,omitempty"`
 	// In an answer, why they cannot be had.
-	Error         string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	// If set, it only names blocks of the disk that the kernel is likely to want next, by their offsets, and gets no answer.
+	LikelyBlocks  []int64 `protobuf:"varint,7,rep,packed,name=likely_blocks,json=likelyBlocks,proto3" json:"likely_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1440,6 +1442,13 @@ func (x *ChunksNeeded) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *ChunksNeeded) GetLikelyBlocks() []int64 {
+	if x != nil {
+		return x.LikelyBlocks
+	}
+	return nil
 }
 
 var File_node_v1_images_proto protoreflect.FileDescriptor
@@ -1543,14 +1552,15 @@ const file_node_v1_images_proto_rawDesc = "" +
 	"\x06used_s\x18\x02 \x01(\x03R\x05usedS\x12\x17\n" +
 	"\auntil_s\x18\x03 \x01(\x03R\x06untilS\x12\x12\n" +
 	"\x04held\x18\x04 \x03(\fR\x04held\x12\x12\n" +
-	"\x04name\x18\x05 \x01(\tR\x04name\"\x93\x01\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\"\xb8\x01\n" +
 	"\fChunksNeeded\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\tR\x04disk\x12\x14\n" +
 	"\x05layer\x18\x03 \x01(\rR\x05layer\x12\x16\n" +
 	"\x06chunks\x18\x04 \x03(\rR\x06chunks\x12\x1b\n" +
 	"\twere_read\x18\x05 \x01(\bR\bwereRead\x12\x14\n" +
-	"\x05error\x18\x06 \x01(\tR\x05errorB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
+	"\x05error\x18\x06 \x01(\tR\x05error\x12#\n" +
+	"\rlikely_blocks\x18\a \x03(\x03R\flikelyBlocksB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
 
 var (
 	file_node_v1_images_proto_rawDescOnce sync.Once

@@ -107,6 +107,7 @@ func (r *linuxRuntime) MountImage(source *server.Source) (*server.Mount, error) 
 		return nil, err
 	}
 	volume.fetches = &file.Waits
+	file.IsOn(volume.device)
 	mounted := &mountedImage{volume, file}
 	c.images.Store(sum, mounted)
 	return &server.Mount{Root: volume.root, Failure: file.Failure, Unmount: func() {
