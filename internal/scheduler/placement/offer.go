@@ -107,9 +107,6 @@ func (o *Offer) Answered(now time.Time, resp *nodev1.PlaceResponse) {
 	if resp == nil {
 		return
 	}
-	if o.Specs[0].Image != "" && slices.ContainsFunc(resp.Placements, refusedForRoom) {
-		v.widenArc(now, o)
-	}
 	var taken sandbox.Resources
 	for i, placed := range resp.Placements {
 		if i < len(o.Specs) && placed.GetFresh() {
@@ -123,6 +120,13 @@ func (o *Offer) Answered(now time.Time, resp *nodev1.PlaceResponse) {
 	l.free, l.repliedAt = sandbox.ResourcesOf(resp.Free), now
 	if resp.Behind != nodev1.PlaceResponse_DECISIONS && l.free.Slots > 0 {
 		l.free = l.free.Plus(l.reserved) // the worker has taken that off, and room takes it off again
+	}
+	o.worker.lateAt = time.Time{}
+	if resp.Behind == nodev1.PlaceResponse_STARTS {
+		o.worker.lateAt = now
+	}
+	if o.Specs[0].Image != "" && slices.ContainsFunc(resp.Placements, refusedForRoom) && !o.cell.isHeldUpByHost(now, o.worker, sandbox.Shape(o.Specs[0])) {
+		v.widenArc(now, o)
 	}
 	if resp.Behind >= nodev1.PlaceResponse_STARTS {
 		o.distrust(now, resp.Behind == nodev1.PlaceResponse_STARTS)

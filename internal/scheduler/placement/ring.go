@@ -71,6 +71,13 @@ func (c *cell) meanRoom() sandbox.Resources {
 	return c.mean
 }
 
+// isHeldUpByHost is true of a worker whose starts are behind although it is not much busier than most. The others of its host are
+// as late, and fetching an image would make them later.
+func (c *cell) isHeldUpByHost(now time.Time, w *worker, shape sandbox.Resources) bool {
+	inView := w.index < len(c.workers) && c.workers[w.index] == w
+	return now.Sub(w.lateAt) < distrustFor && inView && c.room(w).Fits(shape) && 4*c.published(w).Holds(shape) >= max(3*c.meanRoom().Holds(shape), 1)
+}
+
 type surplus struct {
 	workers float64
 	at      time.Time
@@ -112,8 +119,8 @@ func (s *Search) Fetching(o *Offer) {
 	o.fetching, s.fetchers[image] = true, fetchers{append(found.workers, o.worker), min(found.nearest, o.distance)}
 }
 
-// offerOnArc returns nil if no worker of the first spec's arc seems to have room.
-func (s *Search) offerOnArc(now time.Time, specs []*sandbox.Spec, lastResort bool) *Offer {
+// offerOnArc returns nil if no worker of the first spec's arc seems to have room. It also says whether a host is holding one up.
+func (s *Search) offerOnArc(now time.Time, specs []*sandbox.Spec, lastResort bool) (_ *Offer, heldUp bool) {
 	v, spec, shape := s.view, specs[0], sandbox.Shape(specs[0])
 	if v.ring == nil {
 		v.buildRing()
@@ -131,8 +138,13 @@ func (s *Search) offerOnArc(now time.Time, specs []*sandbox.Spec, lastResort boo
 	if narrowed {
 		limit = min(limit, max(fetching.nearest, minArc))
 	}
+	distance := func(w *worker) int { return (w.ringIndex - start + len(v.ring)) % len(v.ring) }
+	var lateHosts []*host
+	// own is how long the arc would be if no host were late. It goes further only to reach other hosts.
+	own := len(v.ring)
+	isBarred := func(w *worker) bool { return distance(w) >= own && slices.Contains(lateHosts, w.host) }
 	weigh := func(c *cell, w *worker) float64 {
-		if slices.Contains(fetching.workers, w) {
+		if slices.Contains(fetching.workers, w) || isBarred(w) {
 			return 0
 		}
 		return s.weigh(now, c, w, spec, lastResort)
@@ -142,17 +154,24 @@ func (s *Search) offerOnArc(now time.Time, specs []*sandbox.Spec, lastResort boo
 	var drawn ringPlace
 	var total float64
 	surplus, length := v.surpluses[spec.Image].now(now), 0
-	for wanted := minArc + int(surplus); length < limit && wanted > 0; {
+	for wanted, forHosts := minArc+int(surplus), 0; length < limit && wanted > 0; {
 		stretch := min(1+length/shortArc, limit-length)
 		place := v.ring[(start+length+v.random.IntN(stretch))%len(v.ring)]
 		w, c := place.worker, place.cell
 		weight := weigh(c, w) * float64(stretch)
-		if weight > 0 && 2*c.room(w).Holds(shape) >= c.meanRoom().Holds(shape) {
+		switch {
+		case weight > 0 && 2*c.room(w).Holds(shape) >= c.meanRoom().Holds(shape):
 			wanted -= stretch
-		} else if w.suits(spec) { // so the arc of an image that fills its workers doubles each time
+		case !w.suits(spec) || isBarred(w):
+		case c.isHeldUpByHost(now, w, shape):
+			wanted, forHosts, lateHosts = wanted+stretch, forHosts+2*stretch, append(lateHosts, w.host)
+		default: // so the arc of an image that fills its workers doubles each time
 			wanted += stretch
 		}
 		length, total = length+stretch, total+weight
+		if wanted <= forHosts {
+			own = min(own, length)
+		}
 		if v.random.Float64()*total < weight {
 			drawn = place
 		}
@@ -165,11 +184,10 @@ func (s *Search) offerOnArc(now time.Time, specs []*sandbox.Spec, lastResort boo
 		}
 	}
 	if drawn.worker == nil {
-		return nil
+		return nil, len(lateHosts) > 0
 	}
 
 	// A long arc has workers that this scheduler is connected to, in the keys' home cell. They save dials.
-	distance := func(w *worker) int { return (w.ringIndex - start + len(v.ring)) % len(v.ring) }
 	w, c, home := drawn.worker, drawn.cell, v.cells[s.home]
 	if length > shortArc && (w.link == nil || c != home) {
 		near := v.draw(home.pool, func(w *worker) float64 {
@@ -185,17 +203,19 @@ func (s *Search) offerOnArc(now time.Time, specs []*sandbox.Spec, lastResort boo
 	c.connect(w)
 	offer := c.take(w, specs, c.room(w), v.sure(c.room(w), shape))
 	offer.LastResort, offer.distance, offer.surplus = lastResort, distance(w), surplus
-	return offer
+	return offer, false
 }
 
 // nextOnArc is next, for a spec that has an image.
 func (s *Search) nextOnArc(now time.Time, specs []*sandbox.Spec) *Offer {
+	var offer *Offer
+	var heldUp bool
 	for _, lastResort := range [...]bool{false, true} {
-		if offer := s.offerOnArc(now, specs, lastResort); offer != nil {
+		if offer, heldUp = s.offerOnArc(now, specs, lastResort); offer != nil {
 			return offer
 		}
 	}
-	if _, narrowed := s.fetchers[specs[0].Image]; narrowed {
+	if _, narrowed := s.fetchers[specs[0].Image]; narrowed || heldUp {
 		return nil
 	}
 	return s.view.cells[s.home].probe(now, s, specs)

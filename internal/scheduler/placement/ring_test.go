@@ -119,6 +119,29 @@ func TestSchedulersDoNotHerdOnAHotImagesFirstWorkers(t *testing.T) {
 	require.Less(t, float64(m.offers)/creates, 1.2)
 }
 
+func TestALateHostSendsAnImageToOtherHostsButNotToMoreOfItsOwnWorkers(t *testing.T) {
+	for hosts, want := range map[int]int{1: minArc, 40: 8} {
+		v := NewView(1, rand.New(rand.NewPCG(0, 0)), func(uint32, uint64, string, string) Conn { return noConn{} })
+		digest := digestOf(slices.Repeat([]uint32{70}, 40)...)
+		for i, info := range digest.Joined {
+			info.Host, info.Features = fmt.Sprint(i%hosts), new(uint64(sandbox.Images))
+		}
+		v.Update(now, 0, digest, true)
+		search, asked := v.Search(0), 0
+		for ; asked < 8; asked++ {
+			offer := search.next(now, []*sandbox.Spec{{CpuMillis: 1000, MemoryMib: 512, Image: "any"}})
+			if offer == nil {
+				break
+			}
+			offer.Answered(now, &nodev1.PlaceResponse{
+				Placements: []*nodev1.Placement{{Refusal: "its starts are late"}}, Behind: nodev1.PlaceResponse_STARTS, Free: offer.expected.Proto(),
+			})
+			search.Avoid(offer)
+		}
+		require.Equal(t, want, asked)
+	}
+}
+
 func TestAnOfferHasOneImage(t *testing.T) {
 	var specs []*sandbox.Spec
 	for _, image := range []string{"", "", "a", "a", "b", ""} {

@@ -64,6 +64,7 @@ type worker struct {
 	incarnation, pid uint32
 
 	ringIndex int
+	lateAt    time.Time         // of its last reply, if that said that its starts are behind
 	index     int               // in its cell's digest
 	link      *link             // nil unless it is in the pool
 	kept      sandbox.Resources // room that is left for a sandbox of this shape, or larger
