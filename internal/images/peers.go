@@ -65,6 +65,9 @@ func (f *Failures) Note(address string, while time.Duration) {
 	f.until[address] = now.Add(while)
 }
 
+// Has reports whether an address counts as failing.
+func (f *Failures) Has(address string) bool { return f.Compare(address, "") > 0 }
+
 // Compare puts those that are not failing first, and then those that will be for the shortest time.
 func (f *Failures) Compare(a, b string) int {
 	f.mu.Lock()

@@ -10,12 +10,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/client"
@@ -147,6 +149,27 @@ func TestTheFenceKillsASandboxWhoseReadHangs(t *testing.T) {
 	defer syscall.Kill(worker, syscall.SIGCONT)
 	time.Sleep(timing.FenceWithin)
 	require.False(t, isReading())
+}
+
+func TestImagesInUseMayBeLargerThanTheCache(t *testing.T) {
+	config := workers(1, 4)
+	config.Flags = map[cluster.Role][]string{cluster.Worker: {"--image-cache-mib=20"}}
+	l := start(t, config)
+	var readers []func()
+	for i := range 4 {
+		large, sum := randomLayer("large", 12)
+		s := l.open(t, &apiv1.CreateRequest{Image: l.push(t, fmt.Sprint("crowded:", i), v1.Config{}, busybox(t), large), MemoryMib: 16})
+		readers = append(readers, func() {
+			output, _ := s.try("", "for i in 1 2 3; do sha256sum < /large; done")
+			assert.Equal(t, strings.Repeat(sum, 3), output)
+		})
+	}
+	var group sync.WaitGroup
+	for _, read := range readers {
+		group.Go(read)
+	}
+	group.Wait()
+	require.LessOrEqual(t, l.cachedMiB(t), 20)
 }
 
 func TestKnowingALayersDigestDoesNotGetIt(t *testing.T) {

@@ -112,6 +112,7 @@ func (c *Cache) Use(spec *sandbox.Spec, image *nodev1.Image) (release func(), er
 	case e == nil:
 		return nil, sandbox.ImageOnItsWay(&apiv1.Image{Name: spec.Image, Digest: image.Digest, Step: "waiting for a worker that is fetching others"}, time.Second)
 	case e.busy == nil && c.prepare(e, spec):
+		e.hasRun = true
 		return c.hold(e, spec.WholeImage), nil
 	case e.failure != nil:
 		return nil, fmt.Errorf("fetching it has failed: %v", e.failure)
@@ -171,10 +172,11 @@ func (e *entry) beginFetching() {
 
 // hold keeps a ready image mounted, and with pin keeps all that its layers' files have. It is called with mu held, and release without.
 func (c *Cache) hold(e *entry, pin bool) (release func()) {
+	layers := e.layers
 	count := func(change int) {
 		e.users, e.usedAt = e.users+change, time.Now()
-		for i := 0; pin && i < len(e.layers); i++ {
-			e.layers[i].pins += change
+		for i := 0; pin && i < len(layers); i++ {
+			layers[i].pins += change
 		}
 	}
 	count(+1)

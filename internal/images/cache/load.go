@@ -28,6 +28,7 @@ type mount struct {
 	// Guarded by the cache's mu.
 	needs               map[need]bool // true once fetched
 	fetchingNeeds       int
+	hasRun              bool // a sandbox
 	heldAt, fillTriedAt time.Time
 }
 

@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// How long a call may take before the next source is tried. A collector's read is also allowed the time of its bytes on a slow link.
-	findTimeout, workerTimeout, collectorTimeout = time.Second, 2 * time.Second, 5 * time.Second
-	slowLinkBytesPerS                            = 64 << 10
+	// How long a call may take before the next source is tried. A read from a last resort also gets the time of its bytes on a slow link.
+	findTimeout, readTimeout, collectorTimeout = time.Second, 2 * time.Second, 5 * time.Second
+	slowLinkBytesPerS                          = 32 << 10
 	// A source that has failed is tried last for so long, and one that lacked a part of a layer is for that layer.
 	avoidFailedFor, avoidLackingFor = 30 * time.Second, 2 * time.Second
 	// A worker reads through ownCollectors of the cluster's, which bounds its connections. A layer has trackers of them.
@@ -183,6 +183,7 @@ func (l *layer) read(ctx context.Context, calls [][]*nodev1.ByteRange, isRight f
 				storeIsWrong = storeIsWrong || !s.isWorker
 				l.lacking.Note(s.Address, avoidLackingFor)
 			default:
+				busy = busy || !l.cache.failures.Has(s.Address) && pause == firstPause // it has yet to be given the longer time
 				l.cache.failures.Note(s.Address, avoidFailedFor)
 			}
 			failure = err
@@ -217,12 +218,12 @@ func (l *layer) call(ctx context.Context, s source, req *nodev1.ReadLayerRequest
 	if err != nil {
 		return nil, err
 	}
-	read, timeout := l.cache.Collector(s.Peer).ReadLayer, collectorTimeout+time.Duration(bytes)*time.Second/slowLinkBytesPerS
+	read, timeout := l.cache.Collector(s.Peer).ReadLayer, readTimeout
 	if s.isWorker {
 		read = l.cache.Worker(s.Peer).ReadLayer
 	}
-	if s.isWorker && !l.mayBeOnlyHere() {
-		timeout = workerTimeout
+	if l.cache.failures.Has(s.Address) && (!s.isWorker || l.mayBeOnlyHere()) {
+		timeout = collectorTimeout + time.Duration(bytes)*time.Second/slowLinkBytesPerS
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

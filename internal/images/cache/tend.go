@@ -89,7 +89,7 @@ func (c *Cache) nextToFill() *mount {
 	var next *entry
 	for _, e := range c.entries {
 		inUse := e.users > 0 || time.Since(e.usedAt) < inUseFor
-		if e.mount != nil && inUse && time.Since(e.fillTriedAt) > fillAgainAfter && !e.isWhole() && (next == nil || e.users > next.users) {
+		if e.mount != nil && e.hasRun && inUse && time.Since(e.fillTriedAt) > fillAgainAfter && !e.isWhole() && (next == nil || e.users > next.users) {
 			next = e
 		}
 	}

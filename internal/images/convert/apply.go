@@ -22,6 +22,9 @@ import (
 // maxEntryBytes has room for two paths and the attributes.
 const maxEntryBytes = 16 << 10
 
+// stepsPerEntry is about what decoding one costs.
+const stepsPerEntry = 4
+
 // Compose lays all of an image's layers over an empty tree. open returns the entries of one, and its blob but for the size.
 func (t *Tree) Compose(manifest *nodev1.ImageManifest, open func(layer int) (entries []byte, files images.Blob, err error)) error {
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(entriesWindowBytes)) // the options are valid
@@ -75,6 +78,9 @@ func (t *Tree) apply(entries *bufio.Reader, files images.Blob) error {
 			break
 		} else if err != nil {
 			return err
+		}
+		if t.steps += stepsPerEntry; t.steps > maxSteps {
+			return errors.New("the image's layers make too many changes, or follow too many links")
 		}
 		if e.Kind != nodev1.ImageEntry_DETACH && !detached { // only now, since one may lie within another
 			detached = true

@@ -303,6 +303,12 @@ func TestLimits(t *testing.T) {
 	}
 }
 
+func TestLayersThatAreMadeToBeSlowAreRefused(t *testing.T) {
+	slow := Layer(append([]Entry{Symlink("l", strings.Repeat("./", 2000))}, slices.Repeat([]Entry{File(strings.Repeat("l/", 39)+".wh.x", 0, "")}, 1000)...)...)
+	_, err := convert(t, 1<<20, slow)
+	require.ErrorContains(t, err, "too many links")
+}
+
 func TestATreeTakesNoMoreMemoryThanItCounts(t *testing.T) {
 	liveBytes := func() int {
 		var stats runtime.MemStats

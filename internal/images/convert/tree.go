@@ -28,6 +28,8 @@ const (
 	maxTreeBytes, bytesPerEntry, bytesPerDirectory = 512 << 20, 256, 512
 	// largeTreeBytes is where a tree calls its BeforeGrowingLarge.
 	largeTreeBytes = maxTreeBytes / 8
+	// maxSteps bounds the time that laying the layers over each other takes, to some seconds. A step is a look at one name.
+	maxSteps = 64 << 20
 	// maxID is the last user or group that a sandbox has.
 	maxID = sandbox.MaxID
 )
@@ -44,6 +46,7 @@ type Budget struct {
 type Tree struct {
 	Budget
 	root      *inode
+	steps     int
 	layer     int           // the number of the one being applied
 	blobs     []images.Blob // each layer's files
 	fileBytes int64         // of all those
@@ -120,6 +123,7 @@ func (t *Tree) link(dir *inode, name string, n *inode) error {
 func (t *Tree) directory(at string, create bool) (*inode, error) {
 	dir, followed := t.root, 0
 	for rest := at; rest != ""; {
+		t.steps++
 		var name string
 		name, rest, _ = strings.Cut(rest, "/")
 		next := dir.entries[name].inode
@@ -158,6 +162,7 @@ func (t *Tree) directory(at string, create bool) (*inode, error) {
 
 // removeLower removes a name, except for what the present layer has put there.
 func (t *Tree) removeLower(dir *inode, name string) {
+	t.steps++
 	found := dir.entries[name]
 	if found.layer != t.layer {
 		delete(dir.entries, name)

@@ -177,6 +177,8 @@ func (n *name) due(since time.Time) bool {
 		return true
 	case n.err != nil && time.Now().After(n.restUntil):
 		return time.Since(n.checkEnded) >= checkAfterErrorEvery
+	case n.err == nil && n.source.Fixed() && n.latest.GetFile() != nil:
+		return time.Since(n.checkBegan) >= fixedGoodFor
 	}
 	return time.Since(n.checkBegan) >= checkEvery
 }

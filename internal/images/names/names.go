@@ -23,7 +23,7 @@ const (
 	// once it is twice as old. An image that is not ready is asked about more often.
 	renewAfter, renewUnreadyAfter = 5 * time.Second, 250 * time.Millisecond
 	// renewFixedAfter is for a digest with no credentials, whose answer changes only with the collectors.
-	renewFixedAfter = time.Minute
+	renewFixedAfter = 15 * time.Minute
 	// goodInOutage is how long an image is used again after no collector could say whether its name has moved.
 	goodInOutage = 3 * renewAfter
 	// askTimeout is for one collector, which answers within half a second if it is well. One that may be converting
@@ -209,7 +209,7 @@ func (c *Cache) look(image string, auth *apiv1.RegistryAuth) (*name, <-chan stru
 		life = min(renewAfter, max(n.goodUntil.Sub(n.answeredAt)/2, renewUnreadyAfter))
 	}
 	isFixed := n.isGood() && auth == nil && strings.Contains(full, "@")
-	if isFixed {
+	if isFixed && (age < life || slices.Contains(c.fleet.Collectors(n.image.Cell), n.image.Collectors[0])) {
 		life = renewFixedAfter
 	}
 	if n.asking == nil && age >= life {

@@ -3,6 +3,7 @@ package names
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -114,6 +115,41 @@ func TestSpellingsOfANameAreOneName(t *testing.T) {
 		}
 		require.Equal(t, 1, s.calls)
 	})
+}
+
+func TestEachOfManyDigestsIsAskedAboutOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const names = 20_000
+		s := &script{answer: ready("any", 1)}
+		s.answer.GoodForMs = uint32(time.Hour.Milliseconds())
+		c := s.cache()
+		for range 2 {
+			for i := range names {
+				require.Equal(t, "any", pinned(c, fmt.Sprintf("task@sha256:%064d", i)))
+			}
+			time.Sleep(10 * time.Minute)
+		}
+		require.Equal(t, names, s.calls)
+	})
+}
+
+func BenchmarkPin(b *testing.B) {
+	for _, names := range []int{100, 100_000} {
+		s := &script{answer: ready("any", 1)}
+		c, n := s.cache(), 0
+		pin := func() {
+			n++
+			pinned(c, fmt.Sprintf("task@sha256:%064d", n*7919%names))
+		}
+		for range names {
+			pin()
+		}
+		b.Run(fmt.Sprint(names), func(b *testing.B) {
+			for b.Loop() {
+				pin()
+			}
+		})
+	}
 }
 
 func TestAStalledCollectorKeepsTheImageThatItMayBeConverting(t *testing.T) {
