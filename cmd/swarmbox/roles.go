@@ -115,7 +115,7 @@ func hostname() string {
 
 const advertiseHelp = "HOST:PORT that other nodes dial (default: --listen, or this host's name)"
 
-const permitNetworkHelp = "what creates may ask to reach, as HOST:PORT, *.DOMAIN:PORT or ADDRESS/BITS:PORT (repeatable)"
+const permitNetworkHelp = "what sandboxes may ask to reach (repeatable): " + sandbox.NetworkRuleForms
 
 func schedulerCommand() *cobra.Command {
 	var n node

@@ -133,7 +133,7 @@ and some of its output is missing. Ctrl-C kills the sandbox.`,
 	flags.BoolVar(&r.request.WholeImage, "whole-image", false, "start only once the worker has all of the image")
 	flags.Uint32Var(&r.request.DiskMib, "disk-mib", 0, "the quota for what is written to the image (default 4096)")
 	flags.Uint32Var(&r.request.DiskRequestMib, "disk-request-mib", 0, "the disk that is reserved for it (default: --disk-mib)")
-	flags.StringSliceVar(&r.request.AllowNetwork, "allow-network", nil, "let it connect to HOST:PORT, if the operator permits (repeatable)")
+	flags.StringSliceVar(&r.request.AllowNetwork, "allow-network", nil, "let it connect to public, HOST:PORT, *.DOMAIN:PORT or ADDRESS/BITS:FIRST-LAST, if the operator permits (repeatable)")
 	flags.BoolVar(&r.request.SnapshotAtExit, "snapshot", false, "make an image of its files when it ends, and print that name on standard error")
 	flags.StringVar(&r.request.Root, "root", "", "a root filesystem that workers were given (default: the host's /usr)")
 	flags.BoolVar(&r.request.WritableRoot, "writable-root", false, "put a private writable layer on the root")

@@ -35,6 +35,7 @@ var callers = map[string][]credentials.Role{
 	nodev1.Worker_ResizeTerminal_FullMethodName: {scheduler},
 	nodev1.Worker_AbandonCall_FullMethodName:    {scheduler},
 	nodev1.Worker_Inspect_FullMethodName:        {scheduler},
+	nodev1.Worker_SetNetwork_FullMethodName:     {scheduler},
 	nodev1.Worker_SetTimeout_FullMethodName:     {scheduler},
 	nodev1.Worker_ReadFile_FullMethodName:       {scheduler},
 	nodev1.Worker_WriteFile_FullMethodName:      {scheduler},

@@ -2,7 +2,7 @@ package sandbox
 
 import (
 	"fmt"
-	"net"
+	"math"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -12,14 +12,25 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// MaxDestinations bounds a request's allow_network.
-const MaxDestinations = 16
+const (
+	// MaxNetworkRules bounds a request's allow_network.
+	MaxNetworkRules = 128
+	// MaxRefused bounds the refused destinations that a sandbox's result names.
+	MaxRefused = 16
+	// Public is the host of a rule for the whole internet.
+	Public = "public"
+	// publicOnly ends a rule whose names may resolve only to public addresses.
+	publicOnly = "@" + Public
+)
 
-// A Destination is somewhere that a sandbox may connect to. It has a name or an address.
-type Destination struct {
-	Name    string // in lower case
-	Address netip.Addr
-	Port    uint16
+// A NetworkRule is one entry of allow_network or --permit-network. It has one kind of host.
+type NetworkRule struct {
+	// Name is in lower case. One that begins with a dot stands for every name that ends with it.
+	Name      string
+	Addresses netip.Prefix
+	// Public alone stands for every public address and every name. With a Name, it narrows what that may resolve to.
+	Public              bool
+	FirstPort, LastPort uint16
 }
 
 // The last label of a name begins with a letter, or a resolver might read the name as an address.
@@ -27,19 +38,85 @@ var hostName = regexp.MustCompile(`^([a-z0-9_][a-z0-9_-]{0,62}\.){0,15}[a-z][a-z
 
 const maxHostNameBytes = 253
 
-// ParseDestination reads HOST:PORT.
-func ParseDestination(text string) (Destination, error) {
-	host, portText, _ := net.SplitHostPort(strings.ToLower(text))
-	port, err := strconv.ParseUint(portText, 10, 16)
-	address, _ := netip.ParseAddr(host)
-	switch {
-	case err != nil || port == 0:
-	case address.Is4():
-		return Destination{Address: address, Port: uint16(port)}, nil
-	case len(host) <= maxHostNameBytes && hostName.MatchString(host):
-		return Destination{Name: host, Port: uint16(port)}, nil
+// IsHostName is for a name in lower case, with no dot at its end.
+func IsHostName(name string) bool { return len(name) <= maxHostNameBytes && hostName.MatchString(name) }
+
+// NetworkRuleForms says what ParseNetworkRule reads.
+const NetworkRuleForms = "public, or HOST:PORT, where HOST is a name, *.DOMAIN, an IPv4 address, ADDRESS/BITS or public, and PORT may be FIRST-LAST"
+
+// ParseNetworkRule reads a rule.
+func ParseNetworkRule(text string) (r NetworkRule, _ error) {
+	rest, narrowed := strings.CutSuffix(strings.ToLower(text), publicOnly)
+	if rest == Public {
+		rest = fmt.Sprint(Public, ":1-", math.MaxUint16)
 	}
-	return Destination{}, BadRequest("allow_network %.64q must be HOST:PORT, where HOST is a name or an IPv4 address", text)
+	host, ports, _ := strings.Cut(rest, ":")
+	first, last, isRange := strings.Cut(ports, "-")
+	if !isRange {
+		last = first
+	}
+	r.FirstPort, r.LastPort = parsePort(first), parsePort(last)
+	switch {
+	case host == Public:
+		r.Public = true
+	case IsHostName(strings.TrimPrefix(host, "*.")):
+		r.Name, r.Public = strings.TrimPrefix(host, "*"), narrowed
+	case !narrowed && strings.Contains(host, "/"):
+		r.Addresses, _ = netip.ParsePrefix(host)
+	case !narrowed:
+		r.Addresses, _ = netip.ParsePrefix(host + "/32")
+	}
+	r.Addresses = r.Addresses.Masked()
+	if r.FirstPort == 0 || r.LastPort < r.FirstPort || !r.Public && r.Name == "" && !r.Addresses.Addr().Is4() {
+		return NetworkRule{}, BadRequest("the destination %.64q must be %s", text, NetworkRuleForms)
+	}
+	return r, nil
+}
+
+// parsePort returns 0 for what is no port.
+func parsePort(text string) uint16 {
+	port, err := strconv.ParseUint(text, 10, 16)
+	if err != nil {
+		return 0
+	}
+	return uint16(port)
+}
+
+func (r NetworkRule) String() string {
+	host, ports := r.Name, fmt.Sprint(r.FirstPort)
+	if r.LastPort != r.FirstPort {
+		ports += fmt.Sprint("-", r.LastPort)
+	}
+	if r.Public && r.Name != "" {
+		ports += publicOnly
+	}
+	switch {
+	case r.IsInternet():
+		host = Public
+	case r.Name == "":
+		host = strings.TrimSuffix(r.Addresses.String(), "/32")
+	case r.IsWildcard():
+		host = "*" + r.Name
+	}
+	return host + ":" + ports
+}
+
+// IsInternet reports whether its host is public.
+func (r NetworkRule) IsInternet() bool { return r.Public && r.Name == "" }
+
+// IsWildcard reports whether its host is *.DOMAIN.
+func (r NetworkRule) IsWildcard() bool { return strings.HasPrefix(r.Name, ".") }
+
+// Names reports whether a name, or all of another rule's wildcard, matches the rule's Name.
+func (r NetworkRule) Names(name string) bool {
+	return name != "" && r.Name == name || r.IsWildcard() && strings.HasSuffix(name, r.Name)
+}
+
+// A Destination is where a sandbox has tried to connect. It has a name or an address.
+type Destination struct {
+	Name    string
+	Address netip.Addr
+	Port    uint16
 }
 
 func (d Destination) String() string {
@@ -49,94 +126,116 @@ func (d Destination) String() string {
 	return netip.AddrPortFrom(d.Address, d.Port).String()
 }
 
-// IsLoopback reports whether it plainly names the worker's own machine.
-func (d Destination) IsLoopback() bool { return d.Name == "localhost" || d.Address.IsLoopback() }
-
-// metadataServices are those of clouds that do not use a link-local address.
-var metadataServices = []netip.Addr{
-	netip.MustParseAddr("100.100.100.200"), netip.MustParseAddr("168.63.129.16"), netip.MustParseAddr("192.0.0.192"),
-	netip.MustParseAddr("fd00:ec2::254"), netip.MustParseAddr("fd20:ce::254"), netip.MustParseAddr("fd00:c1::a9fe:a9fe"),
+func (r NetworkRule) matches(d Destination) bool {
+	return r.FirstPort <= d.Port && d.Port <= r.LastPort && (r.IsInternet() || r.Names(d.Name) || r.Addresses.Contains(d.Address))
 }
 
-// MayReach reports whether a connection for d may go to an address, whatever the operator permits.
-// Whoever owns a name decides what it resolves to.
-func (d Destination) MayReach(address netip.Addr) bool {
-	address = address.Unmap()
-	if address.IsLoopback() {
-		return d.IsLoopback()
+// reaches reports whether a connection that the rule matches may go to an address. Whoever owns a name decides what it resolves to.
+func (r NetworkRule) reaches(address netip.Addr) bool {
+	switch address = address.Unmap(); {
+	case r.Public:
+		return IsPublic(address)
+	case address.IsLoopback():
+		return r.Name == "localhost" || r.Addresses.Addr().IsLoopback()
 	}
-	return address.IsGlobalUnicast() && !slices.Contains(metadataServices, address)
+	return isRoutable(address)
 }
 
-// A NetworkPolicy is what an operator permits creates to ask for. It is a flag, whose zero value permits nothing.
-type NetworkPolicy []networkRule
+// A NetworkPolicy is what a sandbox may reach, or what an operator permits sandboxes to ask for. Its zero value has nothing.
+type NetworkPolicy []NetworkRule
 
-// A networkRule has a name, the end of one, or a range of addresses.
-type networkRule struct {
-	text         string
-	name, suffix string
-	addresses    netip.Prefix
-	port         uint16
+// ParseNetworkPolicy reads a request's allow_network.
+func ParseNetworkPolicy(rules []string) (p NetworkPolicy, _ error) {
+	if len(rules) > MaxNetworkRules {
+		return nil, BadRequest("allow_network may have %d destinations", MaxNetworkRules)
+	}
+	err := p.add(rules)
+	return p, err
 }
 
-// Set adds rules, with commas between. Each is HOST:PORT, *.DOMAIN:PORT or ADDRESS/BITS:PORT.
-func (p *NetworkPolicy) Set(list string) error {
-	for text := range strings.SplitSeq(list, ",") {
-		host, port, _ := strings.Cut(text, ":")
-		domain, isWild := strings.CutPrefix(host, "*.")
-		addresses, rangeErr := netip.ParsePrefix(host)
-		if rangeErr == nil {
-			domain = addresses.Addr().String()
-		}
-		d, err := ParseDestination(domain + ":" + port)
-		if err != nil || isWild && d.Name == "" {
-			return fmt.Errorf("%q must be HOST:PORT, *.DOMAIN:PORT or ADDRESS/BITS:PORT", text)
-		}
-		rule := networkRule{text: text, port: d.Port, addresses: addresses}
-		switch {
-		case isWild:
-			rule.suffix = "." + d.Name
-		case d.Name != "":
-			rule.name = d.Name
-		case rangeErr != nil:
-			rule.addresses = netip.PrefixFrom(d.Address, d.Address.BitLen())
+func (p *NetworkPolicy) add(rules []string) error {
+	for _, text := range rules {
+		rule, err := ParseNetworkRule(text)
+		if err != nil {
+			return err
 		}
 		*p = append(*p, rule)
 	}
 	return nil
 }
 
-func (p NetworkPolicy) String() string {
-	var texts []string
-	for _, rule := range p {
-		texts = append(texts, rule.text)
-	}
-	return strings.Join(texts, ",")
+// Matches reports whether a destination is allowed, if it turns out to have a fit address.
+func (p NetworkPolicy) Matches(d Destination) bool {
+	return slices.ContainsFunc(p, func(r NetworkRule) bool { return r.matches(d) })
 }
+
+// Allows reports whether a connection for a destination may go to an address.
+func (p NetworkPolicy) Allows(d Destination, address netip.Addr) bool {
+	return slices.ContainsFunc(p, func(r NetworkRule) bool { return r.matches(d) && r.reaches(address) })
+}
+
+// WithoutPublic has the rules that do not rest on an address being public.
+func (p NetworkPolicy) WithoutPublic() NetworkPolicy {
+	return slices.DeleteFunc(slices.Clone(p), func(r NetworkRule) bool { return r.Public })
+}
+
+// Texts is the inverse of ParseNetworkPolicy.
+func (p NetworkPolicy) Texts() (texts []string) {
+	for _, rule := range p {
+		texts = append(texts, rule.String())
+	}
+	return texts
+}
+
+// Set adds rules, with commas between, as a flag does.
+func (p *NetworkPolicy) Set(list string) error { return p.add(strings.Split(list, ",")) }
+
+func (p NetworkPolicy) String() string { return strings.Join(p.Texts(), ",") }
 
 // Type names the flag's value.
 func (NetworkPolicy) Type() string { return "destinations" }
 
-func (r networkRule) permits(d Destination) bool {
-	if d.Name == "" {
-		return r.port == d.Port && r.addresses.Contains(d.Address) && d.MayReach(d.Address)
+// Permit is for an operator's policy. It fails unless one rule covers each of a request's.
+// A name that only public covers is narrowed in place, so that its worker lets it resolve to nothing private.
+func (p NetworkPolicy) Permit(rules []string) error {
+	asked, err := ParseNetworkPolicy(rules)
+	if err != nil {
+		return err
 	}
-	return r.port == d.Port && (r.name == d.Name || r.suffix != "" && strings.HasSuffix(d.Name, r.suffix))
-}
-
-// Check returns why a request's destinations cannot be allowed, or nil.
-func (p NetworkPolicy) Check(destinations []string) error {
-	if len(destinations) > MaxDestinations {
-		return BadRequest("allow_network may have %d destinations", MaxDestinations)
-	}
-	for _, text := range destinations {
-		d, err := ParseDestination(text)
-		if err != nil {
-			return err
+	for i, rule := range asked {
+		covered := func(r NetworkRule) bool { return r.covers(rule) }
+		if slices.ContainsFunc(p, covered) {
+			continue
 		}
-		if !slices.ContainsFunc(p, func(r networkRule) bool { return r.permits(d) }) {
-			return apiv1.Errorf(apiv1.Error_forbidden, "sandboxes may not reach %s: see the schedulers' --permit-network", d)
+		rule.Public = true
+		if rule.Name == "" || rule.Name == "localhost" || !slices.ContainsFunc(p, covered) {
+			return apiv1.Errorf(apiv1.Error_forbidden, "sandboxes may not reach %s: see the schedulers' --permit-network", rules[i])
 		}
+		rules[i] = rule.String()
 	}
 	return nil
+}
+
+func (r NetworkRule) covers(asked NetworkRule) bool {
+	switch first := asked.Addresses.Addr(); {
+	case asked.FirstPort < r.FirstPort || asked.LastPort > r.LastPort:
+		return false
+	case asked.Public:
+		return r.IsInternet() || r.Names(asked.Name)
+	case asked.Name != "":
+		return !r.Public && r.Names(asked.Name)
+	case r.IsInternet():
+		return !slices.ContainsFunc(NotPublic, asked.Addresses.Overlaps)
+	default:
+		return r.Addresses.Contains(first) && r.Addresses.Bits() <= asked.Addresses.Bits() && (!asked.Addresses.IsSingleIP() || asked.reaches(first))
+	}
+}
+
+// NextNetwork returns what a request makes of a sandbox's network.
+func NextNetwork(now *apiv1.Network, req *apiv1.SetNetworkRequest) (*apiv1.Network, NetworkPolicy, error) {
+	if req.IfVersion != nil && *req.IfVersion != now.GetVersion() {
+		return nil, nil, Conflict("another call has changed the network: its version is %d, and not %d", now.GetVersion(), *req.IfVersion)
+	}
+	policy, err := ParseNetworkPolicy(req.AllowNetwork)
+	return &apiv1.Network{AllowNetwork: req.AllowNetwork, Version: now.GetVersion() + 1}, policy, err
 }

@@ -78,7 +78,7 @@ func (s *Scheduler) createAll(ctx context.Context, req *apiv1.CreateBatchRequest
 		c := &create{Create: dispatch.Create{Spec: spec, FirstAttempt: spec.FirstAttempt || spec.Key == ""}, index: uint32(i)}
 		date := spec.Date
 		spec.FirstAttempt, spec.Date = false, nil // they are not part of what is asked for
-		if err := cmp.Or(checkDate(date, now), sandbox.Normalize(spec), s.cfg.PermitNetwork.Check(spec.AllowNetwork)); err != nil {
+		if err := cmp.Or(checkDate(date, now), sandbox.Normalize(spec), s.cfg.PermitNetwork.Permit(spec.AllowNetwork)); err != nil {
 			c.Error = apiv1.ErrorOf(err)
 			ended <- c
 			continue

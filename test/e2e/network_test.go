@@ -55,11 +55,10 @@ func TestASandboxReachesOnlyTheDestinationsThatItNames(t *testing.T) {
 	a.fails(403, "POST", "/v1/sandboxes", object{"idle": true, "allow_network": []string{"169.254.169.254:80"}})
 	a.fails(400, "POST", "/v1/sandboxes", object{"idle": true, "allow_network": []string{"localhost"}})
 
-	// Names and addresses of other machines are the sandbox's own inside. Nothing connects to these.
+	// A name stands for an address of the sandbox's own. Nothing connects to it.
 	r := a.run(object{"allow_network": []string{"Model.example:" + model, "192.0.2.1:80"}, "command": []string{"python3", "-c", `
 import socket
 print(socket.getaddrinfo("model.example", 80, type=socket.SOCK_STREAM, flags=socket.AI_ADDRCONFIG)[0][4][0], socket.gethostbyname("localhost"))
-socket.socket().bind(("192.0.2.1", 8001))
 socket.gethostbyname("other.example")`}})
 	require.Equal(t, "127.53.0.1 127.0.0.1\n", string(r.Stdout))
 	require.Contains(t, string(r.Stderr), "Name or service not known")

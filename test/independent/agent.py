@@ -4,7 +4,7 @@ It needs a Python that has the SDK. Like the other clients it only records, and 
 """
 import asyncio, contextlib, os, re, sys
 from load import Client
-from record import EXEC_CODE, JOB_SCRIPT, digest, job_input, now
+from record import EXEC_CODE, GREETER_PORT, HUB, JOB_SCRIPT, digest, job_input, now
 
 for variable in [name for name in os.environ if name.lower().endswith("_proxy")]:
     del os.environ[variable]
@@ -13,8 +13,10 @@ import swarmbox
 
 PATIENCE_S, HANG_S = 20, 50  # how long the SDK retries, and how long we wait for one of its calls
 HELD_S = 0.7
-HOLD = re.compile(rb"HOLD-\w+-\d+;")
+HOLD = re.compile(rb"HOLD-\w+-\d+[;.]")
 COMMAND_SCRIPT = f'sleep 1; seq -f "$1 %.0f" $2; exit {EXEC_CODE}'
+# It leaves behind a process that holds a lock for as long as its connection lasts.
+PROBE_SCRIPT = f"$0 || flock -w 20 held true || echo held; exec 3<>/dev/tcp/{HUB}/{GREETER_PORT} && read -u 3 && echo reached && {{ flock -s 4; cat <&3 & }} 4>held &>/dev/null"
 UNPACK_SCRIPT = "/opt/tar -xzf /tree.tar.gz && cat /version"
 
 
@@ -96,7 +98,7 @@ class Agent(Client):
         async with self.client_on_bad_link() if bad_link else contextlib.nullcontext(self.sdk) as client:
             _, box = await self.attempt("start", client.start(swarmbox.Job([], idle=True, cpu_millis=500, memory_mib=256, timeout_s=900), run="agents"))
             if box:
-                for act in self.random.sample([self.run_command] * 3 + [self.feed_command, self.edit_file], 5):
+                for act in self.random.sample([self.run_command] * 3 + [self.feed_command, self.edit_file], 5) + [self.change_network]:
                     await act(box, bad_link)
                 await self.attempt("kill", box.kill(), box)
 
@@ -142,6 +144,20 @@ class Agent(Client):
                 answer, content = await self.attempt("read_file", box.read_file(key), box)
                 steps.append(["read", versions.index(content) if content in versions else None, answer])
         self.log("file", id=box.id, key=key, at=now(), steps=steps)
+
+    async def change_network(self, box, bad_link):
+        """Opens and closes the way to a server, and probes it after each change. On a bad link one opening is held back."""
+        key, steps = self.new_key(), []
+        for n, allowed in enumerate([True, False, True, False]):
+            held = bad_link and n == 2
+            rules = [f"{HUB}:{GREETER_PORT}"] * allowed + [f"HOLD-{key}-{n}.test:1"] * held
+            answer, _ = await self.attempt("set_network", box.set_network(rules), box, cancel_after=held and self.random.choice([0.01, None]))
+            if answer == "ok" and not held:
+                await asyncio.sleep(HELD_S + 0.3 if bad_link and n == 3 else 0)
+                _, done = await self.attempt("probe", box.exec(["bash", "-c", PROBE_SCRIPT, str(allowed).lower()]), box)
+                if done and done.reason == "completed":
+                    steps.append([allowed, done.stdout.decode().split()])
+        self.log("network", id=box.id, key=key, at=now(), steps=steps)
 
     def sdk_job(self, key, seconds):
         return swarmbox.Job(["sh", "-c", JOB_SCRIPT, "check-job", key, str(seconds)], key=key, stdin=job_input(key, "stdin"), files={"in": job_input(key, "file")},
@@ -203,7 +219,13 @@ class Agent(Client):
         if pulled and by_digest not in self.pulled:
             self.pulled.append(by_digest)
 
+    async def greet(self, reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            writer.write(b"\n")
+            await reader.read()
+
     async def main(self):
+        self.greeter = await asyncio.start_server(self.greet, HUB, GREETER_PORT, reuse_port=True)
         self.sdk, self.pulled = swarmbox.AsyncClient([f"{ip}:7000" for ip in self.control["schedulers"].values()], patience_s=PATIENCE_S), []
         if self.control["images"]:
             work = [(0.3, self.use_image), (6, lambda: self.use_image(unpack=True)), (2, self.pull)]

@@ -138,6 +138,9 @@ func (c Console) Details(d *apiv1.Details) {
 	}
 	fmt.Fprintf(c.Out, "started %s, ends by %s; %d CPU millis, %d MiB\n",
 		time.UnixMicro(d.StartedUs).Format(time.DateTime), time.UnixMicro(d.DeadlineUs).Format(time.DateTime), d.CpuMillis, d.MemoryMib)
+	if n := d.Network; n.GetVersion() > 0 || len(n.GetAllowNetwork()) > 0 {
+		c.Network(n)
+	}
 	table(c, d.Commands, "KEY PID COMMAND", func(command *apiv1.Details_Command) []any {
 		return []any{command.Key, command.Pid, strings.Join(command.Command, " ")}
 	})

@@ -29,6 +29,9 @@ func (c Console) Result(result *apiv1.Result) error {
 	for _, file := range result.UnreadFiles {
 		c.Note("the output file %q could not be read: %s", file.Path, file.Error)
 	}
+	for _, destination := range result.RefusedDestinations {
+		c.Note("it was refused %s, which --allow-network does not cover", destination)
+	}
 	c.Reason(result.Reason)
 	c.Unscorable(result)
 	if result.ExitCode == 0 && (result.Truncated || len(result.UnreadFiles) > 0) {

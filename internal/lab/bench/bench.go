@@ -182,6 +182,9 @@ func (r *run) clusterConfig(registry string) cluster.Config {
 	if config.Runtime == "simulated" {
 		config.Flags[cluster.Worker] = append(r.Workload.Fleet.SimulatedWorkerFlags(), config.Flags[cluster.Worker]...)
 	}
+	if r.Workload.NetworkChangers > 0 {
+		config.PermitNetwork = []string{"localhost:1024-65535"}
+	}
 	if r.Workload.Images != nil {
 		// Its sandboxes write next to nothing, so the size of this machine's disk must not decide how many may run.
 		config.Flags[cluster.Worker] = append([]string{cluster.UnboundedScratch}, config.Flags[cluster.Worker]...)

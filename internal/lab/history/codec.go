@@ -35,6 +35,7 @@ const (
 	kindExec
 	kindSnapshot
 	kindMemory
+	kindNetwork
 )
 
 var blanks = [...]func() Record{
@@ -54,6 +55,7 @@ var blanks = [...]func() Record{
 	kindWatch:    func() Record { return new(Watch) },
 	kindGap:      func() Record { return new(Gap) },
 	kindStall:    func() Record { return new(Stall) },
+	kindNetwork:  func() Record { return new(Network) },
 	kindExec:     func() Record { return new(Exec) },
 	kindSnapshot: func() Record { return new(Snapshot) },
 	kindVisit:    func() Record { return new(Visit) },

@@ -29,6 +29,7 @@ type process struct {
 	ends     time.Time
 	reason   apiv1.Reason
 	files    map[string]*apiv1.File // by absolute path; made when first needed
+	network  *apiv1.Network         // nil until it is set
 	commands uint32                 // how many it has had
 	over     chan struct{}          // closed at the end; made when first needed
 }

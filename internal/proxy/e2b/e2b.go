@@ -54,6 +54,7 @@ func Routes(config Config) map[string]http.Handler {
 		"GET /sandboxes/{id}":             rest(s.get),
 		"DELETE /sandboxes/{id}":          rest(s.kill),
 		"POST /sandboxes/{id}/timeout":    rest(s.setTimeout),
+		"PUT /sandboxes/{id}/network":     rest(s.updateNetwork),
 		"POST /sandboxes/{id}/connect":    rest(s.connect),
 		"POST /v2/sandboxes/{id}/connect": rest(s.connect),
 

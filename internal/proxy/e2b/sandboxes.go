@@ -9,7 +9,6 @@ import (
 	"maps"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
@@ -34,14 +33,12 @@ const (
 )
 
 type createRequest struct {
-	TemplateID string
-	Timeout    float64
-	Metadata   map[string]string
-	EnvVars    map[string]string
-	Network    struct {
-		AllowOut           []string
-		Rules, EgressProxy map[string]json.RawMessage
-	}
+	TemplateID    string
+	Timeout       float64
+	Metadata      map[string]string
+	EnvVars       map[string]string
+	Network       network
+	AllowInternet *bool `json:"allow_internet_access"`
 
 	// These are not served.
 	AutoPause    bool
@@ -50,8 +47,8 @@ type createRequest struct {
 }
 
 func (c *createRequest) spec(key, baseImage string) (*apiv1.CreateRequest, error) {
-	if c.AutoPause || len(c.MCP)+len(c.IAM)+len(c.VolumeMounts)+len(c.Network.Rules)+len(c.Network.EgressProxy) > 0 {
-		return nil, sandbox.BadRequest("pausing, MCP, IAM, volumes, network rules and egress proxies are not served by Swarmbox: see its docs/e2b.md")
+	if c.AutoPause || len(c.MCP)+len(c.IAM)+len(c.VolumeMounts) > 0 {
+		return nil, sandbox.BadRequest("pausing, MCP, IAM and volumes are not served by Swarmbox: see its docs/e2b.md")
 	}
 	template := cmp.Or(c.TemplateID, baseTemplate)
 	spec := &apiv1.CreateRequest{
@@ -70,13 +67,6 @@ func (c *createRequest) spec(key, baseImage string) (*apiv1.CreateRequest, error
 			return nil, sandbox.BadRequest("the metadata %s must be a whole number", name)
 		}
 		*field = uint32(n)
-	}
-	for _, host := range c.Network.AllowOut {
-		if strings.Contains(host, ":") {
-			spec.AllowNetwork = append(spec.AllowNetwork, host)
-		} else {
-			spec.AllowNetwork = append(spec.AllowNetwork, host+":443")
-		}
 	}
 	return spec, nil
 }
@@ -119,7 +109,13 @@ func (s server) create(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	started, err := s.launch(r.Context(), spec)
+	var started *info
+	request.Network.AllowInternet = request.AllowInternet
+	err = request.Network.apply(func(rules []string) (err error) {
+		spec.AllowNetwork = rules
+		started, err = s.launch(r.Context(), spec)
+		return err
+	})
 	if err == nil {
 		writeJSON(w, http.StatusCreated, started)
 	}

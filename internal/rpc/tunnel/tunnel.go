@@ -29,7 +29,10 @@ type End interface {
 }
 
 // Join copies both ways until both have ended or either fails, and then closes both.
-func Join(a, b End) {
+func Join(a, b End) { JoinWith(a, b, copyToEnd) }
+
+// JoinWith is Join with another way to carry one direction to its end.
+func JoinWith[E End](a, b E, carry func(to, from E) (readErr, writeErr error)) {
 	closeBoth := sync.OnceFunc(func() {
 		a.Close()
 		b.Close()
@@ -37,8 +40,8 @@ func Join(a, b End) {
 	defer closeBoth()
 	type outcome struct{ readErr, writeErr error }
 	ended := make(chan outcome, 2)
-	pass := func(to, from End) {
-		readErr, writeErr := copyToEnd(to, from)
+	pass := func(to, from E) {
+		readErr, writeErr := carry(to, from)
 		ended <- outcome{readErr, writeErr}
 	}
 	go pass(a, b)

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
+	"github.com/swarmbox/swarmbox/internal/rpc/port"
 	"github.com/swarmbox/swarmbox/internal/timing"
 )
 
@@ -76,6 +77,7 @@ func newLink(config *Config, conn net.Conn, caller bool, callee Identity, deadAf
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
 	_ = conn.SetDeadline(time.Time{})
+	port.NoteNode(conn.RemoteAddr())
 	l.socket.greeted, l.evict = true, func() { l.close(errBusy) }
 	if secure, ok := l.stream.(*tls.Conn); ok {
 		l.other = new(secure.ConnectionState())

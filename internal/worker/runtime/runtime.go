@@ -105,6 +105,9 @@ type Process interface {
 	Lifetime() (startedUs, deadlineUs int64)
 	// SetTimeout moves the deadline to so long from now.
 	SetTimeout(timeout time.Duration) error
+	// Network is what it may reach. SetNetwork replaces that, and resets the connections that are no longer allowed.
+	Network() *apiv1.Network
+	SetNetwork(context.Context, *apiv1.SetNetworkRequest) error
 	// Exec starts a command inside the sandbox, which is killed if ctx ends. An error means that nothing
 	// was started. Otherwise the caller must call Follow. The request's key and offset are not looked at.
 	Exec(ctx context.Context, req *apiv1.ExecRequest) (Command, error)

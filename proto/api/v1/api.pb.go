@@ -650,8 +650,9 @@ type CreateRequest struct {
 	// An idle sandbox has no command of its own, and is there for Exec. Only its timeout or a Kill ends
 	// it, whatever is killed inside.
 	Idle bool `protobuf:"varint,21,opt,name=idle,proto3" json:"idle,omitempty"`
-	// Up to 16 TCP destinations that the sandbox may connect to, each HOST:PORT, where HOST is a name or
-	// an IPv4 address. One that the operator does not permit gives forbidden. Default: no network.
+	// Up to 128 TCP destinations that the sandbox may connect to. Each is public, or HOST:PORT, where HOST
+	// is a name, *.DOMAIN, an IPv4 address, ADDRESS/BITS or public, and PORT may be FIRST-LAST. One that
+	// the operator does not permit gives forbidden. Default: no network. See docs/network.md.
 	AllowNetwork []string `protobuf:"bytes,22,rep,name=allow_network,json=allowNetwork,proto3" json:"allow_network,omitempty"`
 	// An OCI image to run in, as [HOST[:PORT]/]NAME[:TAG|@DIGEST]. Its environment, working directory and
 	// user apply, and with no command so do its entrypoint and command. See docs/images.md.
@@ -2311,10 +2312,13 @@ type Result struct {
 	// The digest of the image that it ran in, if any.
 	ImageDigest string `protobuf:"bytes,30,opt,name=image_digest,json=imageDigest,proto3" json:"image_digest,omitempty"`
 	// The image that has its last files, if it had snapshot_at_exit and its program was started.
-	Snapshot      *string `protobuf:"bytes,580,opt,name=snapshot,proto3,oneof" json:"snapshot,omitempty"`
-	Usage         *Usage  `protobuf:"bytes,14,opt,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Snapshot *string `protobuf:"bytes,580,opt,name=snapshot,proto3,oneof" json:"snapshot,omitempty"`
+	Usage    *Usage  `protobuf:"bytes,14,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Up to 16 destinations that allow_network kept it from, each HOST:PORT, or a name that it could not
+	// look up. A sandbox that never had a network has none.
+	RefusedDestinations []string `protobuf:"bytes,620,rep,name=refused_destinations,json=refusedDestinations,proto3" json:"refused_destinations,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -2469,6 +2473,13 @@ func (x *Result) GetSnapshot() string {
 func (x *Result) GetUsage() *Usage {
 	if x != nil {
 		return x.Usage
+	}
+	return nil
+}
+
+func (x *Result) GetRefusedDestinations() []string {
+	if x != nil {
+		return x.RefusedDestinations
 	}
 	return nil
 }
@@ -3374,6 +3385,140 @@ func (x *ResizeTerminalRequest) GetCall() *CallID {
 	return nil
 }
 
+type SetNetworkRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As in a create. Empty means no network.
+	AllowNetwork []string `protobuf:"bytes,2,rep,name=allow_network,json=allowNetwork,proto3" json:"allow_network,omitempty"`
+	Call         *CallID  `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
+	// The call gets conflict unless the network has this version. Default: the one that it has when the
+	// scheduler takes the call.
+	IfVersion     *uint32 `protobuf:"varint,4,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetNetworkRequest) Reset() {
+	*x = SetNetworkRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetNetworkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetNetworkRequest) ProtoMessage() {}
+
+func (x *SetNetworkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetNetworkRequest.ProtoReflect.Descriptor instead.
+func (*SetNetworkRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *SetNetworkRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SetNetworkRequest) GetAllowNetwork() []string {
+	if x != nil {
+		return x.AllowNetwork
+	}
+	return nil
+}
+
+func (x *SetNetworkRequest) GetCall() *CallID {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
+func (x *SetNetworkRequest) GetIfVersion() uint32 {
+	if x != nil && x.IfVersion != nil {
+		return *x.IfVersion
+	}
+	return 0
+}
+
+// A Network is what a live sandbox may reach.
+type Network struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AllowNetwork []string               `protobuf:"bytes,1,rep,name=allow_network,json=allowNetwork,proto3" json:"allow_network,omitempty"`
+	// How many times it has been set since the create.
+	Version uint32 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// As in a result, so far.
+	RefusedDestinations []string `protobuf:"bytes,3,rep,name=refused_destinations,json=refusedDestinations,proto3" json:"refused_destinations,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Network) Reset() {
+	*x = Network{}
+	mi := &file_api_v1_api_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Network) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Network) ProtoMessage() {}
+
+func (x *Network) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Network.ProtoReflect.Descriptor instead.
+func (*Network) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Network) GetAllowNetwork() []string {
+	if x != nil {
+		return x.AllowNetwork
+	}
+	return nil
+}
+
+func (x *Network) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Network) GetRefusedDestinations() []string {
+	if x != nil {
+		return x.RefusedDestinations
+	}
+	return nil
+}
+
 type SetTimeoutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -3386,7 +3531,7 @@ type SetTimeoutRequest struct {
 
 func (x *SetTimeoutRequest) Reset() {
 	*x = SetTimeoutRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3543,7 @@ func (x *SetTimeoutRequest) String() string {
 func (*SetTimeoutRequest) ProtoMessage() {}
 
 func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3556,7 @@ func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*SetTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetTimeoutRequest) GetId() string {
@@ -3447,6 +3592,7 @@ type Details struct {
 	Commands []*Details_Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
 	// Its image's. A create that has a command, or is idle, does not run it.
 	Entrypoint []string `protobuf:"bytes,6,rep,name=entrypoint,proto3" json:"entrypoint,omitempty"`
+	Network    *Network `protobuf:"bytes,620,opt,name=network,proto3" json:"network,omitempty"`
 	// Of the request that made the sandbox.
 	Tag           []byte `protobuf:"bytes,120,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3455,7 +3601,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3613,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3626,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Details) GetStartedUs() int64 {
@@ -3525,6 +3671,13 @@ func (x *Details) GetEntrypoint() []string {
 	return nil
 }
 
+func (x *Details) GetNetwork() *Network {
+	if x != nil {
+		return x.Network
+	}
+	return nil
+}
+
 func (x *Details) GetTag() []byte {
 	if x != nil {
 		return x.Tag
@@ -3541,7 +3694,7 @@ type ExecBatchRequest struct {
 
 func (x *ExecBatchRequest) Reset() {
 	*x = ExecBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3706,7 @@ func (x *ExecBatchRequest) String() string {
 func (*ExecBatchRequest) ProtoMessage() {}
 
 func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3719,7 @@ func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchRequest.ProtoReflect.Descriptor instead.
 func (*ExecBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ExecBatchRequest) GetRequests() []*ExecRequest {
@@ -3585,7 +3738,7 @@ type ExecBatchEvents struct {
 
 func (x *ExecBatchEvents) Reset() {
 	*x = ExecBatchEvents{}
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3597,7 +3750,7 @@ func (x *ExecBatchEvents) String() string {
 func (*ExecBatchEvents) ProtoMessage() {}
 
 func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3610,7 +3763,7 @@ func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExecBatchEvents) GetEvents() []*ExecBatchEvents_Item {
@@ -3632,7 +3785,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3797,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +3810,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReadFileRequest) GetId() string {
@@ -3694,7 +3847,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3706,7 +3859,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3719,7 +3872,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WriteFileRequest) GetId() string {
@@ -3763,7 +3916,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +3928,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +3941,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Counts) GetRunning() uint64 {
@@ -3834,7 +3987,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3999,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +4012,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListRunsRequest) GetRun() string {
@@ -3903,7 +4056,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4068,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4081,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Run) GetName() string {
@@ -3970,7 +4123,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3982,7 +4135,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3995,7 +4148,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListRunsResponse) GetIncomplete() bool {
@@ -4051,7 +4204,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4063,7 +4216,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4076,7 +4229,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListRequest) GetRun() string {
@@ -4136,7 +4289,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[49]
+	mi := &file_api_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4148,7 +4301,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[49]
+	mi := &file_api_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4161,7 +4314,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListResponse) GetSandboxes() []*Sandbox {
@@ -4204,7 +4357,7 @@ type KillRunRequest struct {
 
 func (x *KillRunRequest) Reset() {
 	*x = KillRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[50]
+	mi := &file_api_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4216,7 +4369,7 @@ func (x *KillRunRequest) String() string {
 func (*KillRunRequest) ProtoMessage() {}
 
 func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[50]
+	mi := &file_api_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4229,7 +4382,7 @@ func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunRequest.ProtoReflect.Descriptor instead.
 func (*KillRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *KillRunRequest) GetRun() string {
@@ -4268,7 +4421,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[51]
+	mi := &file_api_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4280,7 +4433,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[51]
+	mi := &file_api_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4293,7 +4446,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReadFeedRequest) GetRun() string {
@@ -4366,7 +4519,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4378,7 +4531,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4391,7 +4544,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReadFeedResponse) GetResults() []*Result {
@@ -4447,7 +4600,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4459,7 +4612,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4472,7 +4625,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Resources) GetSlots() int64 {
@@ -4506,7 +4659,7 @@ type GetFleetRequest struct {
 
 func (x *GetFleetRequest) Reset() {
 	*x = GetFleetRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4518,7 +4671,7 @@ func (x *GetFleetRequest) String() string {
 func (*GetFleetRequest) ProtoMessage() {}
 
 func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4531,7 +4684,7 @@ func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetFleetRequest) GetCellsOnly() bool {
@@ -4551,7 +4704,7 @@ type Fleet struct {
 
 func (x *Fleet) Reset() {
 	*x = Fleet{}
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4563,7 +4716,7 @@ func (x *Fleet) String() string {
 func (*Fleet) ProtoMessage() {}
 
 func (x *Fleet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4576,7 +4729,7 @@ func (x *Fleet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet.ProtoReflect.Descriptor instead.
 func (*Fleet) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Fleet) GetCells() []*Fleet_Cell {
@@ -4602,7 +4755,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4614,7 +4767,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4627,7 +4780,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DrainRequest) GetWorker() string {
@@ -4646,7 +4799,7 @@ type AcceptKeyLossRequest struct {
 
 func (x *AcceptKeyLossRequest) Reset() {
 	*x = AcceptKeyLossRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4658,7 +4811,7 @@ func (x *AcceptKeyLossRequest) String() string {
 func (*AcceptKeyLossRequest) ProtoMessage() {}
 
 func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4671,7 +4824,7 @@ func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptKeyLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptKeyLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AcceptKeyLossRequest) GetCell() uint32 {
@@ -4694,7 +4847,7 @@ type ExecEvent_Exit struct {
 
 func (x *ExecEvent_Exit) Reset() {
 	*x = ExecEvent_Exit{}
-	mi := &file_api_v1_api_proto_msgTypes[64]
+	mi := &file_api_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4706,7 +4859,7 @@ func (x *ExecEvent_Exit) String() string {
 func (*ExecEvent_Exit) ProtoMessage() {}
 
 func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[64]
+	mi := &file_api_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4762,7 +4915,7 @@ type ExecEvent_Attached struct {
 
 func (x *ExecEvent_Attached) Reset() {
 	*x = ExecEvent_Attached{}
-	mi := &file_api_v1_api_proto_msgTypes[65]
+	mi := &file_api_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4774,7 +4927,7 @@ func (x *ExecEvent_Attached) String() string {
 func (*ExecEvent_Attached) ProtoMessage() {}
 
 func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[65]
+	mi := &file_api_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4821,7 +4974,7 @@ type Details_Command struct {
 
 func (x *Details_Command) Reset() {
 	*x = Details_Command{}
-	mi := &file_api_v1_api_proto_msgTypes[66]
+	mi := &file_api_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4833,7 +4986,7 @@ func (x *Details_Command) String() string {
 func (*Details_Command) ProtoMessage() {}
 
 func (x *Details_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[66]
+	mi := &file_api_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4846,7 +4999,7 @@ func (x *Details_Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details_Command.ProtoReflect.Descriptor instead.
 func (*Details_Command) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{39, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *Details_Command) GetKey() string {
@@ -4903,7 +5056,7 @@ type ExecBatchEvents_Item struct {
 
 func (x *ExecBatchEvents_Item) Reset() {
 	*x = ExecBatchEvents_Item{}
-	mi := &file_api_v1_api_proto_msgTypes[67]
+	mi := &file_api_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4915,7 +5068,7 @@ func (x *ExecBatchEvents_Item) String() string {
 func (*ExecBatchEvents_Item) ProtoMessage() {}
 
 func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[67]
+	mi := &file_api_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4928,7 +5081,7 @@ func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents_Item.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents_Item) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{41, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *ExecBatchEvents_Item) GetIndex() uint32 {
@@ -4974,7 +5127,7 @@ type Fleet_Worker struct {
 
 func (x *Fleet_Worker) Reset() {
 	*x = Fleet_Worker{}
-	mi := &file_api_v1_api_proto_msgTypes[68]
+	mi := &file_api_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4986,7 +5139,7 @@ func (x *Fleet_Worker) String() string {
 func (*Fleet_Worker) ProtoMessage() {}
 
 func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[68]
+	mi := &file_api_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4999,7 +5152,7 @@ func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Worker.ProtoReflect.Descriptor instead.
 func (*Fleet_Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{55, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{57, 0}
 }
 
 func (x *Fleet_Worker) GetName() string {
@@ -5116,7 +5269,7 @@ type Fleet_Cell struct {
 
 func (x *Fleet_Cell) Reset() {
 	*x = Fleet_Cell{}
-	mi := &file_api_v1_api_proto_msgTypes[69]
+	mi := &file_api_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5128,7 +5281,7 @@ func (x *Fleet_Cell) String() string {
 func (*Fleet_Cell) ProtoMessage() {}
 
 func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[69]
+	mi := &file_api_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5141,7 +5294,7 @@ func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Cell.ProtoReflect.Descriptor instead.
 func (*Fleet_Cell) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{55, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{57, 1}
 }
 
 func (x *Fleet_Cell) GetCell() uint32 {
@@ -5482,7 +5635,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"ask_worker\x18\x03 \x01(\bR\taskWorker\"4\n" +
 	"\vWaitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\x96\x05\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xca\x05\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12+\n" +
@@ -5504,7 +5657,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x03tag\x18\x14 \x01(\fR\x03tag\x12!\n" +
 	"\fimage_digest\x18\x1e \x01(\tR\vimageDigest\x12 \n" +
 	"\bsnapshot\x18\xc4\x04 \x01(\tH\x00R\bsnapshot\x88\x01\x01\x12(\n" +
-	"\x05usage\x18\x0e \x01(\v2\x12.swarmbox.v1.UsageR\x05usage\x1a9\n" +
+	"\x05usage\x18\x0e \x01(\v2\x12.swarmbox.v1.UsageR\x05usage\x122\n" +
+	"\x14refused_destinations\x18\xec\x04 \x03(\tR\x13refusedDestinations\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\v\n" +
@@ -5589,11 +5743,22 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x121\n" +
 	"\bterminal\x18\x03 \x01(\v2\x15.swarmbox.v1.TerminalR\bterminal\x12'\n" +
-	"\x04call\x18\x04 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"i\n" +
+	"\x04call\x18\x04 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xa4\x01\n" +
+	"\x11SetNetworkRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
+	"\rallow_network\x18\x02 \x03(\tR\fallowNetwork\x12'\n" +
+	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\"\n" +
+	"\n" +
+	"if_version\x18\x04 \x01(\rH\x00R\tifVersion\x88\x01\x01B\r\n" +
+	"\v_if_version\"{\n" +
+	"\aNetwork\x12#\n" +
+	"\rallow_network\x18\x01 \x03(\tR\fallowNetwork\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\x121\n" +
+	"\x14refused_destinations\x18\x03 \x03(\tR\x13refusedDestinations\"i\n" +
 	"\x11SetTimeoutRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\ttimeout_s\x18\x02 \x01(\x01R\btimeoutS\x12'\n" +
-	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\x94\x03\n" +
+	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xc5\x03\n" +
 	"\aDetails\x12\x1d\n" +
 	"\n" +
 	"started_us\x18\x01 \x01(\x03R\tstartedUs\x12\x1f\n" +
@@ -5606,7 +5771,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\bcommands\x18\x05 \x03(\v2\x1c.swarmbox.v1.Details.CommandR\bcommands\x12\x1e\n" +
 	"\n" +
 	"entrypoint\x18\x06 \x03(\tR\n" +
-	"entrypoint\x12\x10\n" +
+	"entrypoint\x12/\n" +
+	"\anetwork\x18\xec\x04 \x01(\v2\x14.swarmbox.v1.NetworkR\anetwork\x12\x10\n" +
 	"\x03tag\x18x \x01(\fR\x03tag\x1a\x92\x01\n" +
 	"\aCommand\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
@@ -5777,7 +5943,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\tprocesses\x10\x05\x12\t\n" +
 	"\x05spool\x10\x06\x12\x0e\n" +
 	"\n" +
-	"tcp_memory\x10\a2\xf7\x10\n" +
+	"tcp_memory\x10\a2\xbb\x11\n" +
 	"\bSwarmbox\x12:\n" +
 	"\x06Create\x12\x1a.swarmbox.v1.CreateRequest\x1a\x14.swarmbox.v1.Sandbox\x12D\n" +
 	"\vCreateBatch\x12\x1f.swarmbox.v1.CreateBatchRequest\x1a\x14.swarmbox.v1.Answers\x12K\n" +
@@ -5801,6 +5967,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\aInspect\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
 	"\n" +
 	"SetTimeout\x12\x1e.swarmbox.v1.SetTimeoutRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
+	"\n" +
+	"SetNetwork\x12\x1e.swarmbox.v1.SetNetworkRequest\x1a\x14.swarmbox.v1.Network\x12B\n" +
 	"\vAbandonCall\x12\x1f.swarmbox.v1.AbandonCallRequest\x1a\x12.swarmbox.v1.Empty\x12K\n" +
 	"\x0eCreateSnapshot\x12\".swarmbox.v1.CreateSnapshotRequest\x1a\x15.swarmbox.v1.Snapshot\x12E\n" +
 	"\vGetSnapshot\x12\x1f.swarmbox.v1.GetSnapshotRequest\x1a\x15.swarmbox.v1.Snapshot\x12G\n" +
@@ -5830,7 +5998,7 @@ func file_api_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_api_v1_api_proto_goTypes = []any{
 	(State)(0),                    // 0: swarmbox.v1.State
 	(Reason)(0),                   // 1: swarmbox.v1.Reason
@@ -5875,174 +6043,180 @@ var file_api_v1_api_proto_goTypes = []any{
 	(*WriteStdinResponse)(nil),    // 40: swarmbox.v1.WriteStdinResponse
 	(*SignalExecRequest)(nil),     // 41: swarmbox.v1.SignalExecRequest
 	(*ResizeTerminalRequest)(nil), // 42: swarmbox.v1.ResizeTerminalRequest
-	(*SetTimeoutRequest)(nil),     // 43: swarmbox.v1.SetTimeoutRequest
-	(*Details)(nil),               // 44: swarmbox.v1.Details
-	(*ExecBatchRequest)(nil),      // 45: swarmbox.v1.ExecBatchRequest
-	(*ExecBatchEvents)(nil),       // 46: swarmbox.v1.ExecBatchEvents
-	(*ReadFileRequest)(nil),       // 47: swarmbox.v1.ReadFileRequest
-	(*WriteFileRequest)(nil),      // 48: swarmbox.v1.WriteFileRequest
-	(*Counts)(nil),                // 49: swarmbox.v1.Counts
-	(*ListRunsRequest)(nil),       // 50: swarmbox.v1.ListRunsRequest
-	(*Run)(nil),                   // 51: swarmbox.v1.Run
-	(*ListRunsResponse)(nil),      // 52: swarmbox.v1.ListRunsResponse
-	(*ListRequest)(nil),           // 53: swarmbox.v1.ListRequest
-	(*ListResponse)(nil),          // 54: swarmbox.v1.ListResponse
-	(*KillRunRequest)(nil),        // 55: swarmbox.v1.KillRunRequest
-	(*ReadFeedRequest)(nil),       // 56: swarmbox.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),      // 57: swarmbox.v1.ReadFeedResponse
-	(*Resources)(nil),             // 58: swarmbox.v1.Resources
-	(*GetFleetRequest)(nil),       // 59: swarmbox.v1.GetFleetRequest
-	(*Fleet)(nil),                 // 60: swarmbox.v1.Fleet
-	(*DrainRequest)(nil),          // 61: swarmbox.v1.DrainRequest
-	(*AcceptKeyLossRequest)(nil),  // 62: swarmbox.v1.AcceptKeyLossRequest
-	nil,                           // 63: swarmbox.v1.CreateRequest.EnvEntry
-	nil,                           // 64: swarmbox.v1.CreateRequest.LabelsEntry
-	nil,                           // 65: swarmbox.v1.ImageConfig.EnvEntry
-	nil,                           // 66: swarmbox.v1.Sandbox.LabelsEntry
-	nil,                           // 67: swarmbox.v1.Result.LabelsEntry
-	nil,                           // 68: swarmbox.v1.ExecRequest.EnvEntry
-	(*ExecEvent_Exit)(nil),        // 69: swarmbox.v1.ExecEvent.Exit
-	(*ExecEvent_Attached)(nil),    // 70: swarmbox.v1.ExecEvent.Attached
-	(*Details_Command)(nil),       // 71: swarmbox.v1.Details.Command
-	(*ExecBatchEvents_Item)(nil),  // 72: swarmbox.v1.ExecBatchEvents.Item
-	(*Fleet_Worker)(nil),          // 73: swarmbox.v1.Fleet.Worker
-	(*Fleet_Cell)(nil),            // 74: swarmbox.v1.Fleet.Cell
+	(*SetNetworkRequest)(nil),     // 43: swarmbox.v1.SetNetworkRequest
+	(*Network)(nil),               // 44: swarmbox.v1.Network
+	(*SetTimeoutRequest)(nil),     // 45: swarmbox.v1.SetTimeoutRequest
+	(*Details)(nil),               // 46: swarmbox.v1.Details
+	(*ExecBatchRequest)(nil),      // 47: swarmbox.v1.ExecBatchRequest
+	(*ExecBatchEvents)(nil),       // 48: swarmbox.v1.ExecBatchEvents
+	(*ReadFileRequest)(nil),       // 49: swarmbox.v1.ReadFileRequest
+	(*WriteFileRequest)(nil),      // 50: swarmbox.v1.WriteFileRequest
+	(*Counts)(nil),                // 51: swarmbox.v1.Counts
+	(*ListRunsRequest)(nil),       // 52: swarmbox.v1.ListRunsRequest
+	(*Run)(nil),                   // 53: swarmbox.v1.Run
+	(*ListRunsResponse)(nil),      // 54: swarmbox.v1.ListRunsResponse
+	(*ListRequest)(nil),           // 55: swarmbox.v1.ListRequest
+	(*ListResponse)(nil),          // 56: swarmbox.v1.ListResponse
+	(*KillRunRequest)(nil),        // 57: swarmbox.v1.KillRunRequest
+	(*ReadFeedRequest)(nil),       // 58: swarmbox.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),      // 59: swarmbox.v1.ReadFeedResponse
+	(*Resources)(nil),             // 60: swarmbox.v1.Resources
+	(*GetFleetRequest)(nil),       // 61: swarmbox.v1.GetFleetRequest
+	(*Fleet)(nil),                 // 62: swarmbox.v1.Fleet
+	(*DrainRequest)(nil),          // 63: swarmbox.v1.DrainRequest
+	(*AcceptKeyLossRequest)(nil),  // 64: swarmbox.v1.AcceptKeyLossRequest
+	nil,                           // 65: swarmbox.v1.CreateRequest.EnvEntry
+	nil,                           // 66: swarmbox.v1.CreateRequest.LabelsEntry
+	nil,                           // 67: swarmbox.v1.ImageConfig.EnvEntry
+	nil,                           // 68: swarmbox.v1.Sandbox.LabelsEntry
+	nil,                           // 69: swarmbox.v1.Result.LabelsEntry
+	nil,                           // 70: swarmbox.v1.ExecRequest.EnvEntry
+	(*ExecEvent_Exit)(nil),        // 71: swarmbox.v1.ExecEvent.Exit
+	(*ExecEvent_Attached)(nil),    // 72: swarmbox.v1.ExecEvent.Attached
+	(*Details_Command)(nil),       // 73: swarmbox.v1.Details.Command
+	(*ExecBatchEvents_Item)(nil),  // 74: swarmbox.v1.ExecBatchEvents.Item
+	(*Fleet_Worker)(nil),          // 75: swarmbox.v1.Fleet.Worker
+	(*Fleet_Cell)(nil),            // 76: swarmbox.v1.Fleet.Cell
 }
 var file_api_v1_api_proto_depIdxs = []int32{
-	2,  // 0: swarmbox.v1.Eviction.short_of:type_name -> swarmbox.v1.Supply
-	31, // 1: swarmbox.v1.Eviction.usage:type_name -> swarmbox.v1.Usage
-	3,  // 2: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
-	12, // 3: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
-	63, // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
-	8,  // 5: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
-	64, // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
-	10, // 7: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	23, // 8: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
-	10, // 9: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	17, // 10: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
-	15, // 11: swarmbox.v1.ListImagesResponse.images:type_name -> swarmbox.v1.StoredImage
-	10, // 12: swarmbox.v1.RemoveImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	65, // 13: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
-	4,  // 14: swarmbox.v1.Snapshot.state:type_name -> swarmbox.v1.Snapshot.State
-	7,  // 15: swarmbox.v1.Snapshot.error:type_name -> swarmbox.v1.Error
-	9,  // 16: swarmbox.v1.Snapshot.fork:type_name -> swarmbox.v1.CreateRequest
-	0,  // 17: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
-	1,  // 18: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
-	66, // 19: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
-	6,  // 20: swarmbox.v1.Sandbox.eviction:type_name -> swarmbox.v1.Eviction
-	9,  // 21: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
-	23, // 22: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
-	21, // 23: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
-	7,  // 24: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
-	24, // 25: swarmbox.v1.Answers.answers:type_name -> swarmbox.v1.Answer
-	24, // 26: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
-	1,  // 27: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
-	8,  // 28: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
-	67, // 29: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
-	32, // 30: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
-	31, // 31: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
-	68, // 32: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
-	34, // 33: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
-	37, // 34: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
-	69, // 35: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	70, // 36: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
-	37, // 37: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
-	37, // 38: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
-	37, // 39: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
-	34, // 40: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
-	37, // 41: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
-	37, // 42: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
-	71, // 43: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
-	33, // 44: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
-	72, // 45: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
-	8,  // 46: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
-	37, // 47: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
-	49, // 48: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	51, // 49: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
-	0,  // 50: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	21, // 51: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	30, // 52: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
-	74, // 53: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
-	73, // 54: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
-	1,  // 55: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
-	31, // 56: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
-	35, // 57: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
-	7,  // 58: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
-	58, // 59: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
-	58, // 60: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
-	2,  // 61: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
-	58, // 62: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
-	58, // 63: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
-	49, // 64: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
-	9,  // 65: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
-	22, // 66: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
-	22, // 67: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
-	27, // 68: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
-	28, // 69: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
-	29, // 70: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
-	27, // 71: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
-	29, // 72: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
-	33, // 73: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
-	36, // 74: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	39, // 75: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	41, // 76: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	42, // 77: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	45, // 78: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
-	47, // 79: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	48, // 80: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	27, // 81: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	43, // 82: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	38, // 83: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	18, // 84: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
-	19, // 85: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
-	50, // 86: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	53, // 87: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
-	55, // 88: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	56, // 89: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	56, // 90: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
-	11, // 91: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
-	13, // 92: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
-	16, // 93: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
-	59, // 94: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	61, // 95: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	62, // 96: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	21, // 97: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	25, // 98: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	26, // 99: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	21, // 100: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	25, // 101: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	21, // 102: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	21, // 103: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	30, // 104: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	35, // 105: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	35, // 106: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	40, // 107: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	5,  // 108: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
-	5,  // 109: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	46, // 110: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
-	8,  // 111: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	5,  // 112: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	44, // 113: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
-	44, // 114: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
-	5,  // 115: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
-	20, // 116: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
-	20, // 117: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
-	52, // 118: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	54, // 119: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	5,  // 120: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
-	57, // 121: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	57, // 122: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
-	12, // 123: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
-	14, // 124: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	5,  // 125: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
-	60, // 126: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	5,  // 127: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	5,  // 128: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	97, // [97:129] is the sub-list for method output_type
-	65, // [65:97] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	2,   // 0: swarmbox.v1.Eviction.short_of:type_name -> swarmbox.v1.Supply
+	31,  // 1: swarmbox.v1.Eviction.usage:type_name -> swarmbox.v1.Usage
+	3,   // 2: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
+	12,  // 3: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
+	65,  // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
+	8,   // 5: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
+	66,  // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
+	10,  // 7: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	23,  // 8: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
+	10,  // 9: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	17,  // 10: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
+	15,  // 11: swarmbox.v1.ListImagesResponse.images:type_name -> swarmbox.v1.StoredImage
+	10,  // 12: swarmbox.v1.RemoveImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	67,  // 13: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
+	4,   // 14: swarmbox.v1.Snapshot.state:type_name -> swarmbox.v1.Snapshot.State
+	7,   // 15: swarmbox.v1.Snapshot.error:type_name -> swarmbox.v1.Error
+	9,   // 16: swarmbox.v1.Snapshot.fork:type_name -> swarmbox.v1.CreateRequest
+	0,   // 17: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
+	1,   // 18: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
+	68,  // 19: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
+	6,   // 20: swarmbox.v1.Sandbox.eviction:type_name -> swarmbox.v1.Eviction
+	9,   // 21: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
+	23,  // 22: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
+	21,  // 23: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
+	7,   // 24: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
+	24,  // 25: swarmbox.v1.Answers.answers:type_name -> swarmbox.v1.Answer
+	24,  // 26: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
+	1,   // 27: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
+	8,   // 28: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
+	69,  // 29: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
+	32,  // 30: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
+	31,  // 31: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
+	70,  // 32: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
+	34,  // 33: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
+	37,  // 34: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
+	71,  // 35: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	72,  // 36: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
+	37,  // 37: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
+	37,  // 38: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
+	37,  // 39: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
+	34,  // 40: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
+	37,  // 41: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
+	37,  // 42: swarmbox.v1.SetNetworkRequest.call:type_name -> swarmbox.v1.CallID
+	37,  // 43: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
+	73,  // 44: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
+	44,  // 45: swarmbox.v1.Details.network:type_name -> swarmbox.v1.Network
+	33,  // 46: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
+	74,  // 47: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
+	8,   // 48: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
+	37,  // 49: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
+	51,  // 50: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	53,  // 51: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
+	0,   // 52: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	21,  // 53: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	30,  // 54: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
+	76,  // 55: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
+	75,  // 56: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
+	1,   // 57: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
+	31,  // 58: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
+	35,  // 59: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
+	7,   // 60: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
+	60,  // 61: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
+	60,  // 62: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
+	2,   // 63: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
+	60,  // 64: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
+	60,  // 65: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
+	51,  // 66: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
+	9,   // 67: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
+	22,  // 68: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
+	22,  // 69: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
+	27,  // 70: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
+	28,  // 71: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
+	29,  // 72: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
+	27,  // 73: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
+	29,  // 74: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
+	33,  // 75: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
+	36,  // 76: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	39,  // 77: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	41,  // 78: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	42,  // 79: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	47,  // 80: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
+	49,  // 81: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	50,  // 82: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	27,  // 83: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	45,  // 84: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	43,  // 85: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
+	38,  // 86: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	18,  // 87: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	19,  // 88: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
+	52,  // 89: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	55,  // 90: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
+	57,  // 91: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
+	58,  // 92: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
+	58,  // 93: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	11,  // 94: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
+	13,  // 95: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
+	16,  // 96: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
+	61,  // 97: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	63,  // 98: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	64,  // 99: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	21,  // 100: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	25,  // 101: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	26,  // 102: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	21,  // 103: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	25,  // 104: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	21,  // 105: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	21,  // 106: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	30,  // 107: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	35,  // 108: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	35,  // 109: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	40,  // 110: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	5,   // 111: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
+	5,   // 112: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	48,  // 113: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
+	8,   // 114: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	5,   // 115: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	46,  // 116: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
+	46,  // 117: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
+	44,  // 118: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
+	5,   // 119: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
+	20,  // 120: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
+	20,  // 121: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
+	54,  // 122: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	56,  // 123: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	5,   // 124: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
+	59,  // 125: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	59,  // 126: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	12,  // 127: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
+	14,  // 128: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	5,   // 129: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
+	62,  // 130: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	5,   // 131: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	5,   // 132: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	100, // [100:133] is the sub-list for method output_type
+	67,  // [67:100] is the sub-list for method input_type
+	67,  // [67:67] is the sub-list for extension type_name
+	67,  // [67:67] is the sub-list for extension extendee
+	0,   // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_api_proto_init() }
@@ -6057,17 +6231,18 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[20].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[46].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[47].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[48].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[49].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[68].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[51].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[70].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_api_proto_rawDesc), len(file_api_v1_api_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   70,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

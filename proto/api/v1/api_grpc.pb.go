@@ -39,6 +39,7 @@ const (
 	Swarmbox_WriteFile_FullMethodName      = "/swarmbox.v1.Swarmbox/WriteFile"
 	Swarmbox_Inspect_FullMethodName        = "/swarmbox.v1.Swarmbox/Inspect"
 	Swarmbox_SetTimeout_FullMethodName     = "/swarmbox.v1.Swarmbox/SetTimeout"
+	Swarmbox_SetNetwork_FullMethodName     = "/swarmbox.v1.Swarmbox/SetNetwork"
 	Swarmbox_AbandonCall_FullMethodName    = "/swarmbox.v1.Swarmbox/AbandonCall"
 	Swarmbox_CreateSnapshot_FullMethodName = "/swarmbox.v1.Swarmbox/CreateSnapshot"
 	Swarmbox_GetSnapshot_FullMethodName    = "/swarmbox.v1.Swarmbox/GetSnapshot"
@@ -101,6 +102,9 @@ type SwarmboxClient interface {
 	Inspect(ctx context.Context, in *SandboxRequest, opts ...grpc.CallOption) (*Details, error)
 	// SetTimeout moves a live sandbox's deadline, to earlier or later.
 	SetTimeout(ctx context.Context, in *SetTimeoutRequest, opts ...grpc.CallOption) (*Details, error)
+	// SetNetwork replaces a live sandbox's allow_network. Once it has answered, nothing else is
+	// reachable, on open connections either.
+	SetNetwork(ctx context.Context, in *SetNetworkRequest, opts ...grpc.CallOption) (*Network, error)
 	// AbandonCall returns once a call that has a CallID is not running and never will. What it has
 	// already done stays done.
 	AbandonCall(ctx context.Context, in *AbandonCallRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -363,6 +367,16 @@ func (c *swarmboxClient) SetTimeout(ctx context.Context, in *SetTimeoutRequest, 
 	return out, nil
 }
 
+func (c *swarmboxClient) SetNetwork(ctx context.Context, in *SetNetworkRequest, opts ...grpc.CallOption) (*Network, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Network)
+	err := c.cc.Invoke(ctx, Swarmbox_SetNetwork_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *swarmboxClient) AbandonCall(ctx context.Context, in *AbandonCallRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -558,6 +572,9 @@ type SwarmboxServer interface {
 	Inspect(context.Context, *SandboxRequest) (*Details, error)
 	// SetTimeout moves a live sandbox's deadline, to earlier or later.
 	SetTimeout(context.Context, *SetTimeoutRequest) (*Details, error)
+	// SetNetwork replaces a live sandbox's allow_network. Once it has answered, nothing else is
+	// reachable, on open connections either.
+	SetNetwork(context.Context, *SetNetworkRequest) (*Network, error)
 	// AbandonCall returns once a call that has a CallID is not running and never will. What it has
 	// already done stays done.
 	AbandonCall(context.Context, *AbandonCallRequest) (*Empty, error)
@@ -657,6 +674,9 @@ func (UnimplementedSwarmboxServer) Inspect(context.Context, *SandboxRequest) (*D
 }
 func (UnimplementedSwarmboxServer) SetTimeout(context.Context, *SetTimeoutRequest) (*Details, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetTimeout not implemented")
+}
+func (UnimplementedSwarmboxServer) SetNetwork(context.Context, *SetNetworkRequest) (*Network, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetNetwork not implemented")
 }
 func (UnimplementedSwarmboxServer) AbandonCall(context.Context, *AbandonCallRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AbandonCall not implemented")
@@ -1017,6 +1037,24 @@ func _Swarmbox_SetTimeout_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Swarmbox_SetNetwork_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetNetworkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).SetNetwork(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_SetNetwork_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).SetNetwork(ctx, req.(*SetNetworkRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Swarmbox_AbandonCall_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AbandonCallRequest)
 	if err := dec(in); err != nil {
@@ -1324,6 +1362,10 @@ var Swarmbox_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetTimeout",
 			Handler:    _Swarmbox_SetTimeout_Handler,
+		},
+		{
+			MethodName: "SetNetwork",
+			Handler:    _Swarmbox_SetNetwork_Handler,
 		},
 		{
 			MethodName: "AbandonCall",

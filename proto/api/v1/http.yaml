@@ -17,6 +17,7 @@ http:
     - {selector: swarmbox.v1.Swarmbox.ResizeTerminal, post: "/v1/sandboxes/{id}/exec/resize", body: "*"}
     - {selector: swarmbox.v1.Swarmbox.Inspect, get: "/v1/sandboxes/{id}/details"}
     - {selector: swarmbox.v1.Swarmbox.SetTimeout, post: "/v1/sandboxes/{id}/timeout", body: "*"}
+    - {selector: swarmbox.v1.Swarmbox.SetNetwork, put: "/v1/sandboxes/{id}/network", body: "*"}
     - {selector: swarmbox.v1.Swarmbox.AbandonCall, post: "/v1/sandboxes/{id}/abandon", body: "*"}
     - {selector: swarmbox.v1.Swarmbox.ReadFile, get: "/v1/sandboxes/{id}/file"}
     - {selector: swarmbox.v1.Swarmbox.WriteFile, put: "/v1/sandboxes/{id}/file", body: file}

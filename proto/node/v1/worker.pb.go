@@ -484,7 +484,7 @@ const file_node_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"executable\x18\x02 \x01(\bR\n" +
 	"executable\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\fR\acontent2\x87\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent2\xcb\n" +
 	"\n" +
 	"\x06Worker\x12J\n" +
 	"\x05Place\x12\x1e.swarmbox.node.v1.PlaceRequest\x1a\x1f.swarmbox.node.v1.PlaceResponse0\x01\x127\n" +
@@ -501,7 +501,9 @@ const file_node_v1_worker_proto_rawDesc = "" +
 	"\vAbandonCall\x12\x1f.swarmbox.v1.AbandonCallRequest\x1a\x12.swarmbox.v1.Empty\x12<\n" +
 	"\aInspect\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
 	"\n" +
-	"SetTimeout\x12\x1e.swarmbox.v1.SetTimeoutRequest\x1a\x14.swarmbox.v1.Details\x12G\n" +
+	"SetTimeout\x12\x1e.swarmbox.v1.SetTimeoutRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
+	"\n" +
+	"SetNetwork\x12\x1e.swarmbox.v1.SetNetworkRequest\x1a\x14.swarmbox.v1.Network\x12G\n" +
 	"\bReadFile\x12\x1c.swarmbox.v1.ReadFileRequest\x1a\x1b.swarmbox.node.v1.FilePiece0\x01\x12>\n" +
 	"\tWriteFile\x12\x1d.swarmbox.v1.WriteFileRequest\x1a\x12.swarmbox.v1.Empty\x12U\n" +
 	"\x0eCreateSnapshot\x12\".swarmbox.v1.CreateSnapshotRequest\x1a\x1f.swarmbox.node.v1.FoundSnapshot\x12V\n" +
@@ -545,19 +547,21 @@ var file_node_v1_worker_proto_goTypes = []any{
 	(*v1.ResizeTerminalRequest)(nil), // 17: swarmbox.v1.ResizeTerminalRequest
 	(*v1.AbandonCallRequest)(nil),    // 18: swarmbox.v1.AbandonCallRequest
 	(*v1.SetTimeoutRequest)(nil),     // 19: swarmbox.v1.SetTimeoutRequest
-	(*v1.ReadFileRequest)(nil),       // 20: swarmbox.v1.ReadFileRequest
-	(*v1.WriteFileRequest)(nil),      // 21: swarmbox.v1.WriteFileRequest
-	(*v1.CreateSnapshotRequest)(nil), // 22: swarmbox.v1.CreateSnapshotRequest
-	(*FindSnapshotRequest)(nil),      // 23: swarmbox.node.v1.FindSnapshotRequest
-	(*v1.DrainRequest)(nil),          // 24: swarmbox.v1.DrainRequest
-	(*ReadLayerRequest)(nil),         // 25: swarmbox.node.v1.ReadLayerRequest
-	(*v1.Empty)(nil),                 // 26: swarmbox.v1.Empty
-	(*StatusResponse)(nil),           // 27: swarmbox.node.v1.StatusResponse
-	(*v1.ExecEvent)(nil),             // 28: swarmbox.v1.ExecEvent
-	(*v1.WriteStdinResponse)(nil),    // 29: swarmbox.v1.WriteStdinResponse
-	(*v1.Details)(nil),               // 30: swarmbox.v1.Details
-	(*FoundSnapshot)(nil),            // 31: swarmbox.node.v1.FoundSnapshot
-	(*ReadLayerResponse)(nil),        // 32: swarmbox.node.v1.ReadLayerResponse
+	(*v1.SetNetworkRequest)(nil),     // 20: swarmbox.v1.SetNetworkRequest
+	(*v1.ReadFileRequest)(nil),       // 21: swarmbox.v1.ReadFileRequest
+	(*v1.WriteFileRequest)(nil),      // 22: swarmbox.v1.WriteFileRequest
+	(*v1.CreateSnapshotRequest)(nil), // 23: swarmbox.v1.CreateSnapshotRequest
+	(*FindSnapshotRequest)(nil),      // 24: swarmbox.node.v1.FindSnapshotRequest
+	(*v1.DrainRequest)(nil),          // 25: swarmbox.v1.DrainRequest
+	(*ReadLayerRequest)(nil),         // 26: swarmbox.node.v1.ReadLayerRequest
+	(*v1.Empty)(nil),                 // 27: swarmbox.v1.Empty
+	(*StatusResponse)(nil),           // 28: swarmbox.node.v1.StatusResponse
+	(*v1.ExecEvent)(nil),             // 29: swarmbox.v1.ExecEvent
+	(*v1.WriteStdinResponse)(nil),    // 30: swarmbox.v1.WriteStdinResponse
+	(*v1.Details)(nil),               // 31: swarmbox.v1.Details
+	(*v1.Network)(nil),               // 32: swarmbox.v1.Network
+	(*FoundSnapshot)(nil),            // 33: swarmbox.node.v1.FoundSnapshot
+	(*ReadLayerResponse)(nil),        // 34: swarmbox.node.v1.ReadLayerResponse
 }
 var file_node_v1_worker_proto_depIdxs = []int32{
 	6,  // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
@@ -578,33 +582,35 @@ var file_node_v1_worker_proto_depIdxs = []int32{
 	18, // 15: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
 	11, // 16: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
 	19, // 17: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	20, // 18: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	21, // 19: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	22, // 20: swarmbox.node.v1.Worker.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
-	23, // 21: swarmbox.node.v1.Worker.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
-	4,  // 22: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
-	24, // 23: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	25, // 24: swarmbox.node.v1.Worker.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
-	3,  // 25: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	26, // 26: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	27, // 27: swarmbox.node.v1.Worker.Fenced:output_type -> swarmbox.node.v1.StatusResponse
-	28, // 28: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	28, // 29: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	29, // 30: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	26, // 31: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	26, // 32: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	26, // 33: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
-	30, // 34: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	30, // 35: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	5,  // 36: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	26, // 37: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	31, // 38: swarmbox.node.v1.Worker.CreateSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
-	31, // 39: swarmbox.node.v1.Worker.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
-	4,  // 40: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	26, // 41: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	32, // 42: swarmbox.node.v1.Worker.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
-	25, // [25:43] is the sub-list for method output_type
-	7,  // [7:25] is the sub-list for method input_type
+	20, // 18: swarmbox.node.v1.Worker.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
+	21, // 19: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	22, // 20: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	23, // 21: swarmbox.node.v1.Worker.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	24, // 22: swarmbox.node.v1.Worker.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
+	4,  // 23: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
+	25, // 24: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	26, // 25: swarmbox.node.v1.Worker.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
+	3,  // 26: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	27, // 27: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	28, // 28: swarmbox.node.v1.Worker.Fenced:output_type -> swarmbox.node.v1.StatusResponse
+	29, // 29: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	29, // 30: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	30, // 31: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	27, // 32: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	27, // 33: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	27, // 34: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
+	31, // 35: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	31, // 36: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	32, // 37: swarmbox.node.v1.Worker.SetNetwork:output_type -> swarmbox.v1.Network
+	5,  // 38: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	27, // 39: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	33, // 40: swarmbox.node.v1.Worker.CreateSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	33, // 41: swarmbox.node.v1.Worker.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	4,  // 42: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	27, // 43: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	34, // 44: swarmbox.node.v1.Worker.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
+	26, // [26:45] is the sub-list for method output_type
+	7,  // [7:26] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name

@@ -33,6 +33,7 @@ const (
 	Worker_AbandonCall_FullMethodName    = "/swarmbox.node.v1.Worker/AbandonCall"
 	Worker_Inspect_FullMethodName        = "/swarmbox.node.v1.Worker/Inspect"
 	Worker_SetTimeout_FullMethodName     = "/swarmbox.node.v1.Worker/SetTimeout"
+	Worker_SetNetwork_FullMethodName     = "/swarmbox.node.v1.Worker/SetNetwork"
 	Worker_ReadFile_FullMethodName       = "/swarmbox.node.v1.Worker/ReadFile"
 	Worker_WriteFile_FullMethodName      = "/swarmbox.node.v1.Worker/WriteFile"
 	Worker_CreateSnapshot_FullMethodName = "/swarmbox.node.v1.Worker/CreateSnapshot"
@@ -61,6 +62,7 @@ type WorkerClient interface {
 	AbandonCall(ctx context.Context, in *v1.AbandonCallRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	Inspect(ctx context.Context, in *v1.SandboxRequest, opts ...grpc.CallOption) (*v1.Details, error)
 	SetTimeout(ctx context.Context, in *v1.SetTimeoutRequest, opts ...grpc.CallOption) (*v1.Details, error)
+	SetNetwork(ctx context.Context, in *v1.SetNetworkRequest, opts ...grpc.CallOption) (*v1.Network, error)
 	ReadFile(ctx context.Context, in *v1.ReadFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FilePiece], error)
 	WriteFile(ctx context.Context, in *v1.WriteFileRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	CreateSnapshot(ctx context.Context, in *v1.CreateSnapshotRequest, opts ...grpc.CallOption) (*FoundSnapshot, error)
@@ -218,6 +220,16 @@ func (c *workerClient) SetTimeout(ctx context.Context, in *v1.SetTimeoutRequest,
 	return out, nil
 }
 
+func (c *workerClient) SetNetwork(ctx context.Context, in *v1.SetNetworkRequest, opts ...grpc.CallOption) (*v1.Network, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Network)
+	err := c.cc.Invoke(ctx, Worker_SetNetwork_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *workerClient) ReadFile(ctx context.Context, in *v1.ReadFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FilePiece], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Worker_ServiceDesc.Streams[3], Worker_ReadFile_FullMethodName, cOpts...)
@@ -319,6 +331,7 @@ type WorkerServer interface {
 	AbandonCall(context.Context, *v1.AbandonCallRequest) (*v1.Empty, error)
 	Inspect(context.Context, *v1.SandboxRequest) (*v1.Details, error)
 	SetTimeout(context.Context, *v1.SetTimeoutRequest) (*v1.Details, error)
+	SetNetwork(context.Context, *v1.SetNetworkRequest) (*v1.Network, error)
 	ReadFile(*v1.ReadFileRequest, grpc.ServerStreamingServer[FilePiece]) error
 	WriteFile(context.Context, *v1.WriteFileRequest) (*v1.Empty, error)
 	CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*FoundSnapshot, error)
@@ -371,6 +384,9 @@ func (UnimplementedWorkerServer) Inspect(context.Context, *v1.SandboxRequest) (*
 }
 func (UnimplementedWorkerServer) SetTimeout(context.Context, *v1.SetTimeoutRequest) (*v1.Details, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetTimeout not implemented")
+}
+func (UnimplementedWorkerServer) SetNetwork(context.Context, *v1.SetNetworkRequest) (*v1.Network, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetNetwork not implemented")
 }
 func (UnimplementedWorkerServer) ReadFile(*v1.ReadFileRequest, grpc.ServerStreamingServer[FilePiece]) error {
 	return status.Error(codes.Unimplemented, "method ReadFile not implemented")
@@ -591,6 +607,24 @@ func _Worker_SetTimeout_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Worker_SetNetwork_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.SetNetworkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WorkerServer).SetNetwork(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Worker_SetNetwork_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServer).SetNetwork(ctx, req.(*v1.SetNetworkRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Worker_ReadFile_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(v1.ReadFileRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -737,6 +771,10 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetTimeout",
 			Handler:    _Worker_SetTimeout_Handler,
+		},
+		{
+			MethodName: "SetNetwork",
+			Handler:    _Worker_SetNetwork_Handler,
 		},
 		{
 			MethodName: "WriteFile",

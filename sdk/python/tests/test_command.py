@@ -180,6 +180,14 @@ def test_only_named_destinations_are_reached() -> None:
             assert not client.start(Job(fetch)).result().ok
             with pytest.raises(swarmbox.Forbidden):
                 client.start(Job(fetch, allow_network=["localhost:1"]))
+            with client.start() as box:
+                box.set_network([address])
+                assert box.exec(fetch).ok
+                box.set_network([])
+                assert not box.exec(fetch).ok
+                assert not box.exec(["getent", "hosts", "mirror.test"]).ok
+                assert box.refused_destinations() == ["mirror.test"]
+            assert box.result().refused_destinations == ("mirror.test",)
         model.shutdown()
 
 

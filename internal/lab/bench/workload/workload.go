@@ -40,8 +40,10 @@ type Workload struct {
 	StatusReads  StatusReads `json:"status_reads"`
 	Kills        Kills       `json:"kills"`
 	Execs        Execs       `json:"execs,omitzero"`
-	Faults       []Fault     `json:"faults"`
-	Expect       Expect      `json:"expect"`
+	// NetworkChangers is how many further sandboxes open and close their networks throughout.
+	NetworkChangers uint16  `json:"network_changers,omitzero"`
+	Faults          []Fault `json:"faults"`
+	Expect          Expect  `json:"expect"`
 }
 
 // What the client does after the last phase. Either way it reads every result.

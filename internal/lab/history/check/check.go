@@ -97,6 +97,7 @@ func read(ctx context.Context, parts []history.Part, bucket int, visit func(hist
 type bucket struct {
 	number    int
 	sandboxes map[string]*sandbox
+	networks  []*history.Network
 	commands  map[string]map[string]*command // by the sandbox's key, and then their own
 	bindings  []*history.Binding
 	holds     map[string][]*history.Hold
@@ -129,6 +130,8 @@ func (b *bucket) add(record history.Record) {
 		} else {
 			b.command(r.Key).addProc(r)
 		}
+	case *history.Network:
+		b.networks = append(b.networks, r)
 	case *history.Exec:
 		c := b.command(r.Key)
 		c.calls = append(c.calls, r)
@@ -171,6 +174,7 @@ func (j *judge) bucket(b *bucket) {
 		j.commands(uses, b.commands[key.key])
 		delete(b.commands, key.key)
 	}
+	j.networks(b.networks)
 	for _, strays := range b.commands {
 		j.commands(nil, strays)
 	}

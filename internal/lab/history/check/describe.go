@@ -44,6 +44,8 @@ func describe(start history.Time, record history.Record) string {
 		return line(r.Sent, "read %s via %s -> at %s %s", r.ID, r.Scheduler, at(r.Returned), reply(r.Code, "%s", status(r)))
 	case *history.Kill:
 		return line(r.Sent, "kill %s/%s -> at %s %s", r.Run, r.ID, at(r.Returned), reply(r.Code, "ok"))
+	case *history.Network:
+		return line(r.Sent, "set the network of %s (allowed=%t) -> by %s reached=%t, held=%t", r.ID, r.Allowed, at(r.Probed), r.Reached, r.Held)
 	case *history.Exec:
 		return line(r.Sent, "exec %s in %s (again=%t, from %d; to exit %d with %d bytes after %v) -> at %s %s, %d bytes, intact=%t, nonce %x",
 			r.Key, r.ID, r.Again, r.Offset, r.WantExitCode, r.WantBytes, r.Lifetime, at(r.Returned),

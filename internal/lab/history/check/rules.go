@@ -128,6 +128,7 @@ const (
 	snapshotForward
 	snapshotExplained
 	snapshotInTime
+	networkHolds
 	keyExpiry
 	keyFreed
 	cursorExpiry
@@ -183,6 +184,7 @@ var rules = [ruleCount]struct{ name, promise string }{
 	execOnce:             {"exec.once", "a command's key starts at most one process, in its own sandbox"},
 	execOutput:           {"exec.output", "a command's output and exit code are its process's, whole and once, from any offset"},
 	execAnswered:         {"exec.answered", "a command completes, unless its sandbox ends"},
+	networkHolds:         {"network.holds", "a sandbox reaches what the last confirmed change allows, and no more, on open connections either"},
 	execInTime:           {"exec.in-time", "a command adds at most 10 s while its worker and any scheduler are well"},
 	snapshotOnce:         {"snapshot.once", "a sandbox and a key give one snapshot"},
 	snapshotExact:        {"snapshot.exact", "a fork has its parent's files as they were at the snapshot"},

@@ -22,7 +22,7 @@ func (p *process) noteFreezesLocked(result *apiv1.Result, before delays) (stopsC
 	stopped := faults.AllStops - p.standing.ownStops - before.stopped
 	stoppedAlone := stopped - sandbox.Seconds(result.Usage.FrozenS)
 	longest := min(faults.LongestStop, stopped)
-	if p.hasNetwork || p.wasDialled.Load() {
+	if p.wayOut.touched.Load() || p.wasDialled.Load() {
 		longest = max(longest, p.enclosure.awake.longestPauseAfter(before.pauses))
 	}
 	for _, hold := range p.standing.holds {

@@ -221,7 +221,7 @@ func (e *enclosure) makeSpareInit(b *berth, root *root) *keptInit {
 	p, q := &process{enclosure: e, berth: b, root: newRootWatch(root), initKey: initKey{root: root}}, newRequest()
 	defer q.close()
 	q.number(forSpare)
-	err := p.describeNamespaces(q, &sandbox.Spec{MemoryMib: sandbox.DefaultMemoryMiB}, int64(b.uid), nil)
+	err := p.describeNamespaces(q, &sandbox.Spec{MemoryMib: sandbox.DefaultMemoryMiB}, int64(b.uid))
 	q.lend(e.lastPID)
 	if err == nil {
 		p.init, err = e.spawner.branch(orderBranch, 0)
@@ -229,7 +229,7 @@ func (e *enclosure) makeSpareInit(b *berth, root *root) *keptInit {
 	if err != nil {
 		return nil
 	}
-	if _, _, err = p.awaitStart(q, 0); err == nil {
+	if _, err = p.awaitStart(q); err == nil {
 		if f, err := p.init.receive(); err == nil && f.kind == frameStays {
 			return &keptInit{p.init, p.initKey, newInitUses(), p.root.mounts}
 		}

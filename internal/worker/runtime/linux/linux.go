@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
+	"github.com/swarmbox/swarmbox/internal/worker/egress"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/helper"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/tracing"
@@ -104,6 +105,7 @@ type linuxRuntime struct {
 	totals           hostTotals
 	strangers        *strangers
 	spareFiles       spareFiles
+	gateways         *egress.Host
 	lingeringFiles   atomic.Int64 // of the connections of sandboxes that have ended
 	diskMiB          atomic.Int64
 	processLimit     atomic.Int64
@@ -141,6 +143,7 @@ func (r *linuxRuntime) open(config Config) (err error) {
 		return err
 	}
 	files := r.cacheFiles(config.Slots)
+	r.gateways = egress.NewHost(r.spareFiles.connections(config.Slots))
 	r.calls = semaphore.NewWeighted(r.spareFiles.calls())
 	config.Dir, err = filepath.Abs(config.Dir)
 	if err != nil {

@@ -2,11 +2,9 @@ package linux
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net"
-	"os"
 	"sync"
 
 	"github.com/swarmbox/swarmbox/internal/rpc/tunnel"
@@ -21,17 +19,6 @@ import (
 const maxDialled = 256
 
 var errLeanHasNoNetwork = errors.New("this worker's sandboxes are lean, and have no network")
-
-// sockets writes what send_listeners reads.
-func (q *request) sockets(sockets []egress.Socket) {
-	q.number(int64(len(sockets)))
-	for _, s := range sockets {
-		q.flag(s.TCP)
-		q.flag(s.NewAddress)
-		q.number(int64(binary.BigEndian.Uint32(s.Address.Addr().AsSlice())))
-		q.number(int64(s.Address.Port()))
-	}
-}
 
 func (p *process) Dial(ctx context.Context, port uint16) (tunnel.End, error) {
 	if p.enclosure.lean {
@@ -58,32 +45,13 @@ func (p *process) Dial(ctx context.Context, port uint16) (tunnel.End, error) {
 	p.wasDialled.Store(true)
 	flow := &outflow{}
 	connected, disconnect := p.connected(flow)
-	inside := p.endOf(connected, flow, conn)
+	inside := p.endsOf(connected, flow)(conn)
 	// A socket of ours would keep the sandbox's network namespace alive.
 	context.AfterFunc(connected, func() { inside.Close() })
 	return dialled{inside, sync.OnceFunc(func() {
 		disconnect()
 		release()
 	})}, nil
-}
-
-// serveNetwork serves the sandbox's way out.
-func (p *process) serveNetwork(plan egress.Plan, sockets []*os.File) {
-	flow := &outflow{}
-	connected, disconnect := p.connected(flow)
-	defer disconnect()
-	// Its connections can outlast its place on the worker.
-	context.AfterFunc(p.live, func() {
-		files := egress.MostDescriptors(len(sockets))
-		p.enclosure.lingeringFiles.Add(files)
-		<-connected.Done()
-		p.enclosure.lingeringFiles.Add(-files)
-	})
-	plan.Serve(connected, egress.Sandbox{
-		Live:   p.live,
-		HeldUp: p.noteHold,
-		End:    func(conn *net.TCPConn) tunnel.End { return p.endOf(connected, flow, conn) },
-	}, sockets)
 }
 
 // connected returns a context that ends when the sandbox's connections must be broken. That is at once if it is lost. After its
@@ -115,13 +83,15 @@ type insideEnd struct {
 	noteFinished, noteClosed func()
 }
 
-func (p *process) endOf(connected context.Context, flow *outflow, conn *net.TCPConn) tunnel.End {
-	flow.unfinished.Add(1)
-	p.enclosure.connections.Add(1)
-	return insideEnd{
-		Socket: tunnel.NewSocket(conn, conn), process: p, connected: connected, flow: flow,
-		noteFinished: sync.OnceFunc(func() { flow.unfinished.Add(-1) }),
-		noteClosed:   sync.OnceFunc(func() { p.enclosure.connections.Add(-1) }),
+func (p *process) endsOf(connected context.Context, flow *outflow) func(*net.TCPConn) egress.End {
+	return func(conn *net.TCPConn) egress.End {
+		flow.unfinished.Add(1)
+		p.enclosure.connections.Add(1)
+		return insideEnd{
+			Socket: tunnel.NewSocket(conn, conn), process: p, connected: connected, flow: flow,
+			noteFinished: sync.OnceFunc(func() { flow.unfinished.Add(-1) }),
+			noteClosed:   sync.OnceFunc(func() { p.enclosure.connections.Add(-1) }),
+		}
 	}
 }
 
@@ -131,6 +101,11 @@ func (e insideEnd) Close() error {
 	defer e.noteClosed()
 	e.noteFinished()
 	return e.Socket.Close()
+}
+
+func (e insideEnd) SpliceTo(pipe, n int) (int, error) {
+	e.flow.reads.Add(1)
+	return e.Socket.SpliceTo(pipe, n)
 }
 
 // Read tells what the program did from what the platform did. The kernel closes the sockets of a killed program in order.

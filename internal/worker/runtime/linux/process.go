@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/worker/egress"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -40,33 +39,34 @@ var defaultEnv = map[string]string{
 
 // A process is the worker's end of one sandbox.
 type process struct {
-	enclosure        *enclosure
-	id               sandbox.ID
-	env              map[string]string
-	outputFiles      []string
-	idle, hasNetwork bool
-	memoryBytes      int64
-	maxProcesses     int64
-	usageBefore      usageBefore
-	stalls           stallMeter
-	timeout          *timeout // its own, once it has started
-	earlierBuffers   int64    // bytes that the connections of its berth's earlier sandboxes held at its start
-	berth            *berth
-	container        *container // nil unless it has an image
-	upper            *container // nil unless its writable root has a disk
-	init             channel
-	initKey          initKey
-	initUsesLeft     int
-	probe            probe
-	visitor          keptVisitor
-	brokerThreads    brokerThreads
-	startedUs        int64
-	visits           atomic.Int32
-	dialled          atomic.Int32
-	wasDialled       atomic.Bool
-	standing         standing
-	root             rootWatch
-	suspension       suspension
+	enclosure      *enclosure
+	id             sandbox.ID
+	env            map[string]string
+	outputFiles    []string
+	idle           bool
+	wayOut         wayOut
+	memoryBytes    int64
+	maxProcesses   int64
+	usageBefore    usageBefore
+	stalls         stallMeter
+	timeout        *timeout // its own, once it has started
+	earlierBuffers int64    // bytes that the connections of its berth's earlier sandboxes held at its start
+	berth          *berth
+	container      *container // nil unless it has an image
+	upper          *container // nil unless its writable root has a disk
+	init           channel
+	initKey        initKey
+	initUsesLeft   int
+	probe          probe
+	visitor        keptVisitor
+	brokerThreads  brokerThreads
+	startedUs      int64
+	visits         atomic.Int32
+	dialled        atomic.Int32
+	wasDialled     atomic.Bool
+	standing       standing
+	root           rootWatch
+	suspension     suspension
 
 	memoryRequestBytes int64
 	cpuBudget          *cpuBudget
@@ -128,7 +128,7 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 }
 
 func (e *enclosure) startProcess(ctx context.Context, id sandbox.ID, spec *sandbox.Spec, watch *startWatch) (*process, error) {
-	p := &process{enclosure: e, id: id, env: withThreadPools(spec), outputFiles: spec.OutputFiles, memoryBytes: int64(spec.MemoryMib) << 20, idle: spec.Idle, hasNetwork: len(spec.AllowNetwork) > 0}
+	p := &process{enclosure: e, id: id, env: withThreadPools(spec), outputFiles: spec.OutputFiles, memoryBytes: int64(spec.MemoryMib) << 20, idle: spec.Idle}
 	p.live, p.end = context.WithCancelCause(context.Background())
 	p.visitor.offers = make(chan channel)
 	p.probe.answer = make(chan struct{}, 1)
@@ -137,6 +137,7 @@ func (e *enclosure) startProcess(ctx context.Context, id sandbox.ID, spec *sandb
 	if err == nil {
 		return p, nil
 	}
+	p.end(err) // which closes its gateway
 	p.storage().close(err == ctx.Err() && p.init.File == nil || errors.Is(err, runtime.ErrProgramsFault))
 	return nil, err
 }
@@ -229,17 +230,13 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	p.usageBefore = p.berth.beginUsage()
 	p.stalls.begin(p.berth, spec.CpuMillis, p.usageBefore.cpu, p.storage().newDiskWait(), p.container.newImageWait())
 	p.earlierBuffers = p.berth.cgroups.bufferBytes()
-	network, err := egress.NewPlan(spec.AllowNetwork)
-	if err != nil {
-		return err
-	}
 	p.root = newRootWatch(root)
 	kept := p.takeKeptInit(watch)
 	if kept != nil {
 		p.describeNext(q, spec)
 	} else {
 		q.number(forSandbox)
-		err = p.describeNamespaces(q, spec, uid, network.Sockets)
+		err = p.describeNamespaces(q, spec, uid)
 	}
 	e.noteDrawn()
 	if err == nil {
@@ -263,10 +260,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	}
 	watch.noteInit(p)
 	defer context.AfterFunc(ctx, p.Kill)() // the request may yet wait long for its init
-	started, sockets, err := p.awaitStart(q, len(network.Sockets))
-	if len(sockets) > 0 {
-		e.users.Go(func() { p.serveNetwork(network, sockets) })
-	}
+	started, err := p.awaitStart(q)
 	p.startedUs, p.deadlineUs = started.value, started.value+sandbox.Seconds(spec.TimeoutS).Microseconds()
 	if err == nil {
 		p.timeout = p.stalls.watch(p.init, sandbox.Seconds(spec.TimeoutS))
@@ -275,10 +269,13 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 }
 
 // describeNamespaces writes what a new init reads first.
-func (p *process) describeNamespaces(q *request, spec *sandbox.Spec, uid int64, sockets []egress.Socket) error {
-	e, root := p.enclosure, p.root.root
-	q.file(e.takeNetwork())
-	q.sockets(sockets)
+func (p *process) describeNamespaces(q *request, spec *sandbox.Spec, uid int64) error {
+	root := p.root.root
+	network, err := p.takeNetwork(spec.AllowNetwork)
+	if err != nil {
+		return err
+	}
+	q.file(network)
 	q.number(uid)
 	p.describeLimits(q, spec)
 	if spec.WritableRoot && p.container == nil {
@@ -327,10 +324,10 @@ func (p *process) describeSandbox(q *request, spec *sandbox.Spec) error {
 }
 
 // awaitStart sends the init its request, and takes the files that come before the answer.
-func (p *process) awaitStart(q *request, socketCount int) (started frame, sockets []*os.File, err error) {
+func (p *process) awaitStart(q *request) (started frame, err error) {
 	if q.followsOrderNext {
 		started, err = p.awaitNext(q)
-		return started, nil, err
+		return started, err
 	}
 	f, err := p.init.call(q)
 	for ; err == nil && f.kind != frameOK; f, err = p.init.receive() {
@@ -340,19 +337,17 @@ func (p *process) awaitStart(q *request, socketCount int) (started frame, socket
 		case f.kind == frameWatchedMounts:
 			p.root.takeMounts(f.body)
 		case f.file == nil:
-			return frame{}, sockets, errNoDescriptor
-		case f.kind == frameListener && len(sockets) < socketCount:
-			sockets = append(sockets, f.file)
+			return frame{}, errNoDescriptor
 		case f.kind == frameBase && p.container != nil && f.value >= 0 && f.value < filesPerBase:
 			p.container.base.replace(f, p.root.beganNs)
 		case f.kind == frameOverlay && p.container != nil:
 			p.container.overlay = f.file
 		default:
 			f.file.Close()
-			return frame{}, sockets, errBadFrame
+			return frame{}, errBadFrame
 		}
 	}
-	return f, sockets, err
+	return f, err
 }
 
 // stdin passes the input of a sandbox's own program as a file, so that no helper need feed it.
@@ -467,9 +462,10 @@ func (p *process) collect(report func(*apiv1.Result)) error {
 	p.loseIfCutShort(p.timeout, result)
 	p.completeUsage(result.Usage)
 	p.cpuBudget.judge(result)
+	result.RefusedDestinations = p.wayOut.refused()
 	report(p.settle(result))
 	gone, err := p.init.receive()
-	p.enclosure.giveNetwork(gone.file)
+	p.giveNetwork(gone.file)
 	if gone.kind == frameStays && p.initKey.run != "" {
 		p.keepInit()
 	}

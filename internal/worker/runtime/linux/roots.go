@@ -60,7 +60,7 @@ var hostPaths = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/
 // packageSettings are what packages keep in /etc, and their programs in /usr cannot run without. None is a place for secrets.
 // They are copied, since a mount costs every start.
 var packageSettings = []string{
-	"/etc/java*", "/etc/ssl/certs/java", "/etc/crypto-policies/back-ends", "/etc/maven/m2.conf", "/etc/maven/logging", "/etc/ssl/openssl.cnf",
+	"/etc/java*", "/etc/ssl/certs/java", "/etc/ssl/certs/ca-certificates.crt", "/etc/crypto-policies/back-ends", "/etc/maven/m2.conf", "/etc/maven/logging", "/etc/ssl/openssl.cnf",
 	"/etc/R/ldpaths", "/etc/R/Renviron", "/etc/R/Makeconf", "/etc/php/*/mods-available", "/etc/php/*/cli/conf.d", "/etc/ocamlfind.conf",
 }
 

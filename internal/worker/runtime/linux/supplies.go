@@ -42,10 +42,18 @@ func (f spareFiles) calls() int64       { return int64(f) / 3 / filesPerCall }
 func (f spareFiles) sandboxes() int64   { return int64(f)/2 - reservedFiles/4 }
 func (f spareFiles) unusedDisks() int64 { return int64(f) / 12 / (filesPerDisk + filesPerBase) } // and as many bases
 
+// connections is the part of the sandboxes' share that they borrow as they connect: all that a full worker leaves, or else a quarter.
+func (f spareFiles) connections(slots int) int64 {
+	return max(f.sandboxes()-int64(slots)*(filesPerContainer+egress.OwnDescriptors), f.sandboxes()/4)
+}
+
 func (r *linuxRuntime) Needs(spec *sandbox.Spec) admission.Supplies {
 	needs := admission.Supplies{
 		CPUMillis: int64(sandbox.CPURequestMillis(spec)), MemoryMiB: int64(sandbox.MemoryRequestMiB(spec)),
-		Descriptors: egress.MostDescriptors(len(spec.AllowNetwork)), Processes: r.maxProcesses(spec) + helperProcesses,
+		Processes: r.maxProcesses(spec) + helperProcesses,
+	}
+	if len(spec.AllowNetwork) > 0 {
+		needs.Descriptors = egress.OwnDescriptors
 	}
 	if spec.Image != "" {
 		needs.DiskMiB = int64(sandbox.DiskRequestMiB(spec))
@@ -59,7 +67,7 @@ func (r *linuxRuntime) Supplies() admission.Supplies {
 		CPUMillis:   r.cpuMillis,
 		DiskMiB:     r.diskMiB.Load(),
 		MemoryMiB:   r.memoryMiB,
-		Descriptors: r.spareFiles.sandboxes() - r.lingeringFiles.Load(),
+		Descriptors: r.spareFiles.sandboxes() - r.spareFiles.connections(r.berths.slots) - r.lingeringFiles.Load(),
 		Processes:   r.processLimit.Load() - ownProcesses,
 		Exhausted:   r.exhausted(),
 	}

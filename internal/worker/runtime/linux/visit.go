@@ -19,6 +19,7 @@ const (
 	visitWriteFile
 	visitConnect
 	visitBroker
+	visitNetwork
 )
 
 // maxVisits bounds the calls in progress in one sandbox, each of which is a process outside its limits.

@@ -181,6 +181,8 @@ class Sandbox(_Block[AsyncSandbox]):
     command = _returning(Command._of, AsyncSandbox.command)
     url = _blocking(AsyncSandbox.url)
     set_timeout = _blocking(AsyncSandbox.set_timeout)
+    set_network = _blocking(AsyncSandbox.set_network)
+    refused_destinations = _blocking(AsyncSandbox.refused_destinations)
     read_file = _blocking(AsyncSandbox.read_file)
     write_file = _blocking(AsyncSandbox.write_file)
     state = _blocking(AsyncSandbox.state)

@@ -181,6 +181,18 @@ class AsyncSandbox(Block):
             request = pb.SetTimeoutRequest(id=self.id, timeout_s=timeout_s, call=call)
             await self._transport.call("SetTimeout", request, pb.Details)
 
+    async def set_network(self, allow_network: Sequence[str]) -> None:
+        """Replace what the sandbox may reach, and reset its connections to anything else."""
+        if isinstance(allow_network, str):
+            raise TypeError("allow_network must be a list of destinations, and not one string")
+        async with self._inside.changing(self.id) as call:
+            request = pb.SetNetworkRequest(id=self.id, allow_network=allow_network, call=call)
+            await self._transport.call("SetNetwork", request, pb.Network)
+
+    async def refused_destinations(self) -> list[str]:
+        """Return the first destinations that its network has kept it from."""
+        return list((await self._inspect()).network.refused_destinations)
+
     async def read_file(self, path: str, *, user: str = "") -> bytes:
         """Read a file of up to 100 MiB, by default as the sandbox's user."""
         request = pb.ReadFileRequest(id=self.id, path=path, user=user)

@@ -179,6 +179,8 @@ class Result(ExecResult):
     """Output files that may exist but could not be read, with why. Do not score them as absent."""
     snapshot: str = ""
     """The image that has its last files, if the job had `snapshot_at_exit`."""
+    refused_destinations: tuple[str, ...] = ()
+    """The first destinations that `allow_network` kept it from."""
 
 
 LossCause = Literal[
@@ -252,5 +254,6 @@ def from_result(result: pb.Result, key: str) -> Result:
         result.image_digest,
         {file.path: file.error for file in unread} if unread else {},
         result.snapshot,
+        refused_destinations=tuple(result.refused_destinations),
         usage=from_usage(result.usage),
     )

@@ -15,7 +15,7 @@ from harbor.environments.capabilities import (
     EnvironmentCapabilities,
     EnvironmentResourceCapabilities,
 )
-from harbor.models.task.config import NetworkMode
+from harbor.models.task.config import NetworkMode, NetworkPolicy
 
 from ._adapters import MEMORY_WITH_NO_LIMIT_MIB, check_scorable, delayed, failure_to_start
 from ._client import AsyncClient
@@ -40,15 +40,15 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
     """One sandbox for each trial, in the task's `docker_image`, on the cluster in SWARMBOX_URL.
 
     Options, each given as `--environment-kwarg NAME=VALUE`:
-        public_network: What stands in for the internet, for a task that asks for that: HOST:PORT
-            destinations with commas between. Without it, such a task is refused.
+        public_network: What stands in for the internet, for a task that asks for that:
+            destinations with commas between. Unless the operator permits them, it is refused.
         sandbox_timeout_s: When a sandbox that Harbor did not stop is killed.
     """
 
     def __init__(
         self,
         *args: Any,
-        public_network: str = "",
+        public_network: str = "public",
         sandbox_timeout_s: float = 24 * 3600,
         **kwargs: Any,
     ) -> None:
@@ -80,6 +80,9 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
             network_allowlist=True,
             network_allowlist_hostnames=True,
             network_allowlist_ipv4_addresses=True,
+            network_allowlist_wildcard_hostnames=True,
+            network_allowlist_ipv4_cidrs=True,
+            dynamic_network_policy=True,
         )
 
     def _validate_definition(self) -> None:
@@ -102,7 +105,7 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
             memory_mib=self._effective_memory_mb or MEMORY_WITH_NO_LIMIT_MIB,
             disk_mib=self._effective_storage_mb or 0,
             timeout_s=self._sandbox_timeout_s,
-            allow_network=self._destinations(),
+            allow_network=self._destinations(self.network_policy),
         )
         if not job.cpu_millis:
             job.cpu_millis, job.cpu_request_millis = _CPU_WITH_NO_LIMIT_MILLIS, _CPU_REQUEST_MILLIS
@@ -198,14 +201,10 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
             raise RuntimeError("the environment has not been started")
         return self._started
 
-    def _destinations(self) -> list[str]:
-        policy = self.network_policy
-        if policy.network_mode == NetworkMode.PUBLIC and not self._public_network:
-            raise ValueError(
-                "the task asks for the internet, and Swarmbox reaches only named destinations: "
-                "give those that it needs as --environment-kwarg public_network=HOST:PORT,..., "
-                'or set network_mode = "no-network" under [environment] in task.toml'
-            )
+    async def _apply_network_policy(self, network_policy: NetworkPolicy) -> None:
+        await self._sandbox.set_network(self._destinations(network_policy))
+
+    def _destinations(self, policy: NetworkPolicy) -> list[str]:
         if policy.network_mode == NetworkMode.PUBLIC:
             return self._public_network
         return [f"{host}:{port}" for host in policy.allowed_hosts for port in _ALLOWED_PORTS]

@@ -99,8 +99,8 @@ def test_only_the_tasks_own_memory_limit_is_scored(
     assert str(verdict(result)).startswith(expected)
 
 
-def test_a_task_that_asks_for_the_internet_is_refused(
+def test_a_task_that_asks_for_the_internet_is_refused_unless_that_is_permitted(
     cluster: Cluster, registry: str, tmp_path: Path
 ) -> None:
     result = trial(cluster, tmp_path, "oracle", f"{registry}/debian:test", settings="")
-    assert "asks for the internet" in str(verdict(result))
+    assert "may not reach public" in str(verdict(result))

@@ -452,7 +452,7 @@ class WaitRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., wait_s: _Optional[float] = ...) -> None: ...
 
 class Result(_message.Message):
-    __slots__ = ("id", "exit_code", "reason", "stdout", "stderr", "files", "truncated", "run", "key", "labels", "accepted_us", "started_us", "ended_us", "unread_files", "tag", "image_digest", "snapshot", "usage")
+    __slots__ = ("id", "exit_code", "reason", "stdout", "stderr", "files", "truncated", "run", "key", "labels", "accepted_us", "started_us", "ended_us", "unread_files", "tag", "image_digest", "snapshot", "usage", "refused_destinations")
     class LabelsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -478,6 +478,7 @@ class Result(_message.Message):
     IMAGE_DIGEST_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     USAGE_FIELD_NUMBER: _ClassVar[int]
+    REFUSED_DESTINATIONS_FIELD_NUMBER: _ClassVar[int]
     id: str
     exit_code: int
     reason: Reason
@@ -496,7 +497,8 @@ class Result(_message.Message):
     image_digest: str
     snapshot: str
     usage: Usage
-    def __init__(self, id: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., truncated: bool = ..., run: _Optional[str] = ..., key: _Optional[str] = ..., labels: _Optional[_Mapping[str, str]] = ..., accepted_us: _Optional[int] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., unread_files: _Optional[_Iterable[_Union[UnreadFile, _Mapping]]] = ..., tag: _Optional[bytes] = ..., image_digest: _Optional[str] = ..., snapshot: _Optional[str] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ...) -> None: ...
+    refused_destinations: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, id: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., truncated: bool = ..., run: _Optional[str] = ..., key: _Optional[str] = ..., labels: _Optional[_Mapping[str, str]] = ..., accepted_us: _Optional[int] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., unread_files: _Optional[_Iterable[_Union[UnreadFile, _Mapping]]] = ..., tag: _Optional[bytes] = ..., image_digest: _Optional[str] = ..., snapshot: _Optional[str] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ..., refused_destinations: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Usage(_message.Message):
     __slots__ = ("cpu_s", "peak_memory_mib", "stalled_s", "frozen_s", "starved")
@@ -675,6 +677,28 @@ class ResizeTerminalRequest(_message.Message):
     call: CallID
     def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
 
+class SetNetworkRequest(_message.Message):
+    __slots__ = ("id", "allow_network", "call", "if_version")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    ALLOW_NETWORK_FIELD_NUMBER: _ClassVar[int]
+    CALL_FIELD_NUMBER: _ClassVar[int]
+    IF_VERSION_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    allow_network: _containers.RepeatedScalarFieldContainer[str]
+    call: CallID
+    if_version: int
+    def __init__(self, id: _Optional[str] = ..., allow_network: _Optional[_Iterable[str]] = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., if_version: _Optional[int] = ...) -> None: ...
+
+class Network(_message.Message):
+    __slots__ = ("allow_network", "version", "refused_destinations")
+    ALLOW_NETWORK_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    REFUSED_DESTINATIONS_FIELD_NUMBER: _ClassVar[int]
+    allow_network: _containers.RepeatedScalarFieldContainer[str]
+    version: int
+    refused_destinations: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, allow_network: _Optional[_Iterable[str]] = ..., version: _Optional[int] = ..., refused_destinations: _Optional[_Iterable[str]] = ...) -> None: ...
+
 class SetTimeoutRequest(_message.Message):
     __slots__ = ("id", "timeout_s", "call")
     ID_FIELD_NUMBER: _ClassVar[int]
@@ -686,7 +710,7 @@ class SetTimeoutRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., timeout_s: _Optional[float] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
 
 class Details(_message.Message):
-    __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands", "entrypoint", "tag")
+    __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands", "entrypoint", "network", "tag")
     class Command(_message.Message):
         __slots__ = ("key", "pid", "command", "cwd", "terminal", "elapsed_s")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -708,6 +732,7 @@ class Details(_message.Message):
     MEMORY_MIB_FIELD_NUMBER: _ClassVar[int]
     COMMANDS_FIELD_NUMBER: _ClassVar[int]
     ENTRYPOINT_FIELD_NUMBER: _ClassVar[int]
+    NETWORK_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     started_us: int
     deadline_us: int
@@ -715,8 +740,9 @@ class Details(_message.Message):
     memory_mib: int
     commands: _containers.RepeatedCompositeFieldContainer[Details.Command]
     entrypoint: _containers.RepeatedScalarFieldContainer[str]
+    network: Network
     tag: bytes
-    def __init__(self, started_us: _Optional[int] = ..., deadline_us: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., commands: _Optional[_Iterable[_Union[Details.Command, _Mapping]]] = ..., entrypoint: _Optional[_Iterable[str]] = ..., tag: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, started_us: _Optional[int] = ..., deadline_us: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., commands: _Optional[_Iterable[_Union[Details.Command, _Mapping]]] = ..., entrypoint: _Optional[_Iterable[str]] = ..., network: _Optional[_Union[Network, _Mapping]] = ..., tag: _Optional[bytes] = ...) -> None: ...
 
 class ExecBatchRequest(_message.Message):
     __slots__ = ("requests",)

@@ -265,8 +265,10 @@ void enter_container(struct request *, int root);
 int mount_private_proc(void); // one that can be written, and that no path leads to; or -1
 bool try_setting(int proc, const char *path, const char *value);
 int enter_network(int pooled);
-// Sends the worker each listening socket that the request asks for, and returns how many.
-int send_listeners(struct request *);
+// The C library takes a machine whose only address is 127.0.0.1 to have no IPv4, and AI_ADDRCONFIG then finds no name.
+#define SECOND_LOOPBACK_ADDRESS (INADDR_LOOPBACK + 1)
+int own_network(void);
+void make_gateway(void); // in gateway.c; it does not return
 int connect_to_port(int port);
 void open_network_counters(void); // before /proc/1 is covered
 bool has_sent_packets(void);

@@ -52,7 +52,8 @@ static bool keep_deadlines(pid_t spawner) {
     }
 }
 
-int main(void) {
+int main(int count, char **arguments) {
+    if (count > 1 && strcmp(arguments[1], "gateway") == 0) make_gateway();
     channel = LEASE_FD;
     prctl(PR_SET_NAME, "swarmbox-helper");
     prctl(PR_SET_TIMERSLACK, 50000); // the usual, whatever the worker's thread had

@@ -220,7 +220,6 @@ void run_init(void) {
         send_parts(FRAME_OK, 0, NULL, 0, network);
         _exit(0);
     }
-    bool has_listeners = send_listeners(&request) > 0;
     sandbox.uid = take_number(&request);
     sandbox.max_processes = take_number(&request);
     sandbox.scratch_bytes = take_number(&request);
@@ -241,7 +240,7 @@ void run_init(void) {
     for (bool has_sandbox = purpose == FOR_SANDBOX;; has_sandbox = true) {
         bool might_stay = has_sandbox ? run_sandbox(&request, locks) : sandbox.may_stay;
         forget_leftovers();
-        network_is_clean = !lean && !has_listeners && network_is_unused();
+        network_is_clean = !lean && network_is_unused();
         if (!might_stay || !network_is_clean || !clear_for_next() || !stay(&request, locks)) break;
         budget_bytes = take_number(&request);
     }

@@ -2,16 +2,14 @@
 // there. A namespace is the dearest part of a sandbox to make, so an unused one is used again.
 #include "helper.h"
 #include <linux/mount.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
 // These sockets are the worker's, so no sandbox is charged for their buffers.
-enum { SOCKET_BUFFER_BYTES = 64 << 10, MAX_WAITING_CONNECTIONS = 128, CONNECT_SECONDS = 5 };
-
-// The C library takes a machine whose only address is 127.0.0.1 to have no IPv4, and AI_ADDRCONFIG then finds no name.
-#define SECOND_LOOPBACK_ADDRESS (INADDR_LOOPBACK + 1)
+enum { SOCKET_BUFFER_BYTES = 64 << 10, CONNECT_SECONDS = 5 };
 
 int mount_private_proc(void) {
     int context = syscall(SYS_fsopen, "proc", FSOPEN_CLOEXEC);
@@ -40,9 +38,8 @@ static void permit_everyone(void) {
     close(proc);
 }
 
-static void add_loopback_address(int fd, int number, in_addr_t address) {
-    struct ifreq alias = {0};
-    snprintf(alias.ifr_name, sizeof alias.ifr_name, "lo:%hu", number);
+static void add_loopback_address(int fd, in_addr_t address) {
+    struct ifreq alias = {.ifr_name = "lo:0"};
     memcpy(&alias.ifr_addr, &(struct sockaddr_in){AF_INET, 0, {address}, {0}}, sizeof(struct sockaddr_in));
     must(ioctl(fd, SIOCSIFADDR, &alias), "add an address to loopback");
 }
@@ -57,7 +54,7 @@ int enter_network(int pooled) {
     int fd = must(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket");
     must(ioctl(fd, SIOCSIFFLAGS, &(struct ifreq){.ifr_name = "lo", .ifr_flags = IFF_UP}),
          "start loopback");
-    add_loopback_address(fd, 0, htonl(SECOND_LOOPBACK_ADDRESS));
+    add_loopback_address(fd, htonl(SECOND_LOOPBACK_ADDRESS));
     close(fd);
     permit_everyone();
     return must(open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC), "open the network namespace");
@@ -70,22 +67,7 @@ static int make_socket(int family, int type) {
     return fd;
 }
 
-int send_listeners(struct request *request) {
-    int count = take_number(request);
-    for (int i = 0; i < count; i++) {
-        bool is_tcp = take_number(request), is_new_address = take_number(request);
-        struct sockaddr_in address = {.sin_family = AF_INET};
-        address.sin_addr.s_addr = htonl(take_number(request));
-        address.sin_port = htons(take_number(request));
-        int fd = must(make_socket(AF_INET, is_tcp ? SOCK_STREAM : SOCK_DGRAM), "socket");
-        if (is_new_address) add_loopback_address(fd, 1 + i, address.sin_addr.s_addr);
-        must(bind(fd, (struct sockaddr *)&address, sizeof address), "bind");
-        if (is_tcp) must(listen(fd, MAX_WAITING_CONNECTIONS), "listen");
-        send_parts(FRAME_LISTENER, i, NULL, 0, fd);
-        close(fd);
-    }
-    return count;
-}
+int own_network(void) { return must(ioctl(make_socket(AF_INET, SOCK_DGRAM), SIOCGSKNS), "open the network namespace"); }
 
 static int try_to_connect(const struct sockaddr *address, socklen_t size) {
     int fd = make_socket(address->sa_family, SOCK_STREAM);

@@ -2,7 +2,7 @@
 // or write a file, or connect to a port. Whatever the sandbox does to delay it, the init is not held up.
 #include "helper.h"
 
-enum visit { EXEC, READ_FILE, WRITE_FILE, CONNECT, BROKER };
+enum visit { EXEC, READ_FILE, WRITE_FILE, CONNECT, BROKER, NETWORK };
 // A command's ending waits this many rounds for descendants that will not die, and as many for
 // output that cannot be read. Rounds, unlike a time, allow for a host that is slow to run us.
 enum { PATIENT_ROUNDS = 100, ROUND_MS = 20 };
@@ -234,6 +234,9 @@ void start_visitor(int fd) {
         break;
     case CONNECT:
         send_parts(FRAME_OK, 0, NULL, 0, connect_to_port(take_number(&request)));
+        break;
+    case NETWORK:
+        send_parts(FRAME_OK, 0, NULL, 0, own_network());
         break;
     case BROKER:
         keep_broker(&request);

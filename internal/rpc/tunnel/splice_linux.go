@@ -1,0 +1,66 @@
+package tunnel
+
+import (
+	"cmp"
+
+	"golang.org/x/sys/unix"
+)
+
+// These pass data on without copying it. They are only for a Socket with no layer above TCP.
+
+// AwaitData returns when a Read would not wait, with how many bytes there are. At the end or an error that is 0.
+func (s *Socket) AwaitData() (unread int) {
+	if raw, err := s.tcp.SyscallConn(); err == nil {
+		_ = raw.Read(func(fd uintptr) bool { // if it fails, so will Read
+			if unread, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ); unread > 0 {
+				return true
+			}
+			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+			return ready != 0
+		})
+	}
+	return unread
+}
+
+// SpliceTo moves up to n of the bytes that AwaitData has found into an empty pipe.
+func (s *Socket) SpliceTo(pipe, n int) (moved int, err error) {
+	raw, err := s.tcp.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	closed := raw.Control(func(fd uintptr) { moved, err = splice(int(fd), pipe, n) })
+	if err == unix.EAGAIN {
+		return 0, nil
+	}
+	return moved, cmp.Or(closed, err)
+}
+
+// SpliceFrom sends the n bytes that a pipe holds. Each step that takes CPU, and none that waits, is run by inTurn.
+func (s *Socket) SpliceFrom(pipe, n int, inTurn func(step func())) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	raw, err := s.tcp.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Write(func(fd uintptr) bool {
+		inTurn(func() {
+			for err = nil; n > 0 && err == nil; {
+				var moved int
+				moved, err = splice(pipe, int(fd), n)
+				n -= moved
+			}
+		})
+		return err != unix.EAGAIN
+	})
+	s.noteWrite(err)
+	return cmp.Or(closed, err)
+}
+
+func splice(from, to, n int) (int, error) {
+	for {
+		if moved, err := unix.Splice(from, nil, to, nil, n, unix.SPLICE_F_NONBLOCK); err != unix.EINTR {
+			return int(max(moved, 0)), err
+		}
+	}
+}
