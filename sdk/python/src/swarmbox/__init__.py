@@ -4,7 +4,7 @@ The SDK is written once, for asyncio. `Client`, `Run`, `Sandbox` and `Command` a
 `AsyncClient`, `AsyncRun`, `AsyncSandbox` and `AsyncCommand`.
 """
 
-from ._blocking import Client, Command, Run, Sandbox
+from ._blocking import Client, Command, Run, Sandbox, Shell
 from ._client import AsyncClient
 from ._command import AsyncCommand
 from ._errors import (
@@ -21,6 +21,7 @@ from ._errors import (
 )
 from ._run import AsyncRun
 from ._sandbox import AsyncSandbox
+from ._shell import AsyncShell
 from ._types import (
     ExecResult,
     Exit,
@@ -33,6 +34,7 @@ from ._types import (
     Result,
     SnapshotState,
     State,
+    Status,
     Usage,
 )
 
@@ -41,6 +43,7 @@ __all__ = [
     "AsyncCommand",
     "AsyncRun",
     "AsyncSandbox",
+    "AsyncShell",
     "BadRequest",
     "Client",
     "Command",
@@ -61,8 +64,10 @@ __all__ = [
     "Run",
     "Sandbox",
     "SandboxLost",
+    "Shell",
     "SnapshotState",
     "State",
+    "Status",
     "SwarmboxError",
     "Unauthenticated",
     "Unavailable",

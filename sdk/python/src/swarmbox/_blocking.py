@@ -23,6 +23,7 @@ from ._loop import can_wait, start, wait
 from ._progress import Progress
 from ._run import AsyncRun
 from ._sandbox import AsyncSandbox
+from ._shell import AsyncShell
 from ._transport import Block
 from ._types import Exit, Job, Outcome, Output
 
@@ -171,12 +172,19 @@ class Command(_View[AsyncCommand]):
         return self._twin.key
 
 
+class Shell(_View[AsyncShell]):
+    """Made by `Sandbox.shell`."""
+
+    run = _blocking(AsyncShell.run)
+
+
 class Sandbox(_Block[AsyncSandbox]):
     """One live sandbox. Leaving its `with` block kills it."""
 
     exec = _blocking(AsyncSandbox.exec)
     stream = _returning(_iterate, AsyncSandbox.stream)
     spawn = _starting(Command._of, AsyncSandbox.spawn, _undo_spawn)
+    shell = _returning(Shell._of, AsyncSandbox.shell)
     run_entrypoint = _blocking(AsyncSandbox.run_entrypoint)
     command = _returning(Command._of, AsyncSandbox.command)
     url = _blocking(AsyncSandbox.url)
@@ -185,6 +193,9 @@ class Sandbox(_Block[AsyncSandbox]):
     refused_destinations = _blocking(AsyncSandbox.refused_destinations)
     read_file = _blocking(AsyncSandbox.read_file)
     write_file = _blocking(AsyncSandbox.write_file)
+    upload = _blocking(AsyncSandbox.upload)
+    download = _blocking(AsyncSandbox.download)
+    detach = _returning(lambda nothing: nothing, AsyncSandbox.detach)
     state = _blocking(AsyncSandbox.state)
     result = _blocking(AsyncSandbox.result)
     kill = _blocking(AsyncSandbox.kill)
@@ -242,5 +253,6 @@ class Client(_Block[AsyncClient]):
     images = _blocking(AsyncClient.images)
     remove_image = _blocking(AsyncClient.remove_image)
     snapshot_state = _blocking(AsyncClient.snapshot_state)
+    list = _blocking(AsyncClient.list)
     read_feed = _blocking(AsyncClient.read_feed)
     close = _blocking(AsyncClient.close)

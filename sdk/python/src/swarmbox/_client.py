@@ -4,11 +4,11 @@ import contextlib
 import json
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
-from ._errors import describe_progress
+from ._errors import Unavailable, describe_progress
 from ._execs import Execs
 from ._inside import Inside
 from ._progress import ImageProgress
@@ -19,7 +19,7 @@ from ._scheduler import Credentials
 from ._starts import Starts
 from ._state import Limits
 from ._transport import Transport, reading
-from ._types import Job, Page, SnapshotState, from_result
+from ._types import Job, Page, SnapshotState, State, Status, from_result, from_status
 
 IDLE = Job([], idle=True)
 _STORE_WAIT_S = 30
@@ -165,6 +165,29 @@ class AsyncClient:
         page = await self._transport.call("ReadFeed", request, pb.ReadFeedResponse, reading(wait_s))
         results = [from_result(result, result.key) for result in page.results]
         return Page(results, list(page.lost), list(page.result_lost), page.cursor)
+
+    async def list(
+        self,
+        run: str = "default",
+        *,
+        labels: Mapping[str, str] | None = None,
+        state: State | None = None,
+    ) -> list[Status]:
+        """Return a run's sandboxes that have all the labels. Those of the last 2 s may be missing.
+
+        If older ones might be, because a worker or a cell is silent, this raises `Unavailable`.
+        """
+        wanted, found = dict(labels or {}), []
+        request = pb.ListRequest(run=run, state=state, label=next(iter(wanted), ""), limit=10_000)
+        while True:
+            page = await self._transport.call("List", request, pb.ListResponse)
+            if page.stale:
+                raise Unavailable("a silent node could keep some sandboxes out of the list")
+            statuses = map(from_status, page.sandboxes)
+            found += [status for status in statuses if wanted.items() <= status.labels.items()]
+            if not page.cursor:
+                return found
+            request.cursor = page.cursor
 
     async def close(self) -> None:
         """Kill the sandboxes and runs whose `with` blocks are still open, and disconnect."""

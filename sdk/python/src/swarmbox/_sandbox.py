@@ -10,6 +10,7 @@ from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Mappi
 from typing import TypedDict, Unpack
 
 from ._command import MAX_OUTPUT_BYTES, AsyncCommand, as_output, follow
+from ._directories import MAX_DOWNLOAD_BYTES, LocalPath, download, upload
 from ._errors import (
     BadRequest,
     Conflict,
@@ -24,6 +25,7 @@ from ._execs import Execs
 from ._inside import Inside
 from ._proto import api_pb2 as pb
 from ._scheduler import Manner
+from ._shell import AsyncShell
 from ._transport import Block, reading
 from ._types import (
     ExecResult,
@@ -79,6 +81,7 @@ class AsyncSandbox(Block):
         self._inside = inside
         self._transport = inside.transport
         self._execs = execs
+        self._detached = False
 
     async def exec(
         self,
@@ -133,6 +136,13 @@ class AsyncSandbox(Block):
             async with contextlib.aclosing(follow(self._inside, request)) as events:
                 await anext(events)
         return AsyncCommand(self._inside, self.id, request.key, starter=secrets.token_urlsafe(12))
+
+    def shell(self, name: str = "", *, user: str = "") -> AsyncShell:
+        """Return a bash whose directory, variables and functions last from one command to the next.
+
+        With the same `name`, any process gets the same one.
+        """
+        return AsyncShell(self, name or secrets.token_hex(8), user)
 
     async def run_entrypoint(self) -> None:
         """Start the image's entrypoint, if it has one, as Docker does for a container that idles.
@@ -245,6 +255,18 @@ class AsyncSandbox(Block):
         async with self._inside.calling(self.id):
             how = reading(_FILE_WAIT_S)
             return await self._transport.call("CreateSnapshot", request, pb.Snapshot, how)
+    async def upload(self, source: LocalPath, target: str, *, user: str = "") -> None:
+        """Copy the contents of a local directory into one inside, which is made if need be."""
+        await upload(self, source, target, user)
+
+    async def download(
+        self, source: str, target: LocalPath, *, user: str = "", max_bytes: int = MAX_DOWNLOAD_BYTES
+    ) -> list[str]:
+        """Copy the contents of a directory inside into a local one.
+
+        Devices, pipes and links that lead out of it are left out, and their names are returned.
+        """
+        return await download(self, source, target, user, max_bytes)
 
     async def state(self) -> State:
         return State(pb.State.Name((await self._get()).state))
@@ -271,8 +293,13 @@ class AsyncSandbox(Block):
         with contextlib.suppress(NotFound, Expired):  # the cluster has forgotten it, so it is dead
             await self._transport.call("Kill", pb.SandboxRequest(id=self.id), pb.Sandbox)
 
+    def detach(self) -> None:
+        """Let it outlive its `with` block and its client, until its timeout."""
+        self._detached = True
+
     async def _leave(self) -> None:
-        await self.kill()
+        if not self._detached:
+            await self.kill()
 
     def _kill_soon(self) -> None:
         """Kill it in the background. Closing the client waits for that, but not for long."""

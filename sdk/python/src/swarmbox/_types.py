@@ -237,6 +237,21 @@ def from_usage(usage: pb.Usage) -> Usage:
     return Usage(usage.cpu_s, usage.peak_memory_mib, usage.stalled_s, usage.frozen_s, usage.starved)
 
 
+@dataclass(slots=True)
+class Status:
+    """One sandbox of a list. `client.attach(status.id)` gives the sandbox itself."""
+
+    id: str
+    state: State
+    worker: str
+    labels: dict[str, str]
+
+
+def from_status(sandbox: pb.Sandbox) -> Status:
+    labels = {name: value for name, value in sandbox.labels.items() if name != TRY_LABEL}
+    return Status(sandbox.id, State(pb.State.Name(sandbox.state)), sandbox.worker, labels)
+
+
 def from_result(result: pb.Result, key: str) -> Result:
     labels, files, started_us = result.labels, result.files, result.started_us
     unread = result.unread_files

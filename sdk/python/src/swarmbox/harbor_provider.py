@@ -5,11 +5,9 @@ harbor run --env swarmbox.harbor_provider:SwarmboxEnvironment ...
 
 import asyncio
 import contextlib
-import re
 from pathlib import Path
 from typing import Any
 
-from harbor.environments import tar_transfer
 from harbor.environments.base import BaseEnvironment, ExecResult
 from harbor.environments.capabilities import (
     EnvironmentCapabilities,
@@ -19,21 +17,19 @@ from harbor.models.task.config import NetworkMode, NetworkPolicy
 
 from ._adapters import MEMORY_WITH_NO_LIMIT_MIB, check_scorable, delayed, failure_to_start
 from ._client import AsyncClient
-from ._errors import Conflict, SandboxLost
+from ._errors import SandboxLost
 from ._sandbox import AsyncSandbox
 from ._types import ExecResult as Done
 from ._types import Job, Reason
 
 _RUN = "harbor"
 _ALLOWED_PORTS = 80, 443
-_MAX_DOWNLOAD_BYTES = 1 << 30
 _VERIFIER_LOGS = "/logs/verifier"
 _MAX_OUTPUT_BYTES = 16 << 20
 # For a task that names no limit, and so has the whole host under Docker.
 _CPU_WITH_NO_LIMIT_MILLIS, _CPU_REQUEST_MILLIS = 4000, 1000
 _DISK_WITH_NO_LIMIT_MIB, _DISK_REQUEST_MIB = 64 << 10, 4 << 10
 # GNU tar exits with 1 for these, and with 2 if it failed. Other tars fail with 1.
-_TAR_SAW_A_CHANGE = re.compile(rb"changed as we read it|removed before we read it|File shrank by")
 
 
 class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
@@ -164,16 +160,7 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
         await self._sandbox.write_file(target_path, content, executable=executable, user="root")
 
     async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
-        archive = await asyncio.to_thread(tar_transfer.pack_dir_to_bytes, source_dir)
-        script = 'mkdir -p "$0" && tar -xo -C "$0"'
-        unpack = await self._sandbox.spawn(
-            ["sh", "-c", script, target_dir], user="root", open_stdin=True
-        )
-        with contextlib.suppress(Conflict):  # tar has ended, and its exit says how
-            await unpack.write(archive.getvalue(), close=True)
-        done = await unpack.wait()
-        if not done.ok:
-            raise OSError(f"cannot upload to {target_dir}: {done.stderr.decode(errors='replace')}")
+        await self._sandbox.upload(source_dir, target_dir, user="root")
 
     async def download_file(self, source_path: str, target_path: Path | str) -> None:
         def write(content: bytes) -> None:
@@ -183,17 +170,7 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
         await asyncio.to_thread(write, await self._sandbox.read_file(source_path, user="root"))
 
     async def download_dir(self, source_dir: str, target_dir: Path | str) -> None:
-        done = await self._sandbox.exec(
-            ["tar", "-c", "-C", source_dir, "."],
-            env={"LC_ALL": "C"},
-            user="root",
-            max_output_bytes=_MAX_DOWNLOAD_BYTES,
-        )
-        if done.truncated:
-            raise OSError(f"{source_dir} has more than {_MAX_DOWNLOAD_BYTES} bytes")
-        if not done.ok and not (done.exit_code == 1 and _TAR_SAW_A_CHANGE.search(done.stderr)):
-            raise OSError(f"cannot download {source_dir}: {done.stderr.decode(errors='replace')}")
-        await asyncio.to_thread(tar_transfer.extract_dir_from_bytes, done.stdout, target_dir)
+        await self._sandbox.download(source_dir, target_dir, user="root")
 
     @property
     def _sandbox(self) -> AsyncSandbox:

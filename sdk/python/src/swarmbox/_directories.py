@@ -1,0 +1,126 @@
+"""Copies whole directories, as a stream to or from the sandbox's own tar."""
+
+import asyncio
+import contextlib
+import os
+import re
+import shutil
+import tarfile
+import tempfile
+from pathlib import Path
+from typing import IO, TYPE_CHECKING
+
+from ._errors import Conflict
+from ._types import Output
+
+if TYPE_CHECKING:
+    from ._sandbox import AsyncSandbox
+
+MAX_DOWNLOAD_BYTES = 1 << 30
+_PIECE_BYTES = 8 << 20
+_KEPT_ERROR_BYTES = 4096
+_TAR_SAW_A_CHANGE = re.compile(rb"changed as we read it|removed before we read it|File shrank")
+
+LocalPath = str | os.PathLike[str]
+
+
+async def upload(sandbox: "AsyncSandbox", source: LocalPath, target: str, user: str) -> None:
+    with tempfile.TemporaryFile() as archive:
+        await asyncio.to_thread(_pack, source, archive)
+        script = 'mkdir -p -- "$0" && tar -xo -C "$0"'
+        unpack = await sandbox.spawn(["sh", "-c", script, target], user=user, open_stdin=True)
+        try:
+            with contextlib.suppress(Conflict):  # tar has ended, and its exit says how
+                while piece := await asyncio.to_thread(archive.read, _PIECE_BYTES):
+                    await unpack.write(piece)
+                await unpack.write(b"", close=True)
+            done = await unpack.wait(max_output_bytes=_KEPT_ERROR_BYTES)
+        except BaseException:
+            unpack.kill_soon()
+            raise
+    if not done.ok:
+        raise OSError(f"cannot upload to {target}: {_explain(done.stderr, done.reason)}")
+
+
+def _pack(source: LocalPath, archive: IO[bytes]) -> None:
+    """The directory itself is left out, so that the target keeps its own mode."""
+    with tarfile.open(fileobj=archive, mode="w", format=tarfile.GNU_FORMAT) as tar:
+        for entry in Path(source).iterdir():
+            tar.add(entry, entry.name)
+    archive.seek(0)
+
+
+async def download(
+    sandbox: "AsyncSandbox", source: str, target: LocalPath, user: str, max_bytes: int
+) -> list[str]:
+    events = sandbox.stream(["tar", "-c", "-C", source, "."], env={"LC_ALL": "C"}, user=user)
+    stderr = b""
+    with tempfile.TemporaryFile() as archive:
+        async with contextlib.aclosing(events):
+            while isinstance(event := await anext(events), Output):
+                archive.write(event.stdout)
+                stderr = (stderr + event.stderr)[-_KEPT_ERROR_BYTES:]
+                _check_size(archive.tell(), max_bytes)
+        if event.exit_code and not (event.exit_code == 1 and _TAR_SAW_A_CHANGE.search(stderr)):
+            raise OSError(f"cannot download {source}: {_explain(stderr, event.reason)}")
+        return await asyncio.to_thread(_unpack, archive, target, max_bytes)
+
+
+def _unpack(archive: IO[bytes], target: LocalPath, max_bytes: int) -> list[str]:
+    """The sandbox's tar is untrusted code, and Python has no filter for that before 3.11.4."""
+    root = Path(target).resolve()
+    archive.seek(0)
+    try:
+        with tarfile.open(fileobj=archive, mode="r:") as tar:
+            _check_size(sum(abs(member.size) for member in tar), max_bytes)  # some may be sparse
+            members = sorted(tar, key=tarfile.TarInfo.issym)
+            skipped = [member for member in members if not _extract(tar, member, root)]
+    except tarfile.TarError as error:
+        raise OSError(f"the sandbox sent no sound archive: {error}") from error
+    # Where a link leads can depend on all the others.
+    links = {member for member in members if member.issym()} - set(skipped)
+    for link in [link for link in links if not _real(root / link.name).is_relative_to(root)]:
+        (root / link.name).unlink(missing_ok=True)
+        skipped.append(link)
+    return sorted(os.path.normpath(member.name) for member in skipped)
+
+
+def _extract(tar: tarfile.TarFile, member: tarfile.TarInfo, root: Path) -> bool:
+    """Nothing is written through a link."""
+    path, original = root / member.name, root / member.linkname
+    directory = path if member.isdir() else path.parent
+    if member.isdev() or not _is_plain(directory, root):
+        return False
+    if member.islnk() and not _is_plain(original, root):
+        return False
+    directory.mkdir(parents=True, exist_ok=True)
+    if member.isdir():
+        return True
+    path.unlink(missing_ok=True)
+    if member.issym():
+        path.symlink_to(member.linkname)
+    elif member.islnk():
+        path.hardlink_to(original)
+    elif content := tar.extractfile(member):
+        with path.open("xb") as file:
+            shutil.copyfileobj(content, file)
+        path.chmod(member.mode & 0o755 | 0o600)
+        os.utime(path, (member.mtime, member.mtime))
+    return True
+
+
+def _real(path: Path) -> Path:
+    return Path(os.path.realpath(path))
+
+
+def _is_plain(path: Path, root: Path) -> bool:
+    return path.is_relative_to(root) and _real(path) == path
+
+
+def _check_size(size: int, max_bytes: int) -> None:
+    if size > max_bytes:
+        raise OSError(f"the directory has more than {max_bytes} bytes")
+
+
+def _explain(stderr: bytes, reason: str) -> str:
+    return stderr.decode(errors="replace") or f"tar ended with the reason {reason}"

@@ -1,0 +1,90 @@
+"""Shells, directories, lists, and sandboxes that outlive their blocks."""
+
+import io
+import os
+import tarfile
+from pathlib import Path
+
+import pytest
+
+import swarmbox
+from swarmbox import Job, Reason, State
+from swarmbox._directories import _unpack
+
+from .cluster import Cluster, eventually
+
+
+def test_a_shell_keeps_its_state_through_failures(client: swarmbox.Client) -> None:
+    with client.start() as box:
+        shell = box.shell("agent")
+        first = shell.run(
+            "mkdir 'a b'; cd 'a b'; export A=$'1\\n'; B=(x y); unset LANG; f() { echo f$1; }"
+        )
+        assert (first.exit_code, first.stdout, first.stderr) == (0, b"", b"")
+        assert shell.run("C=3; exit 7").exit_code == 7
+        assert shell.run("set -eu; D=4; false; D=5").exit_code == 1
+        own_trap = shell.run("trap 'echo bye' EXIT; E=6; (exit 3)")
+        assert (own_trap.exit_code, own_trap.stdout) == (3, b"bye\n")
+        assert shell.run("if then").exit_code == 2
+        assert shell.run("C=0; cd /; sleep 99", timeout_s=0.3).reason is Reason.TIMEOUT
+        show = 'echo "$PWD" ${B[1]} $C$D$E ${LANG-none} $(f 8) $(printenv A B) $(cat)'
+        done = client.attach(box.id).shell("agent").run(show, stdin="in")
+        assert (done.stdout, done.stderr) == (b"/work/a b y 346 none f8 1 in\n", b"")
+        assert box.shell().run("echo $PWD $C").stdout == b"/work\n"
+
+
+def test_a_directory_goes_in_and_out(client: swarmbox.Client, tmp_path: Path) -> None:
+    sent, back, large = tmp_path / "sent", tmp_path / "back", os.urandom(9 << 20)
+    (sent / "a/empty").mkdir(parents=True)
+    (sent / "a/large").write_bytes(large)
+    (sent / "run").write_text("#!/bin/sh\nln -s /etc/passwd outside; ln -s a/large inside")
+    (sent / "run").chmod(0o755)
+    with client.start() as box:
+        box.upload(sent, "new/dir")
+        assert box.exec(["./run"], cwd="new/dir").ok
+        assert box.download("new/dir", back) == ["outside"]
+        assert (back / "inside").read_bytes() == large
+        assert (back / "a/empty").is_dir()
+        with pytest.raises(OSError, match="more than 1000 bytes"):
+            box.download("new/dir", back, max_bytes=1000)
+        with pytest.raises(OSError, match="No such file"):
+            box.download("none", back)
+        with pytest.raises(OSError, match="Read-only"):
+            box.upload(sent, "/usr/new")
+
+
+def test_a_detached_sandbox_is_found_by_its_labels(
+    cluster: Cluster, client: swarmbox.Client
+) -> None:
+    run = f"detached-{os.getpid()}"
+    with swarmbox.Client(cluster.urls) as first:
+        for task in "1", "2":
+            with first.start(Job([], idle=True, labels={"task": task}), run=run) as box:
+                box.detach()
+    eventually(lambda: len(client.list(run=run, state=State.RUNNING)) == 2)
+    [found] = client.list(run=run, labels={"task": "2"})
+    assert found.id == box.id
+    for status in client.list(run=run):
+        with client.attach(status.id) as again:
+            assert again.exec(["true"]).ok
+
+
+def test_no_archive_writes_outside_its_directory(tmp_path: Path) -> None:
+    secret, archive = tmp_path / "secret", io.BytesIO()
+    secret.write_text("kept")
+    members = {
+        "../secret": (tarfile.REGTYPE, ""),
+        str(secret): (tarfile.REGTYPE, ""),
+        "hard": (tarfile.LNKTYPE, "../secret"),
+        "up": (tarfile.SYMTYPE, "here/.."),
+        "here": (tarfile.SYMTYPE, "."),
+        "up/secret": (tarfile.SYMTYPE, "x"),
+        "pipe": (tarfile.FIFOTYPE, ""),
+    }
+    with tarfile.open(fileobj=archive, mode="w") as tar:
+        for name, (kind, link) in members.items():
+            member = tarfile.TarInfo(name)
+            member.type, member.linkname = kind, link
+            tar.addfile(member)
+    assert set(_unpack(archive, tmp_path / "into", 100)) == set(members) - {"here"}
+    assert (os.listdir(tmp_path / "into"), secret.read_text()) == (["here"], "kept")
