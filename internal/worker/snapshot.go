@@ -46,7 +46,11 @@ func (w *worker) CreateSnapshot(ctx context.Context, req *apiv1.CreateSnapshotRe
 	if err != nil {
 		return nil, err
 	}
-	return table.Take(ctx, b.snapshots, sandbox.SnapshotName(b.id, req.Key), sandbox.Seconds(req.KeepS))
+	found, err := table.Take(ctx, b.snapshots, sandbox.SnapshotName(b.id, req.Key), sandbox.Seconds(req.KeepS))
+	if fork := found.GetFork(); fork != nil { // a network that has been closed stays so
+		fork.AllowNetwork = b.process.Network().AllowNetwork
+	}
+	return found, err
 }
 
 func (w *worker) FindSnapshot(_ context.Context, req *nodev1.FindSnapshotRequest) (*nodev1.FoundSnapshot, error) {
