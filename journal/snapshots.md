@@ -42,4 +42,4 @@ The name is a hash of the key beside the sandbox's ID, so a retry needs no witne
 ## Left out
 
 A sandbox with no image gets 400. Its root is its host's `/usr`, so a fork elsewhere would not have the same files.
-The overlay has no index, so a fork's write to one name of a hard-linked file splits it, as in Docker. With an index the upper directory would no longer show every change.
+The overlay has no index, so a fork's write to one name of a hard-linked file splits it, as in Docker. With an index the upper directory would no longer show every change, and removing such a name would first copy its file. Neither was tried.

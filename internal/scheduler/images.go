@@ -42,6 +42,9 @@ func (s *Scheduler) RemoveImage(ctx context.Context, req *apiv1.RemoveImageReque
 	if err := sandbox.CheckImage(req.Image, req.RegistryAuth); err != nil {
 		return nil, err
 	}
+	if sandbox.IsSnapshot(req.Image) {
+		return nil, sandbox.BadRequest("a snapshot cannot be removed: it goes when its keep_s has passed")
+	}
 	return &apiv1.Empty{}, s.images.Remove(ctx, req)
 }
 

@@ -15,8 +15,8 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 )
 
-// A sandbox that would not freeze runs for freezeRest before the next of freezeTries.
-const freezeTries, freezeRest = 8, 200 * time.Millisecond
+// A sandbox that would not freeze runs for firstFreezeRest before the next of freezeTries, and then twice as long each time.
+const freezeTries, firstFreezeRest = 8, 4 * time.Millisecond
 
 // suspension is what a sandbox has for being frozen.
 type suspension struct {
@@ -40,9 +40,9 @@ func (p *process) ReadFiles(ctx context.Context, read runtime.FilesReader) error
 	defer cancel(nil)
 	defer context.AfterFunc(p.live, func() { cancel(context.Cause(p.live)) })()
 	var err error
-	for range freezeTries {
+	for try := range freezeTries {
 		err = p.whileFrozen(ctx, func() error { return p.readUpper(ctx, read) })
-		if !errors.Is(err, errNotStill) || !ctxtime.Sleep(ctx, freezeRest) {
+		if !errors.Is(err, errNotStill) || !ctxtime.Sleep(ctx, firstFreezeRest<<try) {
 			break
 		}
 	}
