@@ -13,5 +13,10 @@ func (c *collector) FindSnapshot(ctx context.Context, req *nodev1.FindSnapshotRe
 	if image == nil {
 		return &nodev1.FoundSnapshot{}, err
 	}
+	lost, err := c.library.HasLost(ctx, image)
+	if lost {
+		why := sandbox.Lost("the store has lost a layer of %s", req.Name)
+		return &nodev1.FoundSnapshot{State: apiv1.Snapshot_lost, Image: image, Error: why}, nil
+	}
 	return &nodev1.FoundSnapshot{State: apiv1.Snapshot_stored, Image: image}, err
 }

@@ -16,8 +16,8 @@ import (
 // A fork is a create in a snapshot. A snapshot's image never changes, so a scheduler remembers it, and asks again only to hear of a loss.
 
 const (
-	// An answer about a snapshot that is not stored is good for so long: the first if it has an image.
-	pendingGoodFor, unreadyGoodFor = time.Second, 20 * time.Millisecond
+	// An answer is renewed after so long, by whether the snapshot is stored, has an image, or has neither.
+	storedGoodFor, pendingGoodFor, unreadyGoodFor = 15 * time.Second, time.Second, 20 * time.Millisecond
 	// forkPatience is how long a create waits for an answer.
 	forkPatience, retryForkAfter = 750 * time.Millisecond, time.Second
 	maxKnownSnapshots            = 16 << 10
@@ -48,7 +48,12 @@ func (c *snapshotCache) entry(name string) *knownSnapshot {
 
 func (k *knownSnapshot) isFresh() bool {
 	age, hasImage := time.Since(k.answeredAt), k.found.GetImage().GetFile() != nil
-	return age < unreadyGoodFor || hasImage && (age < pendingGoodFor || k.found.State == apiv1.Snapshot_stored)
+	return age < unreadyGoodFor || hasImage && age < pendingGoodFor || k.isStored() && age < storedGoodFor
+}
+
+// isStored reports whether forks can go on without waiting for a look-up, and even if it fails.
+func (k *knownSnapshot) isStored() bool {
+	return k.found.GetState() == apiv1.Snapshot_stored && k.found.Image.GetFile() != nil
 }
 
 func (s *Scheduler) noteSnapshot(name string, found *nodev1.FoundSnapshot, err error) {
@@ -58,6 +63,8 @@ func (s *Scheduler) noteSnapshot(name string, found *nodev1.FoundSnapshot, err e
 	k.err, k.answeredAt = apiv1.ErrorOf(err), time.Now()
 	if err == nil {
 		k.found = &nodev1.FoundSnapshot{State: found.State, Image: found.Image, Error: found.Error}
+	} else if k.isStored() {
+		k.err = nil
 	}
 }
 
@@ -77,6 +84,9 @@ func (s *Scheduler) lookUpSnapshot(name string) (*knownSnapshot, <-chan struct{}
 			close(k.asking)
 			k.asking = nil
 		}()
+	}
+	if k.isStored() {
+		return k, nil
 	}
 	return k, k.asking
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -205,4 +206,13 @@ func TestOnlyAPendingSnapshotIsLostWithItsWorker(t *testing.T) {
 	_, err = l.Snapshot(t.Context(), parent.id, "pending", 0)
 	require.ErrorIs(t, err, client.ErrLost)
 	require.Equal(t, "saved\n", l.output(t, shell(parent.snapshot("stored").Image, "cat /note")))
+
+	layers, err := filepath.Glob(l.cluster.DefaultStore() + "/*/layer-*")
+	require.NoError(t, err)
+	for _, layer := range layers {
+		require.NoError(t, os.Remove(layer))
+	}
+	lost, err = l.GetSnapshot(t.Context(), stored.Image)
+	require.NoError(t, err)
+	require.Equal(t, apiv1.Snapshot_lost, lost.State, "the store has lost it")
 }
