@@ -38,6 +38,7 @@ func (d directory) Put(ctx context.Context, folder, name string, data []byte) er
 	if err == nil {
 		err = f.Sync()
 	}
+	wal.DropCache(f) // collectors keep their own copies, and a day of results would push all else out of the host's memory
 	err = errors.Join(err, f.Close())
 	if err != nil {
 		_ = os.Remove(path) // a full disk needs the room; failing that, it is swept as garbage

@@ -123,5 +123,9 @@ func (f osFile) Sync() error {
 	return nil
 }
 
-// dropCache makes the next read of what has been synced go to the disk.
-func (f osFile) dropCache() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
+// DropCache frees the memory that holds what has been synced of a file, so that the next read goes to the disk.
+func DropCache(file File) {
+	if f, ok := file.(osFile); ok {
+		_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
+	}
+}

@@ -234,9 +234,7 @@ func (l *Log) givesABlock(path string) bool {
 		return false
 	}
 	defer r.Close()
-	if cached, ok := r.(interface{ dropCache() }); ok {
-		cached.dropCache()
-	}
+	DropCache(r)
 	size, _ := r.Size()
 	for at := int64(0); at < size; at += blockBytes {
 		if _, err := r.ReadAt(make([]byte, 1), at); err == nil {
