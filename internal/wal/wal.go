@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/memory/buffers"
 	"github.com/swarmbox/swarmbox/internal/process/metrics"
 )
 
@@ -60,6 +61,8 @@ type Log struct {
 	fileStart Pos     // of the file that appends are going to
 	durable   Pos
 	end       Pos
+	// lastChunkBytes is the size of the last write, which the next is likely to be near.
+	lastChunkBytes int
 	// These are by the start of the file.
 	failingSince map[Pos]time.Time
 	unreadable   map[Pos]bool // Read has passed over part of it
@@ -84,6 +87,15 @@ type chunk struct {
 	frozen     bool // a write has begun, so nothing may be added
 }
 
+// reserve makes room for so many bytes in all. A busy log goes through too many to leave them to the garbage collector.
+func (c *chunk) reserve(bytes int) {
+	if bytes > cap(c.data) {
+		old := c.data
+		c.data = append((*buffers.Pool.Get(bytes))[:0], old...)
+		buffers.Pool.Put(&old)
+	}
+}
+
 // Append adds a copy of record, in memory only, and returns its position.
 func (l *Log) Append(record []byte) Pos {
 	l.mu.Lock()
@@ -96,6 +108,7 @@ func (l *Log) Append(record []byte) Pos {
 		l.pending = append(l.pending, chunk{startsFile: at == l.fileStart})
 	}
 	last := &l.pending[len(l.pending)-1]
+	last.reserve(max(len(last.data)+headerBytes+len(record), l.lastChunkBytes))
 	last.data = appendFrame(last.data, record, l.salt, at, l.durable)
 	l.end += Pos(headerBytes + len(record))
 	return at
@@ -201,6 +214,8 @@ func (l *Log) write(c chunk, at Pos) error {
 	}
 	l.durable += Pos(len(c.data))
 	l.files[len(l.files)-1].end = l.durable
+	l.lastChunkBytes = len(c.data)
+	buffers.Pool.Put(&c.data)
 	l.pending[0] = chunk{}
 	l.pending = l.pending[1:]
 	return nil

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/memory/buffers"
 	"github.com/swarmbox/swarmbox/internal/process/goruntime"
 	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -226,6 +227,7 @@ func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 	result.AcceptedUs, result.ImageDigest = b.ticket.WonAt.UnixMicro(), b.image.GetDigest()
 	result.Snapshot = inc.snapshots.Promise(b.id, b.snapshots, result)
 	encoded := segment.Encode(result)
+	defer buffers.Pool.Put(&encoded)
 
 	exitsMetric.WithLabelValues(result.Reason.String()).Inc()
 	exit := b.change(apiv1.State_exited)

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"bytes"
 	"errors"
 
 	"github.com/klauspost/compress/s2"
@@ -25,18 +24,23 @@ const (
 
 // Encode returns a result as it is spooled, shipped and stored. Its worker compresses it if that
 // pays, since a cell's store costs far more for each byte than all the rest of its way.
+//
+// The buffer is one of buffers.Pool, and the caller may put it back.
 func Encode(result *apiv1.Result) []byte {
-	plain, _ := result.MarshalVT() // it cannot fail
-	if len(plain) < minSqueezedBytes || len(plain) > maxExpandedBytes {
-		return plain
+	plain := buffers.Pool.Get(result.SizeVT())
+	_, _ = result.MarshalToSizedBufferVT(*plain) // it cannot fail
+	size := len(*plain)
+	if size < minSqueezedBytes || size > maxExpandedBytes {
+		return *plain
 	}
-	buffer := buffers.Pool.Get(1 + s2.MaxEncodedLen(len(plain)))
-	defer buffers.Pool.Put(buffer)
-	(*buffer)[0] = squeezed
-	if n := 1 + len(s2.Encode((*buffer)[1:], plain)); n <= len(plain)/4*3 {
-		return bytes.Clone((*buffer)[:n])
+	packed := buffers.Pool.Get(1 + s2.MaxEncodedLen(size))
+	(*packed)[0] = squeezed
+	if n := 1 + len(s2.Encode((*packed)[1:], *plain)); n <= size/4*3 {
+		buffers.Pool.Put(plain)
+		return (*packed)[:n]
 	}
-	return plain
+	buffers.Pool.Put(packed)
+	return *plain
 }
 
 // Decode is the inverse of Encode. The result may share the body's memory. It also returns what the
