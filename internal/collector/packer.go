@@ -13,6 +13,13 @@ const (
 	// a time. A short burst of them goes at once, so that an idle cluster answers quickly.
 	segmentEvery = 400 * time.Millisecond
 	segmentBurst = 4
+	// After a calm, so many are written at a brisker pace, so that a small step's last results are not long in coming.
+	briskEvery, briskSegments = 150 * time.Millisecond, 32
+	// One that a client is waiting for is written at once, but no more often on average than lone results are, since the ledger
+	// keeps the name of every segment. The burst costs it about 30 MB.
+	awaitedEvery, awaitedBurst = shipment.LoneEvery, 100_000
+	// maxAwaitedWrites lets those that are awaited meanwhile share a segment.
+	maxAwaitedWrites = 2
 	// maxSegmentBytes stops a segment from taking another request.
 	maxSegmentBytes = 2 * shipment.SegmentBytes
 	maxWrites       = 8
@@ -36,14 +43,23 @@ type outcome struct {
 
 // A packer decides which requests make a segment, and when to write it. It does no I/O.
 type packer struct {
-	queue         []parcel
-	queuedBytes   int
-	queuedResults int
-	writes        int // under way
-	window        window
-	progressAt    time.Time // when a write last moved or ended, or began with none under way
-	creditAt      time.Time // when a segment that is not full may next be written
-	loneAt        time.Time // when one result may be written by itself; zero unless the last was
+	queue                              []parcel
+	queuedBytes                        int
+	queuedResults                      int
+	writes                             int // under way
+	window                             window
+	progressAt                         time.Time // when a write last moved or ended, or began with none under way
+	awaited                            bool      // a client is waiting for something in the queue
+	credit, briskCredit, awaitedCredit credit    // for segments that are not full
+	loneAt                             time.Time // when one result may be written by itself; zero unless the last was
+}
+
+// A credit is a token bucket, kept as the time of its next token.
+type credit struct{ at time.Time }
+
+// spend takes a token even if there is none, but never puts the next more than one interval off.
+func (c *credit) spend(now time.Time, every time.Duration, burst int) {
+	c.at = now.Add(min(max(c.at.Sub(now), -time.Duration(burst-1)*every), 0) + every)
 }
 
 // refusal says why no request can be taken now, or returns "".
@@ -64,6 +80,7 @@ func (p *packer) moving(now time.Time) bool {
 
 func (p *packer) add(item parcel) {
 	p.queue = append(p.queue, item)
+	p.awaited = p.awaited || item.request.Awaited
 	p.queuedBytes += item.bytes
 	p.queuedResults += len(item.request.Shipments)
 }
@@ -75,9 +92,15 @@ func (p *packer) next(now time.Time) (parcels []parcel, wait time.Duration) {
 		return nil, 0
 	}
 	full := p.queuedBytes >= shipment.SegmentBytes || p.queuedResults >= shipment.SegmentResults
-	lone, due := p.queuedResults == 1, p.creditAt
+	lone, due := p.queuedResults == 1, p.credit.at
+	if p.briskCredit.at.After(due) {
+		due = p.briskCredit.at
+	}
 	if lone && !p.loneAt.IsZero() && p.loneAt.Before(due) {
 		due = p.loneAt
+	}
+	if p.awaited && p.writes < maxAwaitedWrites && p.awaitedCredit.at.Before(due) {
+		due = p.awaitedCredit.at
 	}
 	if !full && now.Before(due) {
 		return nil, due.Sub(now)
@@ -86,14 +109,9 @@ func (p *packer) next(now time.Time) (parcels []parcel, wait time.Duration) {
 	if lone {
 		p.loneAt = now.Add(shipment.LoneEvery)
 	}
-	if saved := now.Add(-(segmentBurst - 1) * segmentEvery); p.creditAt.Before(saved) {
-		p.creditAt = saved
-	}
-	// Each segment, full or not, delays the next that is not full, but never to more than segmentEvery from now.
-	p.creditAt = p.creditAt.Add(segmentEvery)
-	if p.creditAt.Sub(now) > segmentEvery {
-		p.creditAt = now.Add(segmentEvery)
-	}
+	p.credit.spend(now, segmentEvery, briskSegments)
+	p.briskCredit.spend(now, briskEvery, segmentBurst)
+	p.awaitedCredit.spend(now, awaitedEvery, awaitedBurst)
 	p.writes++
 	if p.writes == 1 {
 		p.progressAt = now
@@ -111,6 +129,7 @@ func (p *packer) take() []parcel {
 	}
 	taken := slices.Clone(p.queue[:n])
 	p.queue = slices.Delete(p.queue, 0, n)
+	p.awaited = p.awaited && len(p.queue) > 0
 	p.queuedBytes -= bytes
 	p.queuedResults -= count
 	p.window.used += bytes

@@ -40,7 +40,7 @@ func TestIdleResultsDoNotWaitAndBusyOnesShareSegments(t *testing.T) {
 	for _, perS := range []int{100, 400, 12_500} {
 		segments, longest := offer(perS)
 		require.LessOrEqual(t, longest, segmentEvery)
-		require.LessOrEqual(t, segments, segmentBurst+max(int(time.Minute/segmentEvery), 60*perS*20_000/shipment.SegmentBytes))
+		require.LessOrEqual(t, segments, briskSegments+max(int(time.Minute/segmentEvery), 60*perS*20_000/shipment.SegmentBytes))
 	}
 }
 
@@ -59,6 +59,25 @@ func TestJobsThatWaitForEachOtherDoNotWaitForCompany(t *testing.T) {
 		p.finished(parcels, now)
 		now = now.Add(5 * time.Millisecond)
 	}
+}
+
+func TestAwaitedResultsAreWrittenAtOnceUntilTheyHaveCostTheLedgerEnough(t *testing.T) {
+	var p packer
+	now, segments := time.Now(), 0
+	for ; ; segments++ {
+		p.add(parcelOf(1))
+		awaited := parcelOf(1)
+		awaited.request.Awaited = true
+		p.add(awaited)
+		parcels, wait := p.next(now)
+		if parcels == nil {
+			require.Equal(t, awaitedEvery, wait)
+			break
+		}
+		require.False(t, p.awaited, "the next results wait as usual")
+		p.finished(parcels, now)
+	}
+	require.Equal(t, awaitedBurst, segments)
 }
 
 func TestRandomArrivalsAtAnyRateGiveFewSegments(t *testing.T) {

@@ -22,6 +22,10 @@ func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*nodev1.
 	if shipment.Fit(req.Shipments) < len(req.Shipments) {
 		return nil, sandbox.BadRequest("a request may have %d shipments, with %d bytes of exits", shipment.SegmentResults, shipment.ExitBytes)
 	}
+	if req.Awaited && len(req.Shipments) == 0 {
+		c.hurry()
+		return &nodev1.ShipResponse{}, nil
+	}
 	p := parcel{request: req, bytes: req.SizeVT(), done: make(chan outcome, 1)}
 	for _, sh := range req.Shipments {
 		p.exitBytes += sh.Exit.SizeVT()
@@ -103,6 +107,14 @@ func (c *collector) startWrites() {
 	if wait > 0 {
 		c.due.Reset(wait)
 	}
+}
+
+// hurry has the next segment written soon. The request that is awaited may have yet to arrive.
+func (c *collector) hurry() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.packer.awaited = true
+	c.startWrites()
 }
 
 // writeWhenDue calls the packer again when it has asked for that.

@@ -40,7 +40,7 @@ const (
 
 	// A replica's writes a second are bounded, however many workers and sandboxes its cell has.
 	leaseWritesPerS  = 8
-	urgentWritesPerS = 100
+	urgentWritesPerS = 400
 	// An entry is closed once it is this large.
 	fullEntryBytes = 1 << 20
 	// A write waits this long for the one before, which is enough unless the network is slow.

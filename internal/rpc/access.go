@@ -27,6 +27,7 @@ const (
 var callers = map[string][]credentials.Role{
 	nodev1.Worker_Place_FullMethodName:          {scheduler},
 	nodev1.Worker_Kill_FullMethodName:           {scheduler},
+	nodev1.Worker_AwaitResult_FullMethodName:    {scheduler},
 	nodev1.Worker_Fenced_FullMethodName:         {scheduler},
 	nodev1.Worker_Exec_FullMethodName:           {scheduler},
 	nodev1.Worker_AttachExec_FullMethodName:     {scheduler},

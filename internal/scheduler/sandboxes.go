@@ -31,7 +31,6 @@ const (
 	verdictPoll  = 500 * time.Millisecond
 
 	defaultWaitS, maxWaitS = 30, 60
-	minPoll, maxPoll       = 10 * time.Millisecond, 250 * time.Millisecond
 	fileTimeout            = 2 * time.Minute
 	// lossPoll is how often a long call on a worker looks whether its sandbox has been lost.
 	lossPoll = time.Second
@@ -106,22 +105,6 @@ func (s *Scheduler) GetBatch(ctx context.Context, req *apiv1.GetBatchRequest) (*
 		answers.Answers = append(answers.Answers, &apiv1.Answer{Sandbox: status.Sandbox, Error: status.Error})
 	}
 	return answers, nil
-}
-
-// poll reads a sandbox's status until it is what the caller wants, or the time is up.
-func (s *Scheduler) poll(ctx context.Context, id string, waitS float64, wanted func(*nodev1.Status) bool) *nodev1.Status {
-	if !(waitS >= 0 && waitS <= maxWaitS) {
-		return &nodev1.Status{Error: sandbox.BadRequest("wait_s must be between 0 and %d", maxWaitS)}
-	}
-	began := time.Now()
-	for {
-		status := s.statuses(ctx, []string{id}, readPatience)[0]
-		final := status.Error != nil && !status.Error.Retryable || status.Sandbox != nil && wanted(status)
-		left := sandbox.Seconds(waitS) - time.Since(began)
-		if final || left <= 0 || !ctxtime.Sleep(ctx, min(max(time.Since(began)/8, minPoll), maxPoll, left)) {
-			return status
-		}
-	}
 }
 
 func (s *Scheduler) Wait(ctx context.Context, req *apiv1.WaitRequest) (*apiv1.Sandbox, error) {

@@ -74,6 +74,8 @@ type Scheduler struct {
 	awaitedCalls atomic.Int64
 	// unfit has why this version cannot serve the cluster, once that is known.
 	unfit chan error
+
+	awaits atomic.Int32 // calls that wait at workers for results
 }
 
 // New returns a scheduler whose view stays empty until Run.

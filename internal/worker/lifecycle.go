@@ -46,6 +46,7 @@ type box struct {
 	holds     int // on its room: one until it is released, and one while it has processes, if only dying ones
 	process   runtime.Process
 	started   chan struct{} // made by a call that waits for the start
+	awaited   chan struct{} // made by a call that waits for the result, and closed at the release
 	stopStart func()        // set while the runtime is starting it
 	killedUs  int64         // when it was killed, if that was before it had a process
 	execs     *execs.Table  // made by the first call that needs it
@@ -237,6 +238,7 @@ func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 	w.mu.Unlock()
 	w.noteAccepted(inc, b)
 	w.spool.Record(&nodev1.Shipment{Incarnation: inc.number, Exit: exit, Result: encoded}, func() { w.release(inc, b, exit) })
+	w.syncIfWanted(b)
 }
 
 // killedBefore is for a kill that came during the start. A short program can end before that reaches it.

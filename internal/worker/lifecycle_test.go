@@ -249,7 +249,7 @@ func TestASandboxThatNeverRanIsPublishedWhileItsResultWaitsForTheDisk(t *testing
 		require.NoError(t, err)
 		defer results.Close()
 		disk.SetFreeBytes(0)
-		w, inc := &worker{spool: results}, &incarnation{lease: lease.New("a", &nodev1.JoinResponse{})}
+		w, inc := &worker{desk: admission.New(admission.Config{}), spool: results}, &incarnation{lease: lease.New("a", &nodev1.JoinResponse{})}
 		w.finish(inc, &box{id: sandbox.ID{Seq: inc.lease.Mint()}, run: "run", ticket: &admission.Ticket{}}, killedBeforeStart())
 		time.Sleep(timing.StatusLag)
 		changes := inc.lease.Next(time.Now()).Changes
@@ -272,7 +272,7 @@ func TestASandboxWhoseResultWaitsForTheDiskIsNotLive(t *testing.T) {
 		defer results.Close()
 		disk.SetFreeBytes(0)
 		b := &box{id: sandbox.ID{Incarnation: 1, Seq: 1}, ticket: &admission.Ticket{}, process: timeless{}}
-		w := &worker{spool: results, current: &incarnation{number: 1, boxes: map[uint64]*box{1: b}}}
+		w := &worker{desk: admission.New(admission.Config{}), spool: results, current: &incarnation{number: 1, boxes: map[uint64]*box{1: b}}}
 		req := &apiv1.SandboxRequest{Id: b.id.String()}
 		_, err = w.Inspect(t.Context(), req)
 		require.NoError(t, err)

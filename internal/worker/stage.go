@@ -15,6 +15,9 @@ const (
 // advance is the only way to change a box's stage, and is called with the worker's mu held. It ignores an earlier stage,
 // since a short program can end before its start has returned.
 func (b *box) advance(to stage) {
+	if b.awaited != nil && to == released && b.stage < released {
+		close(b.awaited)
+	}
 	b.stage = max(b.stage, to)
 	if b.started != nil && (to == running || to == released) {
 		close(b.started)

@@ -161,7 +161,10 @@ func (v *View) draw(workers []*worker, weight func(*worker) float64) (drawn *wor
 // is silent. A worker's refusal is also what tells the ledger that a large shape is wanted.
 func (c *cell) probe(now time.Time, s *Search, specs []*sandbox.Spec) *Offer {
 	v := c.view
-	if frozen := now.Sub(c.heardAt) > SilentAfter/2; !frozen && (s.probed || !v.guesses.Allow(now)) {
+	frozen := now.Sub(c.heardAt) > SilentAfter/2
+	// While probes find room, sandboxes are ending quicker than digests can tell, so the rest of a batch probes other workers.
+	further := !frozen && s.probed && len(s.failed) == 0 && now.Sub(v.probePaidAt) < digestLag
+	if !frozen && (s.probed && !further || !v.guesses.Allow(now)) {
 		return nil
 	}
 	s.probed = true
@@ -169,9 +172,16 @@ func (c *cell) probe(now time.Time, s *Search, specs []*sandbox.Spec) *Offer {
 		if w.kept.Class() > sandbox.Shape(specs[0]).Class() || !w.suits(specs[0]) || slices.Contains(s.failed, w) {
 			return 0
 		}
+		if further && (w.link == nil || w.link.offers > 0) {
+			return 0
+		}
 		return w.trust(now)
 	}
 	w := v.draw(c.pool, usable)
+	if w == nil && further {
+		v.guesses.Refund()
+		return nil
+	}
 	if w == nil {
 		w = v.draw(c.workers, usable)
 		if w == nil || !v.guesses.Allow(now) {
@@ -179,5 +189,7 @@ func (c *cell) probe(now time.Time, s *Search, specs []*sandbox.Spec) *Offer {
 		}
 		c.connect(w)
 	}
-	return c.take(w, specs, w.Capacity, maxOfferSpecs)
+	offer := c.take(w, specs, w.Capacity, maxOfferSpecs)
+	offer.paidProbe = !frozen
+	return offer
 }

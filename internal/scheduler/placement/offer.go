@@ -27,6 +27,8 @@ type Offer struct {
 	shape    sandbox.Resources // of all the specs
 	expected sandbox.Resources // the worker's room, as the view had it
 	reserved sandbox.Resources // shape, once the worker has acknowledged the offer
+	// paidProbe says that the worker looked full, so that the offer took a token.
+	paidProbe bool
 
 	// For specs that have an image: see ring.go.
 	distance int     // of the worker along the image's arc
@@ -116,6 +118,10 @@ func (o *Offer) Answered(now time.Time, resp *nodev1.PlaceResponse) {
 	v.guesses.Earn(now, int(taken.Slots))
 	if l.repliedAt.IsZero() && taken.Slots > 0 {
 		v.guesses.Refund() // its dial was not wasted
+	}
+	if o.paidProbe && taken.Slots > 0 {
+		v.guesses.Refund()
+		v.probePaidAt = now
 	}
 	l.free, l.repliedAt = sandbox.ResourcesOf(resp.Free), now
 	if resp.Behind != nodev1.PlaceResponse_DECISIONS && l.free.Slots > 0 {

@@ -39,6 +39,8 @@ type View struct {
 	shortfall float64
 	// guesses throttles the offers to workers that look full, and the dials that may not find room.
 	guesses retry.Throttle
+	// probePaidAt is when a worker that looked full last had room.
+	probePaidAt time.Time
 
 	ring      []ringPlace        // in order of point; nil when workers have come or gone
 	surpluses map[string]surplus // by image

@@ -270,6 +270,11 @@ func (d *Desk) Release(t *Ticket) {
 // Used is the room of all tickets.
 func (d *Desk) Used() sandbox.Resources { return d.used }
 
+// HasRoomFor reports whether so many more sandboxes of a ticket's shape would fit.
+func (d *Desk) HasRoomFor(n int64, t *Ticket) bool {
+	return d.cfg.Capacity.Minus(d.used).Fits(sandbox.Resources{Slots: n, CPUMillis: n * t.shape.CPUMillis, MemoryMiB: n * t.shape.MemoryMiB})
+}
+
 // Reply completes a response, once its keys are decided.
 func (d *Desk) Reply(c Conditions, resp *nodev1.PlaceResponse) {
 	resp.Free, resp.Last = d.free(c, resp.Behind == nodev1.PlaceResponse_DECISIONS).Proto(), true

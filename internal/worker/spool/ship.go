@@ -73,7 +73,7 @@ func (s *Spool) Ship(ctx context.Context, to Shipping) {
 		small := s.Bytes() < lingerBelowBytes
 		sh.catchingUp = sh.route.failures > 0 || sh.catchingUp && !small
 		if to.Linger != nil && small && sh.env.Since(sh.crowdedAt) < crowdedFor {
-			sh.env.Sleep(ctx, to.Linger())
+			sh.linger(ctx, to.Linger())
 		}
 		err := sh.shipBatch(ctx)
 		if err == nil || ctx.Err() != nil {
@@ -135,7 +135,7 @@ func (sh *shipper) shipBatch(ctx context.Context) error {
 		return nil
 	}
 	start := sh.env.Now()
-	resp, err := sh.send(ctx, collector, &nodev1.ShipRequest{Shipments: b.shipments}, sh.route.timeout)
+	resp, err := sh.sendBatch(ctx, collector, b)
 	if err == progress.ErrStalled {
 		sh.route.waited(sh.route.timeout)
 	}
@@ -199,7 +199,7 @@ func (sh *shipper) acknowledged(b batch, left []uint32) {
 	}
 	sh.spool.forgetPostponed(len(b.retried))
 	if b.retried == nil {
-		sh.spool.shipped.Store(int64(b.end))
+		sh.spool.setShipped(b.end)
 	}
 	if sh.spool.nearlyFull.Load() || sh.spool.writeFailing.Load() {
 		sh.tidyUp()

@@ -35,6 +35,7 @@ type Spool struct {
 	log *wal.Log
 
 	appended    chan struct{} // wakes the writer
+	syncWanted  chan struct{} // ends its wait for company
 	recorded    chan struct{} // wakes the shipper
 	stopWriter  context.CancelFunc
 	awaitWriter func()
@@ -61,6 +62,10 @@ type Spool struct {
 	earlierEnd  wal.Pos
 	// The results that were set aside are to be offered again, or are being.
 	offerRefused, offering bool
+	// For Flush: the end of what is awaited, what hurries the batch that is on its way, and what is closed when shipped grows.
+	awaitedEnd   wal.Pos
+	hurryBatch   func()
+	shippedMoved chan struct{}
 }
 
 type waiter struct {
@@ -85,7 +90,8 @@ func Open(fs wal.FS, dir string) (*Spool, error) {
 	}
 	s := &Spool{
 		fs: fs, env: fs.Env(), dir: dir, log: log,
-		appended: make(chan struct{}, 1), recorded: make(chan struct{}, 1),
+		appended: make(chan struct{}, 1), syncWanted: make(chan struct{}, 1), recorded: make(chan struct{}, 1),
+		shippedMoved: make(chan struct{}),
 	}
 	first, _, _ := log.Bounds()
 	s.shipped.Store(int64(first))
@@ -152,7 +158,7 @@ func (s *Spool) Close() {
 
 func (s *Spool) writeLoop(open context.Context) {
 	var retryAt time.Time
-	syncLimiter := syncLimiter{env: s.env, limiter: rate.NewLimiter(syncsPerS, syncBurst)}
+	syncLimiter := syncLimiter{env: s.env, wanted: s.syncWanted, limiter: rate.NewLimiter(syncsPerS, syncBurst)}
 	for open.Err() == nil {
 		if _, err := env.ReceiveBy(open, s.env, s.appended, retryAt); err == nil {
 			syncLimiter.wait(open, s.countWaiting)
@@ -167,25 +173,31 @@ func (s *Spool) writeLoop(open context.Context) {
 }
 
 // A syncLimiter holds a spool to syncsPerS. A result that comes alone waits for less, since it has none to share an fsync
-// with.
+// with, and one that is wanted does not wait.
 type syncLimiter struct {
 	env     env.Env
 	limiter *rate.Limiter
+	wanted  <-chan struct{}
 	loneAt  time.Time // when one result may be synced by itself; zero unless the last was
 }
 
 func (p *syncLimiter) wait(ctx context.Context, waiting func() int) {
-	if !p.limiter.AllowN(p.env.Now(), 1) {
-		p.env.Sleep(ctx, p.env.Until(p.loneAt))
-		if p.loneAt.IsZero() || waiting() > 1 {
-			now := p.env.Now()
-			p.env.Sleep(ctx, p.limiter.ReserveN(now, 1).DelayFrom(now))
+	if !p.limiter.AllowN(p.env.Now(), 1) && (p.loneAt.IsZero() || p.sleepUntil(ctx, p.loneAt) && waiting() > 1) {
+		now := p.env.Now()
+		if turn := p.limiter.ReserveN(now, 1); !p.sleepUntil(ctx, now.Add(turn.DelayFrom(now))) {
+			turn.CancelAt(p.env.Now())
 		}
 	}
 	p.loneAt = time.Time{}
 	if waiting() <= 1 {
 		p.loneAt = p.env.Now().Add(shipment.LoneEvery)
 	}
+}
+
+// sleepUntil returns false if a sync is wanted sooner, or ctx ends.
+func (p *syncLimiter) sleepUntil(ctx context.Context, t time.Time) bool {
+	_, err := env.ReceiveBy(ctx, p.env, p.wanted, t)
+	return err == env.ErrDeadline
 }
 
 func (s *Spool) countWaiting() int {

@@ -100,7 +100,9 @@ type ShipRequest struct {
 	Worker    string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	Shipments []*Shipment            `protobuf:"bytes,2,rep,name=shipments,proto3" json:"shipments,omitempty"`
 	// With no shipments, it asks for a turn to send so many bytes of a backlog.
-	WantsBytes    uint32 `protobuf:"varint,3,opt,name=wants_bytes,json=wantsBytes,proto3" json:"wants_bytes,omitempty"`
+	WantsBytes uint32 `protobuf:"varint,3,opt,name=wants_bytes,json=wantsBytes,proto3" json:"wants_bytes,omitempty"`
+	// A client is waiting for one of these results. With no shipments, it says that of a request that is under way.
+	Awaited       bool `protobuf:"varint,540,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *ShipRequest) GetWantsBytes() uint32 {
 		return x.WantsBytes
 	}
 	return 0
+}
+
+func (x *ShipRequest) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
 }
 
 type ShipResponse struct {
@@ -882,12 +891,13 @@ const file_node_v1_collector_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12,\n" +
 	"\x04exit\x18\x02 \x01(\v2\x18.swarmbox.node.v1.ChangeR\x04exit\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12!\n" +
-	"\fobject_bytes\x18\x04 \x01(\rR\vobjectBytes\"\x80\x01\n" +
+	"\fobject_bytes\x18\x04 \x01(\rR\vobjectBytes\"\x9b\x01\n" +
 	"\vShipRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x128\n" +
 	"\tshipments\x18\x02 \x03(\v2\x1a.swarmbox.node.v1.ShipmentR\tshipments\x12\x1f\n" +
 	"\vwants_bytes\x18\x03 \x01(\rR\n" +
-	"wantsBytes\"\x92\x01\n" +
+	"wantsBytes\x12\x19\n" +
+	"\aawaited\x18\x9c\x04 \x01(\bR\aawaited\"\x92\x01\n" +
 	"\fShipResponse\x12\x18\n" +
 	"\acrowded\x18\x01 \x01(\bR\acrowded\x12\x17\n" +
 	"\anot_yet\x18\x02 \x01(\bR\x06notYet\x121\n" +

@@ -52,6 +52,7 @@ func (m *ShipRequest) CloneVT() *ShipRequest {
 	r := new(ShipRequest)
 	r.Worker = m.Worker
 	r.WantsBytes = m.WantsBytes
+	r.Awaited = m.Awaited
 	if rhs := m.Shipments; rhs != nil {
 		tmpContainer := make([]*Shipment, len(rhs))
 		for k, v := range rhs {
@@ -438,6 +439,18 @@ func (m *ShipRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Awaited {
+		i--
+		if m.Awaited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.WantsBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WantsBytes))
@@ -1272,6 +1285,9 @@ func (m *ShipRequest) SizeVT() (n int) {
 	if m.WantsBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WantsBytes))
 	}
+	if m.Awaited {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1828,6 +1844,26 @@ func (m *ShipRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Awaited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4079,6 +4115,26 @@ func (m *ShipRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Awaited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

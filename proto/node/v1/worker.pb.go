@@ -484,11 +484,11 @@ const file_node_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"executable\x18\x02 \x01(\bR\n" +
 	"executable\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\fR\acontent2\xcb\n" +
-	"\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent2\x8b\v\n" +
 	"\x06Worker\x12J\n" +
 	"\x05Place\x12\x1e.swarmbox.node.v1.PlaceRequest\x1a\x1f.swarmbox.node.v1.PlaceResponse0\x01\x127\n" +
-	"\x04Kill\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x12.swarmbox.v1.Empty\x12K\n" +
+	"\x04Kill\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x12.swarmbox.v1.Empty\x12>\n" +
+	"\vAwaitResult\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x12.swarmbox.v1.Empty\x12K\n" +
 	"\x06Fenced\x12\x1f.swarmbox.node.v1.StatusRequest\x1a .swarmbox.node.v1.StatusResponse\x12:\n" +
 	"\x04Exec\x12\x18.swarmbox.v1.ExecRequest\x1a\x16.swarmbox.v1.ExecEvent0\x01\x12F\n" +
 	"\n" +
@@ -573,44 +573,46 @@ var file_node_v1_worker_proto_depIdxs = []int32{
 	0,  // 6: swarmbox.node.v1.PlaceResponse.behind:type_name -> swarmbox.node.v1.PlaceResponse.Behind
 	1,  // 7: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
 	11, // 8: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	12, // 9: swarmbox.node.v1.Worker.Fenced:input_type -> swarmbox.node.v1.StatusRequest
-	13, // 10: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	14, // 11: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	15, // 12: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	16, // 13: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	17, // 14: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	18, // 15: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	11, // 16: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	19, // 17: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	20, // 18: swarmbox.node.v1.Worker.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
-	21, // 19: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	22, // 20: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	23, // 21: swarmbox.node.v1.Worker.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
-	24, // 22: swarmbox.node.v1.Worker.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
-	4,  // 23: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
-	25, // 24: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	26, // 25: swarmbox.node.v1.Worker.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
-	3,  // 26: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	27, // 27: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	28, // 28: swarmbox.node.v1.Worker.Fenced:output_type -> swarmbox.node.v1.StatusResponse
-	29, // 29: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	29, // 30: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	30, // 31: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	27, // 32: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	27, // 33: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	27, // 34: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
-	31, // 35: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	31, // 36: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	32, // 37: swarmbox.node.v1.Worker.SetNetwork:output_type -> swarmbox.v1.Network
-	5,  // 38: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	27, // 39: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	33, // 40: swarmbox.node.v1.Worker.CreateSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
-	33, // 41: swarmbox.node.v1.Worker.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
-	4,  // 42: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	27, // 43: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	34, // 44: swarmbox.node.v1.Worker.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
-	26, // [26:45] is the sub-list for method output_type
-	7,  // [7:26] is the sub-list for method input_type
+	11, // 9: swarmbox.node.v1.Worker.AwaitResult:input_type -> swarmbox.v1.SandboxRequest
+	12, // 10: swarmbox.node.v1.Worker.Fenced:input_type -> swarmbox.node.v1.StatusRequest
+	13, // 11: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	14, // 12: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	15, // 13: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	16, // 14: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	17, // 15: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	18, // 16: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	11, // 17: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	19, // 18: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	20, // 19: swarmbox.node.v1.Worker.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
+	21, // 20: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	22, // 21: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	23, // 22: swarmbox.node.v1.Worker.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	24, // 23: swarmbox.node.v1.Worker.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
+	4,  // 24: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
+	25, // 25: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	26, // 26: swarmbox.node.v1.Worker.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
+	3,  // 27: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	27, // 28: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	27, // 29: swarmbox.node.v1.Worker.AwaitResult:output_type -> swarmbox.v1.Empty
+	28, // 30: swarmbox.node.v1.Worker.Fenced:output_type -> swarmbox.node.v1.StatusResponse
+	29, // 31: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	29, // 32: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	30, // 33: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	27, // 34: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	27, // 35: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	27, // 36: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
+	31, // 37: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	31, // 38: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	32, // 39: swarmbox.node.v1.Worker.SetNetwork:output_type -> swarmbox.v1.Network
+	5,  // 40: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	27, // 41: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	33, // 42: swarmbox.node.v1.Worker.CreateSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	33, // 43: swarmbox.node.v1.Worker.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	4,  // 44: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	27, // 45: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	34, // 46: swarmbox.node.v1.Worker.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
+	27, // [27:47] is the sub-list for method output_type
+	7,  // [7:27] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name

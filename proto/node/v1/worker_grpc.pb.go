@@ -24,6 +24,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Worker_Place_FullMethodName          = "/swarmbox.node.v1.Worker/Place"
 	Worker_Kill_FullMethodName           = "/swarmbox.node.v1.Worker/Kill"
+	Worker_AwaitResult_FullMethodName    = "/swarmbox.node.v1.Worker/AwaitResult"
 	Worker_Fenced_FullMethodName         = "/swarmbox.node.v1.Worker/Fenced"
 	Worker_Exec_FullMethodName           = "/swarmbox.node.v1.Worker/Exec"
 	Worker_AttachExec_FullMethodName     = "/swarmbox.node.v1.Worker/AttachExec"
@@ -51,6 +52,8 @@ type WorkerClient interface {
 	// witnesses are slow, the worker first says what it knows so far, which shows that it is alive.
 	Place(ctx context.Context, in *PlaceRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[PlaceResponse], error)
 	Kill(ctx context.Context, in *v1.SandboxRequest, opts ...grpc.CallOption) (*v1.Empty, error)
+	// AwaitResult has a sandbox's result stored without waiting for a batch to fill, and returns once there is no more to do for that.
+	AwaitResult(ctx context.Context, in *v1.SandboxRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	// Fenced is asked when the ledger gives no answer. A status has a sandbox only if the fence killed that, so long ago
 	// that no ledger can still call it live.
 	Fenced(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
@@ -106,6 +109,16 @@ func (c *workerClient) Kill(ctx context.Context, in *v1.SandboxRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.Empty)
 	err := c.cc.Invoke(ctx, Worker_Kill_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *workerClient) AwaitResult(ctx context.Context, in *v1.SandboxRequest, opts ...grpc.CallOption) (*v1.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Empty)
+	err := c.cc.Invoke(ctx, Worker_AwaitResult_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -320,6 +333,8 @@ type WorkerServer interface {
 	// witnesses are slow, the worker first says what it knows so far, which shows that it is alive.
 	Place(*PlaceRequest, grpc.ServerStreamingServer[PlaceResponse]) error
 	Kill(context.Context, *v1.SandboxRequest) (*v1.Empty, error)
+	// AwaitResult has a sandbox's result stored without waiting for a batch to fill, and returns once there is no more to do for that.
+	AwaitResult(context.Context, *v1.SandboxRequest) (*v1.Empty, error)
 	// Fenced is asked when the ledger gives no answer. A status has a sandbox only if the fence killed that, so long ago
 	// that no ledger can still call it live.
 	Fenced(context.Context, *StatusRequest) (*StatusResponse, error)
@@ -357,6 +372,9 @@ func (UnimplementedWorkerServer) Place(*PlaceRequest, grpc.ServerStreamingServer
 }
 func (UnimplementedWorkerServer) Kill(context.Context, *v1.SandboxRequest) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Kill not implemented")
+}
+func (UnimplementedWorkerServer) AwaitResult(context.Context, *v1.SandboxRequest) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AwaitResult not implemented")
 }
 func (UnimplementedWorkerServer) Fenced(context.Context, *StatusRequest) (*StatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Fenced not implemented")
@@ -455,6 +473,24 @@ func _Worker_Kill_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(WorkerServer).Kill(ctx, req.(*v1.SandboxRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Worker_AwaitResult_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.SandboxRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WorkerServer).AwaitResult(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Worker_AwaitResult_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServer).AwaitResult(ctx, req.(*v1.SandboxRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -743,6 +779,10 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Kill",
 			Handler:    _Worker_Kill_Handler,
+		},
+		{
+			MethodName: "AwaitResult",
+			Handler:    _Worker_AwaitResult_Handler,
 		},
 		{
 			MethodName: "Fenced",

@@ -3,6 +3,9 @@
 The window is how many may be in flight. Each answer widens it a little, and each failure narrows it
 by one, so only a small share of the creates that are sent can fail. A window that has closed is
 opened again by a token from the client's `Budget`.
+
+Short jobs free their room far sooner than a full fleet asks to be tried again. So while creates are
+being accepted quickly, the refused ones are tried early, at the pace of those acceptances.
 """
 
 import heapq
@@ -21,6 +24,9 @@ _MAX_BYTES_IN_FLIGHT = 32 << 20
 _FIRST_WINDOW, _MAX_WINDOW = 2000, 8000
 _BATCHES_PER_WINDOW = 4
 _GROWTH_PER_ANSWER = 1 / 16
+# An early try waits for half of the time since the oldest of so many acceptances. So each that
+# fails puts the next further off, until it would no longer be early.
+_PACE_ACCEPTANCES, _MAX_EARLY_PAUSE_S = 4, 0.05
 
 
 @dataclass(slots=True)
@@ -41,6 +47,9 @@ class Offers:
         """The cluster asked to be left alone until then."""
         self._queue: deque[Request] = deque()
         self._delayed: list[tuple[float, int, list[Request]]] = []  # a heap, by when they are due
+        self._refused: list[tuple[float, int, list[Request]]] = []  # the same, for want of room
+        self._accepted_at = deque([-math.inf], maxlen=_PACE_ACCEPTANCES)
+        self._early_try_at = math.inf
         self._tie_breaks = itertools.count()
         self._window: float = _FIRST_WINDOW
         self._in_flight = 0
@@ -48,7 +57,7 @@ class Offers:
 
     @property
     def next_due(self) -> float:
-        return self._delayed[0][0] if self._delayed else math.inf
+        return min([self._early_try_at, *(h[0][0] for h in (self._delayed, self._refused) if h)])
 
     @property
     def needs_token(self) -> bool:
@@ -65,9 +74,14 @@ class Offers:
 
     def upcoming(self, now: float) -> list[Request]:
         """Return the requests that the window has room for in the next batch."""
-        while self.next_due <= now:
-            # At the back, so that a job too large for the free room holds up no others.
-            self._queue += heapq.heappop(self._delayed)[2]
+        early = self._early_try_at <= now
+        if early:
+            self._early_try_at = math.inf
+            self.grant_token()
+        for heap, until in (self._delayed, now), (self._refused, math.inf if early else now):
+            while heap and heap[0][0] <= until:
+                # At the back, so that a job too large for the free room holds up no others.
+                self._queue += heapq.heappop(heap)[2]
         share = max(int(self._window / _BATCHES_PER_WINDOW), _MIN_BATCH_JOBS)
         count = min(len(self._queue), share, MAX_BATCH_JOBS)
         if self._in_flight + count > self._window or self._bytes_in_flight > _MAX_BYTES_IN_FLIGHT:
@@ -117,12 +131,20 @@ class Offers:
         self.unanswered -= count
         self._window = min(self._window + count * _GROWTH_PER_ANSWER, _MAX_WINDOW)
 
-    def failed(self, requests: list[Request], retry_at: float) -> None:
+    def pace(self, accepted: int, now: float) -> None:
+        """Plan an early try, after some answers of which so many were new sandboxes."""
+        self._accepted_at += [now] * min(accepted, _PACE_ACCEPTANCES)
+        pause_s = (now - self._accepted_at[0]) / 2
+        if self._refused and pause_s < _MAX_EARLY_PAUSE_S:
+            self._early_try_at = min(self._early_try_at, now + pause_s)
+
+    def failed(self, requests: list[Request], retry_at: float, *, refused: bool) -> None:
         # Room in the window that was not in use is not saved up.
         self._window = max(min(self._window, self._in_flight) - len(requests), 0)
         self._in_flight -= len(requests)
         self.paused_until = retry_at
-        heapq.heappush(self._delayed, (retry_at, next(self._tie_breaks), requests))
+        heap = self._refused if refused else self._delayed
+        heapq.heappush(heap, (retry_at, next(self._tie_breaks), requests))
 
     def postponed(self, requests: list[Request], retry_at: float) -> None:
         """Send requests again later. They wait for their images, which holds up no others."""
@@ -139,8 +161,9 @@ class Offers:
 
     def keep_only_doubtful(self) -> None:
         """Drop the waiting requests that cannot have started, and let the rest go at once."""
-        waiting = [*self._queue, *(r for _, _, requests in self._delayed for r in requests)]
+        later = self._delayed + self._refused
+        waiting = [*self._queue, *(r for _, _, requests in later for r in requests)]
         self._queue = deque(r for r in waiting if r.doubtful_since < math.inf)
-        self._delayed = []
+        self._delayed, self._refused = [], []
         self.unanswered = self._in_flight + len(self._queue)
         self._window = _MAX_WINDOW

@@ -213,6 +213,7 @@ class RunState:
         if final:
             self.offers.answered(final)
             self._patience.reset()
+        self.offers.pace(len(new_ids), now)
 
     def on_batch_ended(
         self, batch: Batch, error: SwarmboxError | None, now: float, *, can_move: bool = False
@@ -267,7 +268,7 @@ class RunState:
             self.offers.postponed(requests, now + pause_s(error))
             self.image_progress = error.progress
         else:
-            self.offers.failed(requests, now + pause_s(error))
+            self.offers.failed(requests, now + pause_s(error), refused=isinstance(error, Refused))
             self._create_error = error
             self._patience.failed(now)
         if self.cancelled:
