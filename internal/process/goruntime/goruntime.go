@@ -15,8 +15,8 @@ import (
 	"time"
 )
 
-// The plan is updated as messages arrive, and not on a timer. So a burst is noticed at once, and an idle process does no
-// work.
+// The plan is updated as messages arrive, so a burst is noticed at once. A timer runs only until the plan has shrunk, so an idle
+// process does no work.
 const (
 	// lookEveryBytes of messages make it worth a look. Each counts for messageBytes more than its size.
 	lookEveryBytes, messageBytes = 1 << 20, 32 << 10
@@ -58,17 +58,23 @@ func Start(options Options) (stop func()) {
 
 	stopping := make(chan struct{})
 	go func() {
+		calm := time.NewTimer(shrinkAfter)
+		defer calm.Stop()
 		for {
 			select {
 			case <-look:
-				if from := p.setting; time.Since(p.last.at) >= leastLookGap {
-					p.update(measure())
-					apply(from, p.setting)
-				}
+			case <-calm.C:
 			case <-stopping:
 				apply(p.setting, was)
 				stopping <- struct{}{}
 				return
+			}
+			if from := p.setting; time.Since(p.last.at) >= leastLookGap {
+				p.update(measure())
+				apply(from, p.setting)
+			}
+			if p.setting != (setting{1, p.leastGCPercent}) {
+				calm.Reset(shrinkAfter)
 			}
 		}
 	}()

@@ -31,6 +31,7 @@ const (
 type guard struct {
 	mu    sync.Mutex
 	added []*watched
+	wake  context.CancelFunc // set once it has had nothing to watch
 }
 
 type watched struct {
@@ -49,6 +50,22 @@ func (g *guard) add(p *process) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.added = append(g.added, &watched{process: p, kernelMemory: p.standing.traces.account})
+	if g.wake != nil {
+		g.wake()
+	}
+}
+
+// awaitAdded lets an empty worker sleep.
+func (g *guard) awaitAdded(ctx context.Context) {
+	ctx, wake := context.WithCancel(ctx)
+	defer wake()
+	g.mu.Lock()
+	none := len(g.added) == 0
+	g.wake = wake
+	g.mu.Unlock()
+	if none {
+		<-ctx.Done()
+	}
 }
 
 func (g *guard) takeAdded() (added []*watched) {
@@ -78,6 +95,10 @@ func (g *guard) run(ctx context.Context, all *cgroups) {
 			} else {
 				idle = append(idle, w)
 			}
+		}
+		if len(busy)+len(idle) == 0 {
+			g.awaitAdded(ctx)
+			tick = busyTick
 		}
 	}
 }

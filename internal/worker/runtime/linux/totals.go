@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -53,11 +54,12 @@ func (h *hostTotals) read() [2]hostTotal {
 // defaultTCPPages is a little under what the kernel chooses as it boots.
 func defaultTCPPages() int64 { return hostPages() / 12 }
 
-func hostPages() int64 {
+// hostPages asks once, since sysinfo goes through every block device.
+var hostPages = sync.OnceValue(func() int64 {
 	var host unix.Sysinfo_t
 	_ = unix.Sysinfo(&host) // it cannot fail
 	return int64(host.Totalram) * int64(host.Unit) / int64(os.Getpagesize())
-}
+})
 
 // liftTCPLimit leaves each sandbox's own limit of memory as the bound on its buffers, so that none can use up the others'.
 func liftTCPLimit() {
