@@ -262,6 +262,7 @@ func TestASandboxThatNeverRanIsPublishedWhileItsResultWaitsForTheDisk(t *testing
 type timeless struct{ runtime.Process }
 
 func (timeless) Lifetime() (startedUs, deadlineUs int64) { return 0, 0 }
+func (timeless) Network() *apiv1.Network                 { return nil }
 
 // E2B's list has no flag for a stale sandbox, and takes the worker's word that it is live.
 func TestASandboxWhoseResultWaitsForTheDiskIsNotLive(t *testing.T) {
