@@ -1,8 +1,6 @@
 package linux_test
 
 import (
-	"context"
-	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -16,33 +14,18 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// beginFreezable returns a sandbox in an image, which has a sleeper and ends once it has the file /go.
 func beginFreezable(t *testing.T) (h *runtimetest.Harness, s *runtimetest.Sandbox, mark string) {
 	needRoot(t)
 	t.Parallel()
-	r := open(t, linux.Config{Slots: 1})
-	pinned := mountBusybox(t, r)
-	h, mark = runtimetest.Enclose(t, r, time.Hour), marker()
-	spec := runtimetest.Shell("env sleep " + mark + " & until [ -e /go ]; do sleep 0.05; done")
-	spec.Image, spec.DiskMib = "busybox", sandbox.MinDiskMiB
-	require.NoError(t, sandbox.Normalize(spec))
-	spec.PinnedImage = pinned
-	s, err := h.TryNormalized(spec)
-	require.NoError(t, err)
+	h, mark = enclose(t, linux.Config{Slots: 1}), marker()
+	s = h.Begin(runtimetest.Shell("sleep " + mark + " & " + untilGo))
 	awaitSleepers(t, mark, 1)
 	return h, s, mark
 }
 
-func whileFrozen(t *testing.T, s *runtimetest.Sandbox, do func()) error {
-	return s.ReadFiles(t.Context(), func(context.Context, *os.File) error {
-		do()
-		return nil
-	})
-}
-
 func TestAFrozenSandboxCanBeKilled(t *testing.T) {
 	h, s, mark := beginFreezable(t)
-	runtimetest.RequireCode(t, apiv1.Error_conflict, whileFrozen(t, s, func() {
+	runtimetest.RequireCode(t, apiv1.Error_conflict, linux.WhileFrozen(s.Process, func() {
 		s.Kill()
 		runtimetest.RequireEnding(t, s.Verdict(), apiv1.Reason_killed, runtime.KilledExitCode)
 		require.Empty(t, sleepers(mark))
@@ -59,7 +42,7 @@ func TestAFenceKillsAFrozenSandbox(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, s, mark := beginFreezable(t)
-			runtimetest.RequireCode(t, apiv1.Error_lost, whileFrozen(t, s, func() {
+			runtimetest.RequireCode(t, apiv1.Error_lost, linux.WhileFrozen(s.Process, func() {
 				fence(h, holderOf(t, mark))
 				require.Nil(t, s.Verdict())
 				require.Empty(t, sleepers(mark))
@@ -71,14 +54,14 @@ func TestAFenceKillsAFrozenSandbox(t *testing.T) {
 func TestAFreezeOutlastsTimeoutsAndIsReported(t *testing.T) {
 	const timeout = 3 * time.Second
 	_, s, _ := beginFreezable(t)
-	req := shell("until [ -e /end ]; do sleep 0.05; done")
+	req := shell("until [ -e end ]; do sleep 0.05; done")
 	req.TimeoutS = timeout.Seconds()
 	during, err := s.Process.Exec(t.Context(), req)
 	require.NoError(t, err)
 	require.NoError(t, s.SetTimeout(timeout))
-	require.NoError(t, whileFrozen(t, s, func() { time.Sleep(timeout) }))
+	require.NoError(t, linux.WhileFrozen(s.Process, func() { time.Sleep(timeout) }))
 
-	require.True(t, sandbox.Scorable(usageOf(t, execute(t, s, "touch /end"))))
+	require.True(t, sandbox.Scorable(usageOf(t, execute(t, s, "touch end"))))
 	require.GreaterOrEqual(t, usageOf(t, during).FrozenS, timeout.Seconds())
 	result := s.Wait()
 	runtimetest.RequireEnding(t, result, apiv1.Reason_timeout, runtime.KilledExitCode)

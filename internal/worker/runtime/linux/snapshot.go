@@ -36,12 +36,17 @@ func (s *suspension) admit() (leave func()) {
 func (c *container) openUpper() (*os.File, error) { return os.Open(c.disk.path() + "/upper") }
 
 func (p *process) ReadFiles(ctx context.Context, read runtime.FilesReader) error {
+	return p.whileStill(ctx, func(ctx context.Context) error { return p.readUpper(ctx, read) })
+}
+
+// whileStill repeats whileFrozen until nothing has run meanwhile. It fails if the sandbox has ended or is lost.
+func (p *process) whileStill(ctx context.Context, do func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(p.live, func() { cancel(context.Cause(p.live)) })()
 	var err error
 	for try := range freezeTries {
-		err = p.whileFrozen(ctx, func() error { return p.readUpper(ctx, read) })
+		err = p.whileFrozen(ctx, func() error { return do(ctx) })
 		if !errors.Is(err, errNotStill) || !ctxtime.Sleep(ctx, firstFreezeRest<<try) {
 			break
 		}

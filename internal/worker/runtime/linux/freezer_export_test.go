@@ -1,0 +1,15 @@
+package linux
+
+import (
+	"context"
+
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+)
+
+// WhileFrozen is ReadFiles for a sandbox that needs no image.
+func WhileFrozen(p runtime.Process, do func()) error {
+	return p.(*process).whileStill(context.Background(), func(context.Context) error {
+		do()
+		return nil
+	})
+}
