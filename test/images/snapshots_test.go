@@ -70,12 +70,11 @@ func TestSnapshots(t *testing.T) {
 
 	t.Run("one instant", func(t *testing.T) {
 		parent := l.open(t, &apiv1.CreateRequest{Image: small})
-		parent.sh("mkdir /a /m /z; cd /m; seq 500 | xargs touch; touch /a/0 /z/0\n" +
-			"(n=0; while :; do mv /a/$n /a/$((n+1)); mv /z/$n /z/$((n+1)); n=$((n+1)); done) >/dev/null 2>&1 &")
+		parent.sh("mkdir /m; cd /m; seq 2000 | xargs touch /a z; while :; do echo >>/a; echo >>z; done >/dev/null 2>&1 &")
 		for range 10 {
 			var first, last int
 			fork := parent.fork()
-			_, err := fmt.Sscanln(fork.sh("echo $(ls /a) $(ls /z)"), &first, &last)
+			_, err := fmt.Sscanln(fork.sh("echo $(wc -l </a) $(wc -l </m/z)"), &first, &last)
 			require.NoError(t, err)
 			require.Contains(t, []int{0, 1}, first-last)
 			fork.kill()
