@@ -48,7 +48,10 @@ func python(t *testing.T, name, redirections string) string {
 }
 
 func TestSnapshots(t *testing.T) {
-	l := start(t, workers(2, 16))
+	const destination = "127.0.0.1:9" // which nothing dials
+	config := workers(2, 16)
+	config.Flags = map[cluster.Role][]string{cluster.Scheduler: {"--permit-network", destination}}
+	l := start(t, config)
 	debian, err := imagetest.Debian()
 	require.NoError(t, err)
 	old := []imagetest.Entry{imagetest.File("old/file", 0o644, "file"), imagetest.Symlink("old/link", "left")}
@@ -137,6 +140,14 @@ func TestSnapshots(t *testing.T) {
 		require.Equal(t, [2]string{"note", first.Digest}, [2]string{string(result.Stdout), result.ImageDigest})
 	})
 
+	t.Run("a network that was closed stays so", func(t *testing.T) {
+		parent := l.open(t, &apiv1.CreateRequest{Image: small, AllowNetwork: []string{destination}})
+		require.Equal(t, []string{destination}, parent.snapshot("").Fork.AllowNetwork)
+		_, err := l.SetNetwork(t.Context(), parent.id, nil)
+		require.NoError(t, err)
+		require.Empty(t, parent.snapshot("").Fork.AllowNetwork)
+	})
+
 	t.Run("at exit", func(t *testing.T) {
 		for script, timeoutS := range map[string]float64{"exit 3": 0, "sleep 60": 1} {
 			req := shell(small, "echo last >/note; "+script)
@@ -214,4 +225,17 @@ func TestOnlyAPendingSnapshotIsLostWithItsWorker(t *testing.T) {
 	lost, err = l.GetSnapshot(t.Context(), stored.Image)
 	require.NoError(t, err)
 	require.Equal(t, apiv1.Snapshot_lost, lost.State, "the store has lost it")
+}
+
+func TestADrainWaitsForPendingSnapshots(t *testing.T) {
+	l := start(t, workers(4, 2))
+	req := shell(l.busybox(t, "busybox", "note"), "mkdir /m; cd /m; seq 30000 | xargs touch; head -c 100000000 /dev/urandom >/large")
+	req.SnapshotAtExit = true
+	sb, err := l.Create(t.Context(), req)
+	require.NoError(t, err)
+	require.NoError(t, l.Drain(t.Context(), sb.Worker))
+	result, err := l.WaitResult(t.Context(), sb.Id)
+	require.NoError(t, err)
+	within(t, "the worker's exit", func() bool { return !l.cluster.Node(sb.Worker).Running() })
+	require.Equal(t, "100000000\n", l.output(t, shell(result.GetSnapshot(), "wc -c </large")))
 }

@@ -1,7 +1,6 @@
 package snapshots
 
 import (
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -14,7 +13,7 @@ import (
 // A Source is a sandbox of which snapshots can be taken. One with no image has a nil Source.
 type Source struct {
 	parent   *nodev1.Image
-	fork     atomic.Pointer[sandbox.Spec] // what its forks inherit
+	fork     *sandbox.Spec // what its forks inherit
 	atExit   bool
 	exitKeep time.Duration
 
@@ -38,7 +37,7 @@ func NewSource(spec *sandbox.Spec, parent *nodev1.Image) *Source {
 	fork.Command, fork.Stdin, fork.Files, fork.Idle = nil, nil, nil, true
 	fork.Key, fork.Tag, fork.Date, fork.FirstAttempt = "", nil, nil, false
 	fork.RegistryAuth, fork.PinnedImage, fork.SnapshotAtExit, fork.SnapshotKeepS = nil, nil, false, 0
-	s.fork.Store(fork)
+	s.fork = fork
 	return s
 }
 

@@ -121,7 +121,7 @@ func (t *Table) Take(ctx context.Context, source *Source, name string, keep time
 	if found.Error != nil {
 		return nil, found.Error
 	}
-	found.Fork = source.fork.Load().CloneVT()
+	found.Fork = source.fork.CloneVT()
 	found.Fork.Image = name
 	return found, nil
 }
