@@ -37,7 +37,7 @@ type dock struct {
 	number     int
 	cgroupName string
 	firstUID   int64
-	host       *admission.Host // nil in a sweep
+	host       *admission.Host // nil in a sweep that nobody waits for
 	file       *os.File
 	owner      string
 	stale      []string // cgroups of an earlier worker, who had inherited others
@@ -132,11 +132,11 @@ func sweepUnlessSwept(hostDir string, since time.Time) {
 		return
 	}
 	_ = os.WriteFile(stamp, []byte("\n"), 0o600) // without it, the others sweep too
-	sweepDocks(hostDir)
+	sweepDocks(hostDir, nil)
 }
 
-// sweepDocks clears up after workers that were killed and have not come back.
-func sweepDocks(hostDir string) {
+// sweepDocks clears up after workers that were killed, or stopped on a busy host, and have not come back.
+func sweepDocks(hostDir string, host *admission.Host) {
 	for number := 0; ; number++ {
 		path := dockPath(hostDir, number)
 		if info, err := os.Stat(path); err != nil {
@@ -145,7 +145,7 @@ func sweepDocks(hostDir string) {
 			continue
 		}
 		if file, err := tryLock(path); err == nil {
-			_ = errors.Join((&dock{file: file}).clear(othersDyingTime), file.Close()) // the next sweep tries again
+			_ = errors.Join((&dock{file: file, host: host}).clear(othersDyingTime), file.Close()) // the next sweep tries again
 		}
 	}
 }
@@ -196,6 +196,9 @@ func (d *dock) clear(patience time.Duration) error {
 	if _, err := d.file.WriteAt([]byte(strings.Repeat("-", len(owner))), 0); err != nil {
 		return err
 	}
+	if len(dirs) > 0 && d.isTooBusyToClear(dirs[0]) {
+		return os.WriteFile(filepath.Join(filepath.Dir(d.file.Name()), unclearedName), nil, 0o600)
+	}
 	for _, dir := range dirs {
 		if unix.Access(dir+"/memory.stat", unix.F_OK) == nil {
 			_ = eachBerth(dir, d.removeBerth) // what fails is tried again at once
@@ -205,6 +208,29 @@ func (d *dock) clear(patience time.Duration) error {
 		}
 	}
 	return d.file.Truncate(0)
+}
+
+// unclearedName is a file that asks the host's workers for a sweep.
+const unclearedName = "uncleared"
+
+// isTooBusyToClear reports whether a dock has so many berths that removing them would hold up starts which go on without this worker.
+// Then the next worker takes them over, or those neighbours remove them once they are idle.
+func (d *dock) isTooBusyToClear(dir string) bool {
+	const manyBerths, ownStartsShowFor = 300, 1500 * time.Millisecond
+	count := 0
+	_ = eachBerth(dir, func(string) error { count++; return nil }) // if they cannot be listed, the removal says so
+	return d.host != nil && count > manyBerths && retryFor(ownStartsShowFor, unix.EBUSY, func() error {
+		if d.host.Idle(time.Now()) {
+			return nil
+		}
+		return unix.EBUSY
+	}) != nil
+}
+
+func (r *linuxRuntime) sweepIfAsked() {
+	if r.host.Idle(time.Now()) && unix.Unlink(filepath.Join(r.hostDir, unclearedName)) == nil {
+		go sweepDocks(r.hostDir, &r.host)
+	}
 }
 
 // removeBerth rests only if there are starts to make way for.

@@ -2,6 +2,7 @@ package linux
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
 )
 
 // A testHost has docks and cgroups that no other worker of the machine sees.
@@ -103,7 +106,7 @@ func TestASweepClearsOnlyAbandonedDocks(t *testing.T) {
 	killed, left := h.join("b")
 	h.abandon(killed)
 
-	sweepDocks(h.dir)
+	sweepDocks(h.dir, nil)
 	for i := range kept.cgroups.dirs {
 		require.DirExists(t, kept.cgroups.dirs[i])
 		require.NoDirExists(t, filepath.Dir(left.cgroups.dirs[i]))
@@ -206,7 +209,7 @@ func TestAWorkerDoesNotOutwaitAnotherWorkersSandboxes(t *testing.T) {
 		require.NoError(t, err)
 		defer other.file.Close()
 		require.NotEqual(t, killed.number, other.number)
-		sweepDocks(h.dir)
+		sweepDocks(h.dir, nil)
 		require.Less(t, time.Since(began), dyingTime/2)
 	})
 	require.DirExists(t, used.cgroups.memoryDir())
@@ -241,7 +244,7 @@ func TestTheQuotaOfADeadWorkersSandboxIsLifted(t *testing.T) {
 	}, time.Minute, 20*time.Millisecond)
 	h.abandon(killed)
 
-	synctest.Test(t, func(*testing.T) { sweepDocks(h.dir) })
+	synctest.Test(t, func(*testing.T) { sweepDocks(h.dir, nil) })
 	require.Regexp(t, "^(-1|max)", quotaOf(used))
 }
 
@@ -330,4 +333,23 @@ func TestAWorkerOnASlowHostJoinsFirstAndMakesItsSparesAfterwards(t *testing.T) {
 	require.NoError(t, err)
 	defer e.Close()
 	require.Eventually(t, func() bool { return r.berths.freeCount() == 8 }, time.Minute, 10*time.Millisecond)
+}
+
+func TestAWorkerWithManyCgroupsLeavesThemWhileItsHostIsBusy(t *testing.T) {
+	h := newTestHost(t)
+	d, first := h.join("a")
+	all := filepath.Dir(first.cgroups.memoryDir())
+	for number := range 300 {
+		require.NoError(t, os.Mkdir(fmt.Sprint(all, "/", 1+number), 0o755))
+	}
+	d.host = &admission.Host{Starts: &admission.Starts{}, Boot: time.Now()}
+	waitingSince := time.Now()
+	d.host.Wait(waitingSince, 1)
+	require.NoError(t, d.clear(dyingTime))
+	require.DirExists(t, first.cgroups.memoryDir())
+	h.abandon(d)
+
+	d.host.Wait(waitingSince, -1)
+	(&linuxRuntime{hostDir: h.dir, host: *d.host}).sweepIfAsked()
+	require.Eventually(t, func() bool { return !exists(all) }, time.Minute, 10*time.Millisecond)
 }

@@ -195,6 +195,7 @@ func (e *enclosure) sweepInits() {
 		for _, kept := range e.berths.takeInits(func(b *berth) bool { return b.kept.key.run != "" && time.Since(b.freedAt) >= initIdleFor }) {
 			e.dismiss(kept)
 		}
+		e.sweepIfAsked()
 		for e.host.Idle(time.Now()) && e.addSpareInit() {
 		}
 	}

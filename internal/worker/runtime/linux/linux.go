@@ -200,7 +200,7 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	sweep := time.AfterFunc(sweepAfter, func() { sweepUnlessSwept(hostDir, opened) })
 	r.undo = append(r.undo, func() error {
 		sweep.Stop()
-		sweepDocks(hostDir)
+		sweepDocks(hostDir, &r.host)
 		return nil
 	})
 	return nil
