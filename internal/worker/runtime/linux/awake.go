@@ -26,8 +26,8 @@ type awakeClock struct {
 	lengths  [keptPauses]time.Duration // of the latest long pauses
 }
 
-func (c *awakeClock) run(ctx context.Context) {
-	for ctxtime.Sleep(ctx, awakeTick) {
+func (c *awakeClock) run(ctx context.Context, occupied *occupancy) {
+	for occupied.sleep(ctx, awakeTick) {
 		c.now()
 	}
 }

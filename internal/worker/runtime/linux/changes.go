@@ -14,8 +14,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 )
 
 // The host can change a root while sandboxes run in it, as an upgrade of its packages does. A sandbox is lost if it opens
@@ -81,8 +79,8 @@ func (c *rootChanges) begin(opens *os.File, roots []*root) {
 	}
 }
 
-func (c *rootChanges) run(ctx context.Context) {
-	for c.opens != nil && ctxtime.Sleep(ctx, readOpensEvery) {
+func (c *rootChanges) run(ctx context.Context, occupied *occupancy) {
+	for c.opens != nil && occupied.sleep(ctx, readOpensEvery) {
 		c.mu.Lock()
 		c.readOpens()
 		c.mu.Unlock()

@@ -46,6 +46,7 @@ type enclosure struct {
 	drawn   chan struct{}  // a start has taken from the pools
 	users   sync.WaitGroup // starts in flight, and calls of done that are still owed
 
+	occupancy   occupancy
 	connections atomic.Int64 // into and out of its sandboxes
 
 	renewing sync.Mutex // held while talking to the holder; taken before mu
@@ -65,9 +66,9 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	e.users.Go(func() { keepMeasuring(e.broken, e.measureKernelLimits) })
 	e.users.Go(func() { keepMeasuring(e.broken, e.measureVolumes) })
 	go keepMeasuring(e.broken, e.measureDisk)
-	e.users.Go(func() { e.awake.run(e.broken) })
-	e.users.Go(func() { e.guard.run(e.broken, r.berths.cgroups) })
-	e.users.Go(func() { e.changes.run(e.broken) })
+	e.users.Go(func() { e.awake.run(e.broken, &e.occupancy) })
+	e.users.Go(func() { e.guard.run(e.broken, r.berths.cgroups, &e.occupancy) })
+	e.users.Go(func() { e.changes.run(e.broken, &e.occupancy) })
 	e.users.Go(e.keepSpares)
 	e.users.Go(e.sweepInits)
 	e.users.Go(e.favourLateRenewals)

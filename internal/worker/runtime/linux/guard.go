@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/tracing"
 )
 
@@ -75,11 +74,11 @@ func (g *guard) takeAdded() (added []*watched) {
 	return added
 }
 
-func (g *guard) run(ctx context.Context, all *cgroups) {
+func (g *guard) run(ctx context.Context, all *cgroups, occupied *occupancy) {
 	meter := openCPUMeter(all)
 	defer meter.Close()
 	var busy, idle []*watched
-	for tick := idleTick; ctxtime.Sleep(ctx, tick); {
+	for tick := idleTick; occupied.sleep(ctx, tick); {
 		idle = slices.DeleteFunc(idle, (*watched).hasEnded)
 		allUsed, known := meter.used()
 		turn := min(idlePerTick, len(idle))

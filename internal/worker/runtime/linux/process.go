@@ -85,6 +85,7 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 	if err := e.use(); err != nil {
 		return nil, err
 	}
+	e.occupancy.add(1)
 	watch := watchStart(ctx, func() {
 		e.logger.Warn("a sandbox is lost", "id", id, "because", runtime.ErrStalled)
 		done(nil)
@@ -109,6 +110,7 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 		err = runtime.ErrStalled
 	}
 	if err != nil {
+		e.occupancy.add(-1)
 		e.users.Done()
 		return nil, err
 	}
@@ -120,6 +122,7 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 	// This goroutine sleeps until the end. Its stack is about 1% of what the kernel spends.
 	go func() {
 		defer e.users.Done()
+		defer e.occupancy.add(-1)
 		p.finish(done)
 		p.isGone.Store(true)
 		gone()
