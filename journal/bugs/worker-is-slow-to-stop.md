@@ -9,3 +9,7 @@ The cost is that a start just after that, or in another container, can wait for 
 
 **Open** for joining, and for stopping beside workers that are starting sandboxes, which the known test now has. Nothing is lost or answered wrongly meanwhile: its sandboxes are dead before the removals begin.
 A worker that stops could leave its cgroups to the next, as [one that is killed does](../restarting-a-full-host.md). But the last one would then leave them on the host for good.
+
+**Since mended.** A new worker makes spares for at most `--spare-wait`, 5 s by default, and the rest after it has joined. One that stops gives its removals 1.5 s if the host is still starting sandboxes.
+Those starts prove that it is not the last worker, so it leaves a file that asks the others to sweep once they are idle. A detached remover was not built, since systemd and Kubernetes would kill it with the worker.
+For that 1.5 s it can still slow its neighbours' starts.

@@ -196,12 +196,9 @@ func (d *dock) clear(patience time.Duration) error {
 	if _, err := d.file.WriteAt([]byte(strings.Repeat("-", len(owner))), 0); err != nil {
 		return err
 	}
-	if len(dirs) > 0 && d.isTooBusyToClear(dirs[0]) {
-		return os.WriteFile(filepath.Join(filepath.Dir(d.file.Name()), unclearedName), nil, 0o600)
-	}
 	for _, dir := range dirs {
-		if unix.Access(dir+"/memory.stat", unix.F_OK) == nil {
-			_ = eachBerth(dir, d.removeBerth) // what fails is tried again at once
+		if unix.Access(dir+"/memory.stat", unix.F_OK) == nil && !d.removeBerths(dir) {
+			return os.WriteFile(filepath.Join(filepath.Dir(d.file.Name()), unclearedName), nil, 0o600)
 		}
 		if err := removeCgroups(dir); err != nil {
 			return err
@@ -213,18 +210,18 @@ func (d *dock) clear(patience time.Duration) error {
 // unclearedName is a file that asks the host's workers for a sweep.
 const unclearedName = "uncleared"
 
-// isTooBusyToClear reports whether a dock has so many berths that removing them would hold up starts which go on without this worker.
-// Then the next worker takes them over, or those neighbours remove them once they are idle.
-func (d *dock) isTooBusyToClear(dir string) bool {
-	const manyBerths, ownStartsShowFor = 300, 1500 * time.Millisecond
-	count := 0
-	_ = eachBerth(dir, func(string) error { count++; return nil }) // if they cannot be listed, the removal says so
-	return d.host != nil && count > manyBerths && retryFor(ownStartsShowFor, unix.EBUSY, func() error {
-		if d.host.Idle(time.Now()) {
-			return nil
+// removeBerths gives up, and returns false, if that is slow beside starts which go on without this worker.
+// Then the next worker takes the rest over, or those neighbours remove them once they are idle.
+func (d *dock) removeBerths(dir string) bool {
+	const fewBerths, patience = 32, 1500 * time.Millisecond // which outlasts the signs of the worker's own starts
+	berths, _ := filepath.Glob(dir + "/[0-9]*")             // what fails here is tried again at once
+	for began := time.Now(); len(berths) > 0; berths = berths[1:] {
+		if len(berths) > fewBerths && time.Since(began) > patience && d.host != nil && !d.host.Idle(time.Now()) {
+			return false
 		}
-		return unix.EBUSY
-	}) != nil
+		_ = d.removeBerth(berths[0])
+	}
+	return true
 }
 
 func (r *linuxRuntime) sweepIfAsked() {

@@ -339,14 +339,14 @@ func TestAWorkerWithManyCgroupsLeavesThemWhileItsHostIsBusy(t *testing.T) {
 	h := newTestHost(t)
 	d, first := h.join("a")
 	all := filepath.Dir(first.cgroups.memoryDir())
-	for number := range 300 {
+	for number := range 800 { // each is followed by a rest of at least 2 ms
 		require.NoError(t, os.Mkdir(fmt.Sprint(all, "/", 1+number), 0o755))
 	}
 	d.host = &admission.Host{Starts: &admission.Starts{}, Boot: time.Now()}
 	waitingSince := time.Now()
 	d.host.Wait(waitingSince, 1)
 	require.NoError(t, d.clear(dyingTime))
-	require.DirExists(t, first.cgroups.memoryDir())
+	require.DirExists(t, all)
 	h.abandon(d)
 
 	d.host.Wait(waitingSince, -1)

@@ -10,6 +10,8 @@
 //	         └─ visitor: one command, file or connection                      visitor.c
 //	            └─ broker: the calls that no filter can judge                 broker.h
 //
+// An init may stay for the next sandbox of its run (stay.c), and a visitor for its sandbox's next command.
+//
 // Once a program is running, helpers keep three rules:
 //
 //   - One with privileges follows no path that the sandbox can change, and keeps nothing of the
