@@ -3,7 +3,6 @@ package linux_test
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/lab/payload"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
@@ -20,22 +20,26 @@ import (
 
 // BenchmarkStart times a static program that writes 20 KB, in each kind of start. Pin it to quiet cores, whose busy time it counts.
 func BenchmarkStart(b *testing.B) {
-	static := b.TempDir()
-	require.NoError(b, exec.Command("install", "-D", "/bin/busybox", static+"/bin/busybox").Run())
-	command := []string{"/bin/busybox", "dd", "if=/dev/zero", "bs=20000", "count=1", "status=none"}
+	// The second root has /sys, and as many mounts as the default one.
+	static, full := b.TempDir(), b.TempDir()
+	for _, root := range []string{static, full} {
+		require.NoError(b, payload.Build(root+payload.Path))
+	}
+	require.NoError(b, os.Mkdir(full+"/usr", 0o755))
+	command := payload.Spec{Key: "key", ResultBytes: 20000}.Command()
 	var runs atomic.Int64
 	for _, kind := range []struct {
 		name   string
 		change func(*sandbox.Spec)
 	}{
 		{"static-root", func(s *sandbox.Spec) { s.Root = "static" }},
-		{"default-root", func(*sandbox.Spec) {}},
+		{"full-root", func(*sandbox.Spec) {}},
 		{"with-a-file", func(s *sandbox.Spec) { s.Files = []*apiv1.File{{Path: "file"}} }},
 		{"new-run", func(s *sandbox.Spec) { s.Run = fmt.Sprint(runs.Add(1)) }},
 		{"command", nil},
 	} {
 		b.Run(kind.name, func(b *testing.B) {
-			r, err := linux.Open(linux.Config{Dir: b.TempDir(), Slots: 128, Roots: map[string]string{"static": static}})
+			r, err := linux.Open(linux.Config{Dir: b.TempDir(), Slots: 128, Roots: map[string]string{"static": static, "full": full}})
 			require.NoError(b, err)
 			b.Cleanup(func() { require.NoError(b, r.Close()) })
 			h := runtimetest.Enclose(b, r, time.Hour)
@@ -44,13 +48,14 @@ func BenchmarkStart(b *testing.B) {
 			b.ResetTimer()
 			b.RunParallel(func(turns *testing.PB) {
 				if kind.change == nil {
-					for s := h.Begin(&sandbox.Spec{Idle: true, TimeoutS: 3600}); turns.Next(); {
+					for s := h.Begin(&sandbox.Spec{Root: "full", Idle: true, TimeoutS: 3600}); turns.Next(); {
 						require.Len(b, s.Do(&apiv1.ExecRequest{Command: command}).Stdout, 20000)
 					}
 					return
 				}
 				for turns.Next() {
 					spec := runtimetest.Command(command...)
+					spec.Root = "full"
 					kind.change(spec)
 					require.Len(b, h.Run(spec).Stdout, 20000)
 				}

@@ -196,8 +196,7 @@ static bool serve_exec(struct request *request) {
 // ../../keptvisitor.go is the other side.
 static void serve_commands(struct request *request) {
     park_thread(READER);
-    while (serve_exec(request)) {
-        forget_usage();
+    for (forget_usage(); serve_exec(request); forget_usage()) {
         forget_waits_for_worker();
         await_child(0);
         free(request->buffer);
