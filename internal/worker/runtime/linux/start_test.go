@@ -24,6 +24,7 @@ func BenchmarkStart(b *testing.B) {
 	static, full := b.TempDir(), b.TempDir()
 	for _, root := range []string{static, full} {
 		require.NoError(b, payload.Build(root+payload.Path))
+		require.NoError(b, unix.Mkfifo(root+"/alive", 0o644))
 	}
 	require.NoError(b, os.Mkdir(full+"/usr", 0o755))
 	command := payload.Spec{Key: "key", ResultBytes: 20000}.Command()
