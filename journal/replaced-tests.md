@@ -725,3 +725,11 @@ A damaged copy used to lose its reader. Now the read is mended, so these tests i
 | `TestASandboxReachesOnlyTheDestinationsThatItNames` | It no longer binds an allowed address inside, which worked only because that was put on the loopback. | The same about what is reached. |
 | `TestEachDeadlineLeavesRoomForWhatMustComeBeforeIt` | The row that kept a slow death from a 504 is gone, since `/run_code` now waits and gives none. | The same. |
 | The independent check's agents | Each rollout ends with four changes of its network, for the new rule `network-closes`. | Stricter. Their seeded choices shift. |
+
+## Inits that stay
+
+| test | change | why it is as strict |
+|---|---|---|
+| `TestLeaksNothing` | It waits 7 s before its first census, and not 2. | Idle inits and views have gone by then, so the last census must show none either. |
+| The known issues `broker_at_max_processes` and `worker_with_many_cgroups_is_slow_to_stop` | They are now tests of the runtime's package. | The first is unchanged. The second checks that a worker leaves its cgroups, and no longer times a whole worker. |
+| `swarmbox bench` | Where it gives `--spare-slots`, it also gives `--spare-wait=50s`. | Workers used to make all those spares before they joined. |
