@@ -16,6 +16,8 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [transport.md](transport.md) | Calls between nodes use a framing of our own: against gRPC, its streams and DRPC |
 | [thrift.md](thrift.md) | A node takes threads and heap in proportion to its work |
 | [single-creates.md](single-creates.md) | What a single create costs now, the highest rate, and 2 cells against 24 |
+| [cost-of-a-create.md](cost-of-a-create.md) | New pages were a quarter of the control plane, more batching did not pay, and what an idle worker does |
+| [short-jobs.md](short-jobs.md) | Results wait for a batch only while nobody waits for them, and how a backlog keeps a small fleet busy |
 | [answers-as-they-come.md](answers-as-they-come.md) | A batch waited for the slowest of its offers, so creates are answered in a stream |
 | [overload.md](overload.md) | Little's law and a standing queue say when to refuse; singles share offers; slow is not busy |
 | [stalls.md](stalls.md) | Our own hedges turned a stall into a collapse, so all extra work takes tokens from one throttle |
