@@ -8,14 +8,15 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// ampleRoom is how many more sandboxes a worker must have room for, to let one that has ended hold its own while it waits to
-// share a sync.
-const ampleRoom = 16
+// A sandbox holds its room until its result is synced. Results stop waiting to share a sync once the worker has room for under
+// ampleRoom more, and one in heldShare of its sandboxes is waiting. So a large worker that is full still shares its syncs.
+const ampleRoom, heldShare = 16, 16
 
 // syncIfWanted is called once a box's result is in the spool.
 func (w *worker) syncIfWanted(b *box) {
+	waiting := int64(w.spool.Unsynced())
 	w.mu.Lock()
-	wanted := b.awaited != nil || !w.desk.HasRoomFor(ampleRoom, b.ticket)
+	wanted := b.awaited != nil || !w.desk.HasRoomFor(ampleRoom, b.ticket) && waiting*heldShare >= w.desk.Used().Slots
 	w.mu.Unlock()
 	if wanted {
 		w.spool.SyncSoon()

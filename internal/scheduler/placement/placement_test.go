@@ -166,6 +166,26 @@ func TestProbesAreBoundedAndSandboxesEarnMore(t *testing.T) {
 	require.Nil(t, probe())
 }
 
+func TestProbesThatFindRoomAreFreeAndGoToEveryWorker(t *testing.T) {
+	v := viewOf(t, digestOf(0, 0, 0))
+	probes := func(now time.Time) (offers []*Offer) {
+		for _, offer := range v.Search(0).Offers(now, slices.Repeat([]*sandbox.Spec{small}, 5*maxOfferSpecs)) {
+			if offer != nil {
+				offers = append(offers, offer)
+			}
+		}
+		for _, offer := range offers {
+			offer.Answered(now, &nodev1.PlaceResponse{Placements: []*nodev1.Placement{{Fresh: true}}})
+		}
+		return offers
+	}
+	require.Len(t, probes(now), 1)
+	for range 2 * retry.SharedReserve {
+		require.Len(t, probes(now), 3)
+	}
+	require.Len(t, probes(now.Add(digestLag)), 1)
+}
+
 func TestALargeSpecSharesNoOffer(t *testing.T) {
 	large := &sandbox.Spec{CpuMillis: 1000, MemoryMib: 512, Stdin: make([]byte, maxOfferBytes)}
 	var sizes []int

@@ -161,7 +161,7 @@ func (s *Spool) writeLoop(open context.Context) {
 	syncLimiter := syncLimiter{env: s.env, wanted: s.syncWanted, limiter: rate.NewLimiter(syncsPerS, syncBurst)}
 	for open.Err() == nil {
 		if _, err := env.ReceiveBy(open, s.env, s.appended, retryAt); err == nil {
-			syncLimiter.wait(open, s.countWaiting)
+			syncLimiter.wait(open, s.Unsynced)
 		}
 		retryAt = time.Time{}
 		if !s.write() {
@@ -200,7 +200,8 @@ func (p *syncLimiter) sleepUntil(ctx context.Context, t time.Time) bool {
 	return err == env.ErrDeadline
 }
 
-func (s *Spool) countWaiting() int {
+// Unsynced counts the results that are waiting for the disk.
+func (s *Spool) Unsynced() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.waiting)
