@@ -61,6 +61,7 @@ type Error struct {
 	// Key is set for a create or an Exec. It is the request's, or the one that the client made up.
 	Key string
 	// Cursor is set if only a part of a feed is lost or has expired. Reading from it goes on without that part.
+	// It is also set if one cell has been repaired. Reading from it then gives that cell's results again, and no other's.
 	Cursor string
 
 	cause error // the context's error, if that ended the call

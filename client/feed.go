@@ -35,6 +35,8 @@ type Feed struct {
 	// WithUnreadable is for a reader that looks at each page's Unreadable. Results that the store is failing then neither
 	// keep Read from ending nor a page from being CaughtUp. The cursor still owes them, so reading on from it tries them again.
 	WithUnreadable bool
+	// Partial is the same for cells that are out of reach, which each page names in Missing.
+	Partial bool
 }
 
 // Read yields the feed's pages until there is nothing new, or an error. Save each page's cursor
@@ -53,7 +55,7 @@ func (c *Client) pages(ctx context.Context, feed Feed, wait time.Duration) iter.
 	return func(yield func(*apiv1.ReadFeedResponse, error) bool) {
 		req := &apiv1.ReadFeedRequest{
 			Run: feed.Run, Cursor: feed.Cursor, Partition: feed.Partition, Partitions: feed.Partitions, WaitS: wait.Seconds(),
-			WithUnreadable: feed.WithUnreadable,
+			WithUnreadable: feed.WithUnreadable, Partial: feed.Partial,
 		}
 		objectPatience := failingObjectPatience
 		if wait > 0 {
@@ -63,10 +65,11 @@ func (c *Client) pages(ctx context.Context, feed Feed, wait time.Duration) iter.
 		timeout, more := c.config.AttemptTimeout, true
 		s, answering := c.pick(nil, nil)
 		for since, bytes := time.Now(), 0; ; {
-			began := time.Now()
+			began, missed := time.Now(), false
 			err := s.readFeed(ctx, answering, req, wait, timeout, func(page *apiv1.ReadFeedResponse) bool {
 				outage, failingObject = patience{}, patience{}
 				timeout, req.Cursor = c.config.AttemptTimeout, page.Cursor
+				missed = page.Missing != nil // another scheduler may reach them
 				bytes += page.SizeVT()
 				more = yield(page, nil) && (wait > 0 || len(page.Results)+len(page.Lost)+len(page.ResultLost) > 0)
 				return more
@@ -86,7 +89,7 @@ func (c *Client) pages(ctx context.Context, feed Feed, wait time.Duration) iter.
 					return
 				}
 			}
-			if stayed := time.Since(since); err != nil || answering.Err() != nil || stayed > lightFeedStay || stayed > feedStay && bytes > lightFeedBytes {
+			if stayed := time.Since(since); err != nil || missed || answering.Err() != nil || stayed > lightFeedStay || stayed > feedStay && bytes > lightFeedBytes {
 				s, answering = c.pick(nil, s)
 				since, bytes = time.Now(), 0
 			}

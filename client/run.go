@@ -49,20 +49,29 @@ func (c *Client) Runs(ctx context.Context) ([]*apiv1.Run, error) {
 
 // ListRuns returns every page of runs as one. If that is stale, the counts may be over 5 s behind.
 func (c *Client) ListRuns(ctx context.Context) (*apiv1.ListRunsResponse, error) {
+	return c.listRuns(ctx, false)
+}
+
+// ListRunsPartial is ListRuns without the cells that are out of reach, which it names in Missing.
+func (c *Client) ListRunsPartial(ctx context.Context) (*apiv1.ListRunsResponse, error) {
+	return c.listRuns(ctx, true)
+}
+
+func (c *Client) listRuns(ctx context.Context, partial bool) (*apiv1.ListRunsResponse, error) {
 	all := new(apiv1.ListRunsResponse)
-	for req := new(apiv1.ListRunsRequest); ; {
+	for req := (&apiv1.ListRunsRequest{Partial: partial}); ; {
 		page, err := call(ctx, c, (*scheduler).ListRuns, req, manner{})
 		if err != nil {
 			return nil, err
 		}
-		all.Runs = append(all.Runs, page.Runs...)
+		all.Runs, all.Missing = append(all.Runs, page.Runs...), all.Missing.Union(page.Missing)
 		if page.GetStale() {
 			all.Stale = page.Stale
 		}
 		if page.Cursor == nil {
 			return all, nil
 		}
-		req = &apiv1.ListRunsRequest{Cursor: *page.Cursor}
+		req = &apiv1.ListRunsRequest{Cursor: *page.Cursor, Partial: partial}
 	}
 }
 
@@ -70,4 +79,11 @@ func (c *Client) ListRuns(ctx context.Context) (*apiv1.ListRunsResponse, error) 
 func (c *Client) KillRun(ctx context.Context, run string) error {
 	_, err := call(ctx, c, (*scheduler).KillRun, &apiv1.KillRunRequest{Run: run, Key: rand.Text()}, manner{inTurn: true})
 	return err
+}
+
+// KillRunPartial is KillRun, but does not wait for cells that are out of reach. It returns those, or nil if the kill was complete.
+// Sandboxes may go on running there. None that is created after it has returned is killed.
+func (c *Client) KillRunPartial(ctx context.Context, run string) (*apiv1.Missing, error) {
+	resp, err := call(ctx, c, (*scheduler).KillRun, &apiv1.KillRunRequest{Run: run, Key: rand.Text(), Partial: true}, manner{inTurn: true})
+	return resp.GetMissing(), err
 }

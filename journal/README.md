@@ -34,6 +34,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [killing-a-run.md](killing-a-run.md) | KillRun waits for every worker, so that it spares the run's next use |
 | [ledger-log.md](ledger-log.md) | Raft believes its disk, so a replica compares disks before etcd starts |
 | [raft-library.md](raft-library.md) | The ledger leaves etcd's server for its Raft library, runs in a seeded simulation, and survives an election on slow links |
+| [partial-answers.md](partial-answers.md) | One cell's outage stopped every trainer, so calls about a run can leave it out, and witnesses spread over zones |
 | [lease-extensions.md](lease-extensions.md) | Slow disks fenced whole cells, so a lease is extended by a read, and a verdict waits for a logged suspicion |
 | [renewals-first.md](renewals-first.md) | Cancelling runs took the ledgers' CPU, so all other work now yields to renewals |
 | [slow-links.md](slow-links.md) | Raft's clock keeps pace with the network, and publishes overlap, so that slow is not taken for dead |

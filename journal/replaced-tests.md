@@ -733,3 +733,8 @@ A damaged copy used to lose its reader. Now the read is mended, so these tests i
 | `TestLeaksNothing` | It waits 7 s before its first census, and not 2. | Idle inits and views have gone by then, so the last census must show none either. |
 | The known issues `broker_at_max_processes` and `worker_with_many_cgroups_is_slow_to_stop` | They are now tests of the runtime's package. | The first is unchanged. The second checks that a worker leaves its cgroups, and no longer times a whole worker. |
 | `swarmbox bench` | Where it gives `--spare-slots`, it also gives `--spare-wait=50s`. | Workers used to make all those spares before they joined. |
+## Partial kills
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| The checker's `kill`, and the independent check's `killrun-kills` | They skip the cells that a partial kill names as missing. No earlier workload or plan makes such a kill. The new rules `partial`, `partial-true` and `killrun-kept` judge those cells. | Yet to be checked. |

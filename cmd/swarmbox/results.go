@@ -28,6 +28,7 @@ func resultsCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&feed.Run, "run", "", "read this run's feed")
 	flags.StringVar(&feed.Cursor, "cursor", "", "start the feed after the page of --json that had this cursor")
+	flags.BoolVar(&feed.Partial, "partial", false, "for a run's feed, "+partialHelp)
 	follow := flags.BoolP("follow", "f", false, "wait for the result, or for more of the feed until Ctrl-C")
 	outputDir := flags.String("output-dir", "", "save the sandbox's output files here")
 	return withSession(withJSON(cmd), func(ctx context.Context, s session, ids []string) error {
@@ -92,7 +93,7 @@ func findInFeed(ctx context.Context, s session, feed client.Feed, id string, exp
 		}
 	}
 	s.show.Note("%s has expired, so its result is looked for in the feeds", id)
-	feed.WithUnreadable = true
+	feed.WithUnreadable, feed.Partial = true, false
 	for _, feed.Run = range runs {
 		for page, err := range s.Read(ctx, feed) {
 			if err != nil {
@@ -113,6 +114,7 @@ func findInFeed(ctx context.Context, s session, feed client.Feed, id string, exp
 func showFeed(ctx context.Context, s session, feed client.Feed, follow bool) error {
 	show, named := console.Feed{Console: s.show}, map[string]bool{}
 	read, owed := s.Read, false
+	var missing *apiv1.Missing
 	if follow {
 		read = s.Follow
 	}
@@ -125,6 +127,10 @@ func showFeed(ctx context.Context, s session, feed client.Feed, follow bool) err
 				return err
 			}
 			show.Page(page)
+			if follow && missing == nil && page.Missing != nil {
+				s.show.Note("going on without cells %v, whose results will come once they are back", page.Missing.Cells)
+			}
+			missing = page.Missing
 			feed.Cursor, owed = page.Cursor, len(page.Unreadable) > 0
 			for _, id := range page.Unreadable {
 				if !named[id] {
@@ -137,5 +143,5 @@ func showFeed(ctx context.Context, s session, feed client.Feed, follow bool) err
 			break
 		}
 	}
-	return nil
+	return incomplete("the feed", missing)
 }

@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/swarmbox/swarmbox/client"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -59,15 +61,20 @@ func lsCommand() *cobra.Command {
 	run := cmd.Flags().String("run", "", "list this run's sandboxes")
 	state := cmd.Flags().String("state", "", "only those that are running, exited or lost")
 	limit := cmd.Flags().Int("limit", 1000, "list at most this many; 0 for all")
+	partial := cmd.Flags().Bool("partial", false, partialHelp)
 	return withSession(withJSON(cmd), func(ctx context.Context, s session, _ []string) error {
-		req := &apiv1.ListRequest{Run: *run, State: apiv1.State(apiv1.State_value[*state])}
+		req := &apiv1.ListRequest{Run: *run, State: apiv1.State(apiv1.State_value[*state]), Partial: *partial}
 		switch {
 		case *state != "" && (req.State == apiv1.State_unknown || req.Run == ""):
 			return errors.New("--state must be running, exited or lost, and needs --run")
 		case req.Run != "":
 			return listRun(ctx, s, req, *limit)
 		}
-		all, err := s.ListRuns(ctx)
+		listRuns := s.ListRuns
+		if *partial {
+			listRuns = s.ListRunsPartial
+		}
+		all, err := listRuns(ctx)
 		if err != nil {
 			return err
 		}
@@ -75,20 +82,31 @@ func lsCommand() *cobra.Command {
 		if all.GetStale() {
 			s.show.Note(staleList)
 		}
-		return nil
+		return incomplete("the list", all.Missing)
 	})
+}
+
+const partialHelp = "do not wait for cells that are out of reach; if any is left out, name it and exit with an error"
+
+func incomplete(what string, missing *apiv1.Missing) error {
+	if missing == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %s is incomplete, since of %d cells these are out of reach: %v", client.ErrUnavailable, what, missing.Of, missing.Cells)
 }
 
 const staleList = "this list is stale: a worker's news is over 5 s late, so sandboxes may be missing"
 
 func listRun(ctx context.Context, s session, req *apiv1.ListRequest, limit int) error {
 	var sandboxes []*apiv1.Sandbox
+	var missing *apiv1.Missing
 	stale := false
 	for page, err := range s.ListPages(ctx, req) {
 		if err != nil {
 			return err
 		}
 		sandboxes, stale = append(sandboxes, page.Sandboxes...), stale || page.Stale
+		missing = missing.Union(page.Missing)
 		if limit > 0 && len(sandboxes) > limit {
 			defer s.show.Note("there are more than %d; raise --limit to see them", limit)
 			sandboxes = sandboxes[:limit]
@@ -99,7 +117,7 @@ func listRun(ctx context.Context, s session, req *apiv1.ListRequest, limit int) 
 	if stale {
 		s.show.Note(staleList)
 	}
-	return nil
+	return incomplete("the list", missing)
 }
 
 func killCommand() *cobra.Command {
@@ -111,6 +129,7 @@ func killCommand() *cobra.Command {
   swarmbox kill --run step-7`,
 	}
 	run := cmd.Flags().String("run", "", "kill this whole run")
+	partial := cmd.Flags().Bool("partial", false, "with --run, "+partialHelp)
 	return withSession(withJSON(cmd), func(ctx context.Context, s session, ids []string) error {
 		if (len(ids) == 0) == (*run == "") {
 			return errIDOrRun
@@ -118,10 +137,18 @@ func killCommand() *cobra.Command {
 		if *run == "" {
 			return showEach(ctx, s, ids, s.Kill)
 		}
-		err := s.KillRun(ctx, *run)
+		err := killRun(ctx, s, *run, *partial)
 		if err == nil {
 			s.show.Note("the live sandboxes of %s have been killed", *run)
 		}
 		return err
 	})
+}
+
+func killRun(ctx context.Context, s session, run string, partial bool) error {
+	if !partial {
+		return s.KillRun(ctx, run)
+	}
+	missing, err := s.KillRunPartial(ctx, run)
+	return errors.Join(err, incomplete("the kill", missing))
 }

@@ -89,6 +89,7 @@ type ledger struct {
 	extensions     extensions
 	admission
 	cancels    cancels
+	killLoans  killLoans
 	collectors collectors
 	digests    digests
 	identity   identity
@@ -137,6 +138,7 @@ func newLedger(ctx context.Context, cfg Config, openLog func(raftlog.Machine) Lo
 	l := &ledger{
 		cfg: cfg, env: cfg.Network.Env(), state: state.New(cfg.stateConfig()),
 		feedGrew: make(chan struct{}), admission: newAdmission(), cancels: newCancels(),
+		killLoans: killLoans{until: map[uint32]time.Time{}},
 	}
 	l.log = openLog(l)
 	l.leases, l.urgent = l.newQueue(ctx, leaseWritesPerS), l.newQueue(ctx, urgentWritesPerS)

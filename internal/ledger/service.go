@@ -14,7 +14,7 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// This file, reads.go, cancel.go, extend.go and feed.go implement nodev1.LedgerServer. proto/node/v1/ledger.proto says what each call is for.
+// This file, reads.go, cancel.go, absent.go, extend.go and feed.go implement nodev1.LedgerServer. proto/node/v1/ledger.proto says what each call is for.
 
 const bindingsPerChunk = 4096
 

@@ -1,13 +1,13 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/timing"
@@ -23,7 +23,7 @@ const (
 )
 
 // KillRun goes on in the other cells if one fails. ledger/state/cancel.go says why it is safe.
-func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*apiv1.Empty, error) {
+func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*apiv1.KillRunResponse, error) {
 	if err := sandbox.CheckRun(req.Run); err != nil {
 		return nil, err
 	}
@@ -38,23 +38,37 @@ func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 		call.Key = rand.Text()
 	}
 	hash := sandbox.KeyOf(call)
-	var cells errgroup.Group
-	for _, cell := range s.ledgers {
-		cells.Go(func() error { return cancelRun(ctx, cell, req.Run, binary.BigEndian.Uint64(hash[:])) })
+	// A cell is left out only if it was sent no cancellation, which might otherwise take effect late.
+	failures := make([]error, len(s.ledgers))
+	missing, err := s.inEachCell(req.Partial, func(cell uint32) error {
+		began, err := s.dateKill(ctx, cell, req.Partial)
+		if err == nil {
+			failures[cell] = cancelRun(ctx, s.ledgers[cell], &nodev1.CancelRunRequest{Run: req.Run, Nonce: binary.BigEndian.Uint64(hash[:]), Began: began})
+		}
+		return err
+	})
+	if err = cmp.Or(err, cmp.Or(failures...)); err == nil && missing != nil {
+		err = s.keepKill(ctx, req.Run, missing.Cells)
 	}
-	return &apiv1.Empty{}, cells.Wait()
+	return &apiv1.KillRunResponse{Missing: missing}, err
 }
 
-func cancelRun(ctx context.Context, cell *ledgerclient.Cell, run string, nonce uint64) error {
-	dating, stop := context.WithTimeout(ctx, datingTimeout)
-	defer stop()
-	began, err := ledgerclient.Call(dating, cell, nodev1.LedgerClient.Now, &apiv1.Empty{})
-	if err != nil {
-		return err
+func (s *Scheduler) dateKill(ctx context.Context, cell uint32, partial bool) (*nodev1.Moment, error) {
+	// A ledger whose disks hang would give a date, and then hold the cancellation.
+	for partial && s.isAbsent(cell) {
+		if s.unheardFor(cell) > datingTimeout || !ctxtime.Sleep(ctx, rewatchWait) {
+			return nil, errAbsent(cell)
+		}
 	}
+	ctx, cancel := context.WithTimeout(ctx, datingTimeout)
+	defer cancel()
+	return ledgerclient.Call(ctx, s.ledgers[cell], nodev1.LedgerClient.Now, &apiv1.Empty{})
+}
+
+func cancelRun(ctx context.Context, cell *ledgerclient.Cell, req *nodev1.CancelRunRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, timing.CancelTimeout)
 	defer cancel()
-	_, err = ledgerclient.Hedge(ctx, cell, cancelPatience, nodev1.LedgerClient.CancelRun, &nodev1.CancelRunRequest{Run: run, Nonce: nonce, Began: began})
+	_, err := ledgerclient.Hedge(ctx, cell, cancelPatience, nodev1.LedgerClient.CancelRun, req)
 	if late := apiv1.ErrorOf(err); late.GetCode() == apiv1.Error_conflict {
 		return sandbox.Unavailable("%s; try again", late.Message)
 	}

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/memory/budget"
@@ -16,17 +15,6 @@ import (
 )
 
 const defaultListLimit, maxListLimit = 1000, 10_000
-
-// askAll makes a call on every cell. One that fails does not stop the others.
-func askAll[Req, Resp any](ctx context.Context, s *Scheduler, patience time.Duration, method ledgerclient.Method[Req, Resp], req Req) ([]Resp, error) {
-	resps, errs := make([]Resp, len(s.ledgers)), make([]error, len(s.ledgers))
-	var calls sync.WaitGroup
-	for i, cell := range s.ledgers {
-		calls.Go(func() { resps[i], errs[i] = ledgerclient.Hedge(ctx, cell, patience, method, req) })
-	}
-	calls.Wait()
-	return resps, cmp.Or(errs...)
-}
 
 // ListRuns goes in order of name, so its cursor is just the last name.
 func (s *Scheduler) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*apiv1.ListRunsResponse, error) {
@@ -40,15 +28,24 @@ func (s *Scheduler) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*
 	if req.Cursor != "" && sandbox.CheckRun(req.Cursor) != nil {
 		return nil, sandbox.BadRequest("%.64q is not a cursor of this list", req.Cursor)
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	// The first names of all cells together are among the first of each. One more says whether there is another page.
-	cells, err := askAll(ctx, s, readPatience, nodev1.LedgerClient.ListRuns, &apiv1.ListRunsRequest{Run: req.Run, Cursor: req.Cursor, Limit: limit + 1, WithKeysKept: req.WithKeysKept})
+	first := &apiv1.ListRunsRequest{Run: req.Run, Cursor: req.Cursor, Limit: limit + 1, WithKeysKept: req.WithKeysKept}
+	cells := make([]*apiv1.ListRunsResponse, len(s.ledgers))
+	missing, err := s.inEachCell(req.Partial, func(cell uint32) (err error) {
+		cells[cell], err = askCell(ctx, s, cell, req.Partial, readPatience, nodev1.LedgerClient.ListRuns, first)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
+	for _, cell := range missing.GetCells() {
+		cells[cell] = &apiv1.ListRunsResponse{}
+		if req.WithKeysKept {
+			cells[cell].KeysKeptS = new(s.keysKeptIn(cell, req.Run).Seconds())
+		}
+	}
 	totals := sumRuns(cells)
-	resp := &apiv1.ListRunsResponse{}
+	resp := &apiv1.ListRunsResponse{Missing: missing}
 	for _, cell := range cells {
 		if resp.KeysKeptS == nil || cell.GetKeysKeptS() < resp.GetKeysKeptS() {
 			resp.KeysKeptS = cell.KeysKeptS
@@ -111,19 +108,45 @@ func (s *Scheduler) List(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 	if err != nil && req.Cursor != "" {
 		return nil, sandbox.BadRequest("%.64q is not a cursor of this list", req.Cursor)
 	}
-	if _, err := budget.Take(ctx, int(limit)*statusBytes); err != nil {
+	if _, err := budget.Take(ctx, min(len(s.ledgers), 2)*int(limit)*statusBytes); err != nil {
 		return nil, err
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	timeout := callTimeout
+	if req.Partial { // a cell that fails can take all of the first
+		timeout *= 2
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	list := func(after sandbox.ID, limit int) (*nodev1.ListResponse, error) {
+		page := &nodev1.ListRequest{Run: req.Run, State: req.State, Label: req.Label, After: after.Proto(), Limit: uint32(limit)}
+		return askCell(ctx, s, after.Cell, req.Partial, ledgerclient.Patience, nodev1.LedgerClient.List, page)
+	}
+	// All cells are asked at once for their shares of the page. Those that have more are then asked for it in turn.
+	firsts := make([]func() (*nodev1.ListResponse, error), len(s.ledgers)-int(after.Cell))
+	share := max(1, int(limit)/len(firsts))
+	for i, from := 0, after; i < len(firsts); i, from = i+1, (sandbox.ID{Cell: from.Cell + 1}) {
+		firsts[i] = sync.OnceValues(func() (*nodev1.ListResponse, error) { return list(from, share) })
+		go firsts[i]()
+	}
 	resp := &apiv1.ListResponse{}
-	for _, cell := range s.ledgers[after.Cell:] {
-		page := &nodev1.ListRequest{Run: req.Run, State: req.State, Label: req.Label, After: after.Proto(), Limit: limit - uint32(len(resp.Sandboxes))}
-		found, err := ledgerclient.Call(ctx, cell, nodev1.LedgerClient.List, page)
-		if err != nil {
-			return nil, err
+	for i, first := range firsts {
+		room := int(limit) - len(resp.Sandboxes)
+		found, err := first()
+		if err == nil && len(found.Sandboxes) == share && share < room {
+			var more *nodev1.ListResponse
+			last, _ := s.parseID(found.Sandboxes[share-1].Id) // the ledger made it
+			more, err = list(last, room-share)
+			found.Sandboxes, found.Stale, found.LagS = append(found.Sandboxes, more.GetSandboxes()...), found.Stale || more.GetStale(), max(found.LagS, more.GetLagS())
 		}
+		if err != nil {
+			resp.Missing, err = s.leaveOut(resp.Missing, after.Cell+uint32(i), req.Partial, err)
+			if err != nil {
+				return nil, err
+			}
+			continue
+		}
+		found.Sandboxes = found.Sandboxes[:min(len(found.Sandboxes), room)]
 		resp.Sandboxes = append(resp.Sandboxes, found.Sandboxes...)
 		resp.Stale = resp.Stale || found.Stale
 		if req.WithLag {
@@ -133,7 +156,6 @@ func (s *Scheduler) List(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 			resp.Cursor = resp.Sandboxes[len(resp.Sandboxes)-1].Id
 			break
 		}
-		after = sandbox.ID{}
 	}
 	return resp, nil
 }

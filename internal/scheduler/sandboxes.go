@@ -97,6 +97,9 @@ func (s *Scheduler) GetBatch(ctx context.Context, req *apiv1.GetBatchRequest) (*
 		return nil, err
 	}
 	answers := &apiv1.Answers{Cells: uint32(len(s.ledgers)), WorkersSilent: len(req.Ids) == 0 && s.placer.silence.lasts(time.Now())}
+	if len(req.Ids) == 0 {
+		answers.Missing = s.absentCells()
+	}
 	if node := s.cfg.Network.Node; req.WithTagSecret && node != nil {
 		answers.TagSecret = node.TagSecret
 	}

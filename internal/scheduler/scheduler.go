@@ -68,6 +68,8 @@ type Scheduler struct {
 	placer    *placer
 	// watchErrors has, by cell, why its digests last stopped.
 	watchErrors sync.Map
+	keysKept    sync.Map // by cell
+	startedAt   time.Time
 	pauses      pauses.Watch
 	clocks      cellClocks
 	// awaitedCalls counts those that delay its stop.
@@ -88,12 +90,13 @@ func New(cfg Config) *Scheduler {
 		pauses:  pauses.Watch{Least: timing.CreateWithin, CatchUp: backlogReadWithin},
 		clocks:  cellClocks{cells: map[uint32]*cellClock{}},
 	}
+	s.startedAt = time.Now()
 	s.execPeers = rpc.NewListeningPeers(cfg.Network)
 	s.view = placement.NewView(len(cfg.Ledgers), rand.New(rand.NewPCG(rand.Uint64(), 0)), s.dialWorker)
 	s.placer = &placer{Scheduler: s}
 	s.placer.core = dispatch.New(s.placer, s.view, len(cfg.Ledgers))
 	s.claimant = claim.NewClaimant(s.ledgers, s.peers)
-	s.feed = feed.New(s.ledgers, s.peers, s.view.Collectors)
+	s.feed = feed.New(s.ledgers, s.peers, s.view.Collectors, s.isAbsent)
 	s.images = s.newImageCache()
 	return s
 }
@@ -105,6 +108,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	defer s.execPeers.Close()
 	defer s.view.Close()
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { s.carryOutKeptKills(ctx); return nil })
 	group.Go(func() error { s.pauses.Run(ctx); return nil })
 	group.Go(func() error {
 		select {
@@ -115,6 +119,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 		}
 	})
 	for cell := range uint32(len(s.ledgers)) {
+		group.Go(func() error { s.followKeysKept(ctx, cell); return nil })
 		held := make(chan heldDigest, maxHeldDigests)
 		group.Go(func() error { defer close(held); s.watch(ctx, cell, held); return nil })
 		group.Go(func() error {

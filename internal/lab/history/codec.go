@@ -103,6 +103,7 @@ func (r *Kill) fields(c *codec) {
 	c.strings(&r.Run, &r.Key, &r.ID)
 	c.times(&r.Sent, &r.Returned)
 	numbers(c, &r.Code)
+	numbers(c, &r.Missing)
 }
 
 func (r *Exec) fields(c *codec) {

@@ -91,6 +91,8 @@ type Kill struct {
 	Run, Key, ID   string
 	Sent, Returned Time
 	Code           apiv1.Error_Code
+	// Missing has a bit for each cell that a partial kill left out.
+	Missing uint32
 }
 
 // CommandKey is the key of a sandbox's nth command. No sandbox's key has a slash.

@@ -91,6 +91,8 @@ type Visit struct {
 	CaughtUp Time             `json:"caught_up"`
 	At       Time             `json:"at"`
 	Code     apiv1.Error_Code `json:"code,omitempty"`
+	// Missing has the cells that a partial page left out. CaughtUp is then when that was asked for, and holds only for the others.
+	Missing []uint32 `json:"missing,omitzero"`
 }
 
 // Source is the first record of a file and, with Closed set, the last.

@@ -31,6 +31,7 @@ func (s *State) Digest() *nodev1.Digest {
 	d.MemoryMib = column(free, (*apiv1.Resources).GetMemoryMib)
 	d.Wanted, d.LingerMs = s.wanted(), s.lingerMs()
 	d.SteadyMs, d.NextIncarnation = s.steadyMs(), s.head.NextIncarnation
+	d.KeepsKillsFor = s.cellsOfKeptKills()
 	s.addHealth(d, serving)
 	return d
 }

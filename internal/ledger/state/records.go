@@ -21,6 +21,7 @@ type record struct {
 	segment, offset, length uint32
 	size                    uint32 // once decoded
 	// When it was lost, or its result was stored or given up on, in seconds of the cell's clock. Once it has expired, when that was.
+	// Until it is closed, when it was first recorded.
 	closedS    uint32
 	exitCode   int32
 	stateByte  uint8
@@ -58,6 +59,9 @@ func (s *State) recordFor(inc *incarnation, c *nodev1.Change) *record {
 	})
 	if !r.expired {
 		inc.keepLabels(c)
+	}
+	if !r.expired && s.head.Upgraded {
+		r.closedS = uint32(s.steadyMs()/1000) + 1
 	}
 	return r
 }

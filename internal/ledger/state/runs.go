@@ -122,6 +122,15 @@ func (s *State) keysKept(name string) time.Duration {
 	return s.Retention()
 }
 
+// KeysKept is keysKept for every run.
+func (s *State) KeysKept() *nodev1.KeysKeptResponse {
+	all := &nodev1.KeysKeptResponse{LongestMs: s.keysKept("").Milliseconds()}
+	for _, r := range s.runs {
+		all.Add(r.fingerprint, max(0, s.Retention()-s.age(r.BeganMs)))
+	}
+	return all
+}
+
 // ListRuns counts the sandboxes of one run, or of the first so many whose names follow the cursor.
 func (s *State) ListRuns(req *apiv1.ListRunsRequest) *apiv1.ListRunsResponse {
 	resp := &apiv1.ListRunsResponse{}

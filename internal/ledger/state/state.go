@@ -176,6 +176,10 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.noteDamage(c.Damage)
 		case c.CancelRun != nil:
 			s.cancelRun(c.CancelRun)
+		case c.KeepKills != nil:
+			s.keepKills(c.KeepKills)
+		case c.DropKills != nil:
+			s.dropKills(c.DropKills)
 		case c.AbandonBase != 0:
 			s.abandonBase(c.AbandonBase)
 		case c.Forget != nil:

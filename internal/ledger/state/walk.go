@@ -76,6 +76,9 @@ func (s *State) List(req *nodev1.ListRequest, w *Walk, now time.Time) (found []*
 		if r.expired || r.run != run.Number || req.Label != "" && !inc.hasLabel(r, req.Label) {
 			return false
 		}
+		if req.ForKill != nil && !s.killIsFor(req.ForKill, r) {
+			return false
+		}
 		if s.awaitsNews(nodev1.AuditResponse_KEPT, inc, r.seq, r) {
 			w.Unsure = true
 			return false

@@ -121,3 +121,16 @@ func (c cursor) gaps() (n int) {
 	}
 	return n
 }
+
+// restarted returns the cursor that reads one cell from its start.
+func (c cursor) restarted(cell uint32) cursor {
+	next := cursor{scope: c.scope}
+	for _, l := range c.shards {
+		if l.cell != cell {
+			next.shards = append(next.shards, l)
+		} else if !l.isGap() {
+			next.shards = append(next.shards, shard{cell: cell, part: l.part, parts: l.parts})
+		}
+	}
+	return next
+}

@@ -8,6 +8,7 @@ package feed
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,7 @@ type Reader struct {
 	cells       ledgerclient.Cells
 	peers       *rpc.Peers
 	collectors  func(cell uint32) []string
+	isAbsent    func(cell uint32) bool
 	tails       tails
 	couriers    couriers
 	smallPages  *rate.Limiter
@@ -47,10 +49,10 @@ type health struct {
 	took    atomic.Int64 // how long the last read took that found something
 }
 
-// New returns a Reader. The function gives the addresses of a cell's live collectors.
-func New(cells ledgerclient.Cells, peers *rpc.Peers, collectors func(cell uint32) []string) *Reader {
+// New returns a Reader. The functions give the addresses of a cell's live collectors, and whether its ledger is out of reach.
+func New(cells ledgerclient.Cells, peers *rpc.Peers, collectors func(cell uint32) []string, isAbsent func(cell uint32) bool) *Reader {
 	return &Reader{
-		cells: cells, peers: peers, collectors: collectors, seldom: rate.Sometimes{Interval: 10 * time.Second},
+		cells: cells, peers: peers, collectors: collectors, isAbsent: isAbsent, seldom: rate.Sometimes{Interval: 10 * time.Second},
 		tails:      tails{ledgers: cells, cells: make([]tail, len(cells)), watches: map[string]*watch{}},
 		smallPages: rate.NewLimiter(smallPagesPerS, smallPagesPerS/2), emptyPages: rate.NewLimiter(smallPagesPerS, smallPagesPerS/2),
 		couriers: couriers{waiting: map[rpc.Target][]*recallRequest{}},
@@ -58,7 +60,7 @@ func New(cells ledgerclient.Cells, peers *rpc.Peers, collectors func(cell uint32
 	}
 }
 
-// Read returns the next page of a feed. A page is empty only if every cell said it has no more.
+// Read returns the next page of a feed. A page is empty only if every cell said it has no more, or is named as missing.
 func (r *Reader) Read(ctx context.Context, req *apiv1.ReadFeedRequest) (*apiv1.ReadFeedResponse, error) {
 	return r.read(ctx, req, new(loans)) // the end of the call repays them
 }
@@ -80,10 +82,11 @@ func (r *Reader) read(ctx context.Context, req *apiv1.ReadFeedRequest, loans *lo
 	n, gaps := len(at.shards), at.gaps()
 	rand.Shuffle(gaps, func(i, j int) { at.shards[n-1-i], at.shards[n-1-j] = at.shards[n-1-j], at.shards[n-1-i] })
 	p := &page{
-		reader: r, run: req.Run, catchUp: req.CatchUp, withUnreadable: req.WithUnreadable,
+		reader: r, run: req.Run, catchUp: req.CatchUp, withUnreadable: req.WithUnreadable, partial: req.Partial && n-gaps > 1,
 		shareBytes: pageBytes / (n - gaps), room: semaphore.NewWeighted(pageBytes), favoured: rand.N(n),
 		reports: make(chan report, 2*n), loans: loans, at: at, began: time.Now(), sights: make([]sight, n), shards: make([]shardState, n),
 	}
+	p.from = cursor{at.scope, slices.Clone(at.shards)}
 	p.roomForGaps.Store(int32(maxGaps - gaps))
 	wait := sandbox.Seconds(req.WaitS)
 	if req.CatchUp {

@@ -34,7 +34,7 @@ type cell struct {
 	nodev1.UnimplementedCollectorServer
 	number                uint32
 	collector             string
-	hung, expired         atomic.Bool
+	hung, expired, absent atomic.Bool
 	expiredBefore         atomic.Uint64
 	damagedPosition       atomic.Uint64
 	feeds, recalls        atomic.Int32
@@ -64,7 +64,7 @@ func newCells(t *testing.T, n int) (*Reader, []*cell) {
 	}
 	clients := ledgerclient.New(rpc.Network{}, ledgers)
 	t.Cleanup(clients.Close)
-	return New(clients, rpctest.Peers(t), func(i uint32) []string { return []string{rpctest.Dead, cells[i].collector} }), cells
+	return New(clients, rpctest.Peers(t), func(i uint32) []string { return []string{rpctest.Dead, cells[i].collector} }, func(i uint32) bool { return cells[i].absent.Load() }), cells
 }
 
 // add stores a result, or with a negative size notes a loss, and returns its ID.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -29,6 +30,8 @@ const (
 	beatEvery, beats               = 750 * time.Millisecond, 16
 )
 
+var errAbsent error = sandbox.Unavailable("this scheduler hears from the ledger of none of the feed's cells")
+
 // A page is the state of one call of Read. Each shard that may have entries is read by its own goroutine.
 type page struct {
 	reader  *Reader
@@ -36,7 +39,8 @@ type page struct {
 	catchUp bool
 	// withUnreadable says that the reader looks at a page's unreadable results, so they need not fail it.
 	withUnreadable bool
-	shareBytes     int // what each shard asks for; it may get one entry that is larger
+	partial        bool // likewise, for its missing cells
+	shareBytes     int  // what each shard asks for; it may get one entry that is larger
 	room           *semaphore.Weighted
 	favoured       int // this shard is exempt from room, so that the slowest cell cannot starve
 	reports        chan report
@@ -44,11 +48,11 @@ type page struct {
 	roomForGaps    atomic.Int32
 
 	// Only gather's goroutine uses these.
-	at     cursor
-	began  time.Time
-	watch  *watch // nil for a page that does not wait
-	sights []sight
-	shards []shardState
+	from, at cursor // as it was given, and as far as the page has got
+	began    time.Time
+	watch    *watch // nil for a page that does not wait
+	sights   []sight
+	shards   []shardState
 	// newGaps are for the next page to read, and gapErr says why there is one.
 	newGaps []shard
 	gapErr  error
@@ -62,6 +66,7 @@ type shardState struct {
 	passedOver     bool      // it has made a new gap
 	awaited        bool      // the page waits for this shard even if others have given results
 	dry            bool      // its ledger has said, since the page began, that it has no more
+	missing        bool      // its ledger is absent, or failed the last read
 	sawHead        uint64    // the tail's head when it was last read
 	err            error     // of the last read
 	retryAt        time.Time // when to read again, if the last read failed
@@ -98,6 +103,7 @@ func (p *page) gather(ctx context.Context, wait time.Duration) (*apiv1.ReadFeedR
 				got.err = cmp.Or(got.err, got.gapErr)
 			}
 			l.reading, l.dry, l.err, p.at.shards[got.index] = false, got.dry, got.err, got.shard
+			l.missing = p.partial && got.ledgerFailed
 			p.newGaps = slices.Concat(p.newGaps, got.gaps, got.indexGaps)
 			l.passedOver, p.unnamed = got.gapErr != nil, p.unnamed || len(got.indexGaps) > 0
 			if p.gapErr == nil && got.gapErr != nil { // only the next page tries that entry again, so this one ends soon
@@ -168,6 +174,10 @@ func (p *page) startReads(ctx context.Context, over bool) (news <-chan struct{})
 		if l.reading || at.isFilled() || l.err != nil && (over || time.Now().Before(l.retryAt)) {
 			continue
 		}
+		if p.partial && p.reader.isAbsent(at.cell) {
+			l.missing, l.dry, l.err = true, false, errAbsent
+			continue
+		}
 		if at.isGap() && !l.tried && !p.mayTryGap() {
 			continue
 		}
@@ -222,6 +232,11 @@ func isOfAPart(e *apiv1.Error, l shard) bool {
 
 // explain returns a permanent error. If it is of a part of the feed, it adds a cursor that skips that part.
 func (p *page) explain(e *apiv1.Error, got report) error {
+	if got.foreign {
+		e.Cursor = new(p.from.restarted(got.shard.cell).String())
+		e.Message += ", or to read only that cell again, from the cursor " + *e.Cursor
+		return e
+	}
 	if !isOfAPart(e, got.shard) {
 		return e
 	}
@@ -237,13 +252,22 @@ func (p *page) explain(e *apiv1.Error, got report) error {
 func (p *page) finish(resp *apiv1.ReadFeedResponse) (*apiv1.ReadFeedResponse, error) {
 	// owing says that the cursor owes results that the reader would not know of.
 	owing := p.unnamed || len(p.newGaps) > 0 && !p.withUnreadable ||
-		slices.ContainsFunc(p.shards[len(p.shards)-p.at.gaps():], func(l shardState) bool { return !l.tried })
+		slices.ContainsFunc(p.shards[len(p.shards)-p.at.gaps():], func(l shardState) bool { return !l.tried && !l.missing })
 	var failure error
 	if owing {
 		failure = p.gapErr
 	}
-	for _, l := range p.shards {
-		failure = cmp.Or(failure, l.err)
+	for i, l := range p.shards {
+		if at := p.at.shards[i]; l.missing && !at.isGap() {
+			resp.Missing = resp.Missing.With(at.cell, len(p.reader.cells))
+		}
+	}
+	someAnswered := len(resp.Missing.GetCells()) < len(p.shards)-p.at.gaps()
+	behind := false
+	for i, l := range p.shards {
+		if !someAnswered || !slices.Contains(resp.Missing.GetCells(), p.at.shards[i].cell) {
+			failure, behind = cmp.Or(failure, l.err), behind || !l.dry
+		}
 	}
 	if failure != nil && isEmpty(resp) {
 		return nil, failure
@@ -254,7 +278,7 @@ func (p *page) finish(resp *apiv1.ReadFeedResponse) (*apiv1.ReadFeedResponse, er
 		p.reader.smallPages.Allow()
 	}
 	resp.Cursor = p.cursor()
-	resp.CaughtUp = isEmpty(resp) || !owing && !slices.ContainsFunc(p.shards, func(l shardState) bool { return !l.dry })
+	resp.CaughtUp = isEmpty(resp) || !owing && !behind
 	return resp, nil
 }
 

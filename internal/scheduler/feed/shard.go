@@ -33,6 +33,8 @@ type report struct {
 	shard shard // just past what was found
 	dry   bool  // its ledger has no more
 	err   error
+	// These say that err is of a ledger that did not answer, or that never gave out the shard's position.
+	ledgerFailed, foreign bool
 	// unreadableThrough is the end of a stretch of the feed whose index the store has lost.
 	unreadableThrough uint64
 	// gaps are the results that it passed over, and indexGaps the stretches of which it cannot even name those.
@@ -94,7 +96,7 @@ func (p *page) request(l shard) *nodev1.FeedRequest {
 func (p *page) list(ctx context.Context, listing *nodev1.FeedResponse, got *report) (_ *nodev1.FeedResponse, err error) {
 	for l := &got.shard; ; listing = nil {
 		if listing == nil {
-			listing, err = p.ask(ctx, *l)
+			listing, err = p.ask(ctx, got)
 			if err != nil {
 				return nil, err
 			}
@@ -135,10 +137,12 @@ func positionBefore(entry *nodev1.FeedEntry) uint64 {
 	return entry.Position - uint64(max(1, len(entry.Results.GetSeqs())))
 }
 
-func (p *page) ask(ctx context.Context, l shard) (*nodev1.FeedResponse, error) {
+func (p *page) ask(ctx context.Context, got *report) (*nodev1.FeedResponse, error) {
+	l := got.shard
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	listing, err := ledgerclient.Call(ctx, p.reader.cells[l.cell], nodev1.LedgerClient.Feed, p.request(l))
+	got.ledgerFailed, got.foreign = apiv1.ErrorOf(err).GetRetryable(), listing.GetForeign()
 	switch {
 	case err != nil:
 		return nil, apiv1.ErrorOf(err)

@@ -57,7 +57,8 @@ func (s *Search) Avoid(o *Offer) {
 }
 
 // next returns an offer of the first spec and perhaps more, or nil if no worker seems to have room.
-// It looks among trusted workers and then among all: in the home cell, and then in the others.
+// It looks among trusted workers and then among all: in the home cell, and then in the others. A cell whose ledger is
+// silent comes after the rest, since its workers are about to be fenced.
 func (s *Search) next(now time.Time, specs []*sandbox.Spec) *Offer {
 	s.view.mu.Lock()
 	defer s.view.mu.Unlock()
@@ -68,13 +69,19 @@ func (s *Search) next(now time.Time, specs []*sandbox.Spec) *Offer {
 		return s.nextOnArc(now, specs)
 	}
 	cells := s.view.cells
-	for _, lastResort := range [...]bool{false, true} {
-		if offer := cells[s.home].offer(now, s, specs, lastResort); offer != nil {
+	for _, pass := range [...]struct{ silent, lastResort bool }{{}, {silent: true}, {lastResort: true}} {
+		try := func(c *cell) *Offer {
+			if silent := now.Sub(c.heardAt) >= SilentAfter; silent != pass.silent && !pass.lastResort {
+				return nil
+			}
+			return c.offer(now, s, specs, pass.lastResort)
+		}
+		if offer := try(cells[s.home]); offer != nil {
 			return offer
 		}
 		for i, first := 0, s.view.random.IntN(len(cells)); i < len(cells) && !s.HomeOnly; i++ {
 			if c := cells[(first+i)%len(cells)]; c != cells[s.home] {
-				if offer := c.offer(now, s, specs, lastResort); offer != nil {
+				if offer := try(c); offer != nil {
 					return offer
 				}
 			}

@@ -349,3 +349,12 @@ func TestShapesGoToTheWorkersThatTheyFillEvenly(t *testing.T) {
 	}
 	require.Less(t, misplaced, calls/5)
 }
+
+func TestACellWhoseLedgerIsSilentIsUsedOnlyIfTheOthersAreFull(t *testing.T) {
+	later := now.Add(SilentAfter)
+	for free, want := range []string{"w1", "w2"} {
+		v := viewOf(t, digestOf(70), digestOf())
+		v.Update(later, 1, digestOf(0, uint32(free)), true)
+		require.Equal(t, want, v.Search(0).next(later, []*sandbox.Spec{small}).worker.name)
+	}
+}

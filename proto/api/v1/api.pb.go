@@ -456,7 +456,8 @@ type Error struct {
 	// waiting, so a client needs no backoff of its own, only jitter.
 	RetryAfterS float64 `protobuf:"fixed64,4,opt,name=retry_after_s,json=retryAfterS,proto3" json:"retry_after_s,omitempty"`
 	// With result_lost from a feed whose index the store has lost, and with expired for results that stayed unreadable until
-	// their retention passed: the cursor that goes on without them.
+	// their retention passed: the cursor that goes on without them. With bad_request after a cell's repair: the cursor that
+	// reads that cell from its start, and keeps its place in the others.
 	Cursor *string `protobuf:"bytes,10,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
 	// Set if a create was refused only because its image is on its way, from its registry or to a worker.
 	// That wait ends by itself, with the sandbox or with another error, so a client should not give up on it.
@@ -2003,6 +2004,8 @@ type Answers struct {
 	WorkersSilent bool `protobuf:"varint,3,opt,name=workers_silent,json=workersSilent,proto3" json:"workers_silent,omitempty"`
 	// If it was asked for, and the cluster has credentials.
 	TagSecret []byte `protobuf:"bytes,4,opt,name=tag_secret,json=tagSecret,proto3,oneof" json:"tag_secret,omitempty"`
+	// Set by a GetBatch of no IDs. A client that makes up a key does well to choose one whose home is another cell.
+	Missing *Missing `protobuf:"bytes,640,opt,name=missing,proto3,oneof" json:"missing,omitempty"`
 	// Set by a GetBatch with ask_worker, if one responded promptly. That says as much as an accepted create.
 	WorkerResponded bool `protobuf:"varint,5,opt,name=worker_responded,json=workerResponded,proto3" json:"worker_responded,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -2063,6 +2066,13 @@ func (x *Answers) GetWorkersSilent() bool {
 func (x *Answers) GetTagSecret() []byte {
 	if x != nil {
 		return x.TagSecret
+	}
+	return nil
+}
+
+func (x *Answers) GetMissing() *Missing {
+	if x != nil {
+		return x.Missing
 	}
 	return nil
 }
@@ -3972,6 +3982,61 @@ func (x *Counts) GetStored() uint64 {
 	return 0
 }
 
+// Missing names the cells that an answer leaves out, because their ledgers are out of this scheduler's reach. Only a caller
+// that sets `partial` gets such an answer, and only if some cell did answer. Any other gets unavailable.
+type Missing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cells []uint32               `protobuf:"varint,1,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	// How many the cluster has.
+	Of            uint32 `protobuf:"varint,2,opt,name=of,proto3" json:"of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Missing) Reset() {
+	*x = Missing{}
+	mi := &file_api_v1_api_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Missing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Missing) ProtoMessage() {}
+
+func (x *Missing) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Missing.ProtoReflect.Descriptor instead.
+func (*Missing) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Missing) GetCells() []uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *Missing) GetOf() uint32 {
+	if x != nil {
+		return x.Of
+	}
+	return 0
+}
+
 type ListRunsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only this run, if set.
@@ -3980,14 +4045,16 @@ type ListRunsRequest struct {
 	Limit  uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Asks for keys_kept_s. It needs run.
-	WithKeysKept  bool `protobuf:"varint,20,opt,name=with_keys_kept,json=withKeysKept,proto3" json:"with_keys_kept,omitempty"`
+	WithKeysKept bool `protobuf:"varint,20,opt,name=with_keys_kept,json=withKeysKept,proto3" json:"with_keys_kept,omitempty"`
+	// See Missing.
+	Partial       bool `protobuf:"varint,640,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3999,7 +4066,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4012,7 +4079,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListRunsRequest) GetRun() string {
@@ -4043,6 +4110,13 @@ func (x *ListRunsRequest) GetWithKeysKept() bool {
 	return false
 }
 
+func (x *ListRunsRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 type Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4056,7 +4130,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4068,7 +4142,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4081,7 +4155,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Run) GetName() string {
@@ -4116,14 +4190,16 @@ type ListRunsResponse struct {
 	// Left out unless some worker's news is over 5 s late, so that the counts may be too.
 	Stale *bool `protobuf:"varint,10,opt,name=stale,proto3,oneof" json:"stale,omitempty"`
 	// Left out of the last page.
-	Cursor        *string `protobuf:"bytes,2,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
+	Cursor *string `protobuf:"bytes,2,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
+	// The runs and counts leave these out. keys_kept_s holds for them too.
+	Missing       *Missing `protobuf:"bytes,640,opt,name=missing,proto3,oneof" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[49]
+	mi := &file_api_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4135,7 +4211,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[49]
+	mi := &file_api_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4148,7 +4224,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListRunsResponse) GetIncomplete() bool {
@@ -4186,6 +4262,13 @@ func (x *ListRunsResponse) GetCursor() string {
 	return ""
 }
 
+func (x *ListRunsResponse) GetMissing() *Missing {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
 type ListRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -4197,14 +4280,16 @@ type ListRequest struct {
 	// Only sandboxes that have a label of this name, if set.
 	Label string `protobuf:"bytes,120,opt,name=label,proto3" json:"label,omitempty"`
 	// Asks for lag_s.
-	WithLag       bool `protobuf:"varint,121,opt,name=with_lag,json=withLag,proto3" json:"with_lag,omitempty"`
+	WithLag bool `protobuf:"varint,121,opt,name=with_lag,json=withLag,proto3" json:"with_lag,omitempty"`
+	// See Missing.
+	Partial       bool `protobuf:"varint,640,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[50]
+	mi := &file_api_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4216,7 +4301,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[50]
+	mi := &file_api_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4229,7 +4314,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListRequest) GetRun() string {
@@ -4274,6 +4359,13 @@ func (x *ListRequest) GetWithLag() bool {
 	return false
 }
 
+func (x *ListRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 type ListResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Sandboxes []*Sandbox             `protobuf:"bytes,1,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"`
@@ -4282,14 +4374,16 @@ type ListResponse struct {
 	// Some worker's news is over 5 s late, so the page may be missing sandboxes that started before that.
 	Stale bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
 	// Unless it is stale, the page lacks no sandbox that had started this long before the call. It is usually 1 to 2 s.
-	LagS          *float64 `protobuf:"fixed64,120,opt,name=lag_s,json=lagS,proto3,oneof" json:"lag_s,omitempty"`
+	LagS *float64 `protobuf:"fixed64,120,opt,name=lag_s,json=lagS,proto3,oneof" json:"lag_s,omitempty"`
+	// The cells that this page has passed over. Later pages do not go back to them.
+	Missing       *Missing `protobuf:"bytes,640,opt,name=missing,proto3,oneof" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[51]
+	mi := &file_api_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4301,7 +4395,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[51]
+	mi := &file_api_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4314,7 +4408,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListResponse) GetSandboxes() []*Sandbox {
@@ -4345,19 +4439,28 @@ func (x *ListResponse) GetLagS() float64 {
 	return 0
 }
 
+func (x *ListResponse) GetMissing() *Missing {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
 type KillRunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// Makes a retry part of the same call, so that an attempt which was given up on cannot kill what
 	// is created after another has succeeded. Each new call needs a new key, or none.
-	Key           string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// See Missing.
+	Partial       bool `protobuf:"varint,640,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KillRunRequest) Reset() {
 	*x = KillRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4369,7 +4472,7 @@ func (x *KillRunRequest) String() string {
 func (*KillRunRequest) ProtoMessage() {}
 
 func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4382,7 +4485,7 @@ func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunRequest.ProtoReflect.Descriptor instead.
 func (*KillRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *KillRunRequest) GetRun() string {
@@ -4397,6 +4500,59 @@ func (x *KillRunRequest) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *KillRunRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+type KillRunResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the kill is incomplete: sandboxes in these cells may still be running. Another cell keeps the kill. Once they are
+	// back, it is applied to the sandboxes that they had listed when this scheduler last heard from them, and to no others.
+	Missing       *Missing `protobuf:"bytes,1,opt,name=missing,proto3,oneof" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KillRunResponse) Reset() {
+	*x = KillRunResponse{}
+	mi := &file_api_v1_api_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KillRunResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KillRunResponse) ProtoMessage() {}
+
+func (x *KillRunResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KillRunResponse.ProtoReflect.Descriptor instead.
+func (*KillRunResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *KillRunResponse) GetMissing() *Missing {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
 }
 
 type ReadFeedRequest struct {
@@ -4415,13 +4571,15 @@ type ReadFeedRequest struct {
 	// For a reader that looks at `unreadable`. A page may then be empty, and caught_up, although its cursor owes those results.
 	// Any other reader gets unavailable, with object_failing, in place of such a page.
 	WithUnreadable bool `protobuf:"varint,420,opt,name=with_unreadable,json=withUnreadable,proto3" json:"with_unreadable,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// See Missing.
+	Partial       bool `protobuf:"varint,640,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4433,7 +4591,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4446,7 +4604,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReadFeedRequest) GetRun() string {
@@ -4498,6 +4656,13 @@ func (x *ReadFeedRequest) GetWithUnreadable() bool {
 	return false
 }
 
+func (x *ReadFeedRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 // A result supersedes a loss of the same ID, in whichever order they are read.
 type ReadFeedResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -4512,14 +4677,16 @@ type ReadFeedResponse struct {
 	CaughtUp bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// Sandboxes whose stored results the store has just failed to give. They are not lost. The cursor owes them, and later pages
 	// try them again. A page that is caught_up lists them all.
-	Unreadable    []string `protobuf:"bytes,420,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Unreadable []string `protobuf:"bytes,420,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// caught_up says nothing of these cells. The cursor keeps its place in them, so later pages have their results.
+	Missing       *Missing `protobuf:"bytes,640,opt,name=missing,proto3,oneof" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4531,7 +4698,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4544,7 +4711,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ReadFeedResponse) GetResults() []*Result {
@@ -4589,6 +4756,13 @@ func (x *ReadFeedResponse) GetUnreadable() []string {
 	return nil
 }
 
+func (x *ReadFeedResponse) GetMissing() *Missing {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
 type Resources struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Slots         int64                  `protobuf:"varint,1,opt,name=slots,proto3" json:"slots,omitempty"`
@@ -4600,7 +4774,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4612,7 +4786,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4625,7 +4799,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Resources) GetSlots() int64 {
@@ -4659,7 +4833,7 @@ type GetFleetRequest struct {
 
 func (x *GetFleetRequest) Reset() {
 	*x = GetFleetRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4671,7 +4845,7 @@ func (x *GetFleetRequest) String() string {
 func (*GetFleetRequest) ProtoMessage() {}
 
 func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4684,7 +4858,7 @@ func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetFleetRequest) GetCellsOnly() bool {
@@ -4704,7 +4878,7 @@ type Fleet struct {
 
 func (x *Fleet) Reset() {
 	*x = Fleet{}
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4716,7 +4890,7 @@ func (x *Fleet) String() string {
 func (*Fleet) ProtoMessage() {}
 
 func (x *Fleet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4729,7 +4903,7 @@ func (x *Fleet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet.ProtoReflect.Descriptor instead.
 func (*Fleet) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Fleet) GetCells() []*Fleet_Cell {
@@ -4755,7 +4929,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4767,7 +4941,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4780,7 +4954,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DrainRequest) GetWorker() string {
@@ -4799,7 +4973,7 @@ type AcceptKeyLossRequest struct {
 
 func (x *AcceptKeyLossRequest) Reset() {
 	*x = AcceptKeyLossRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4811,7 +4985,7 @@ func (x *AcceptKeyLossRequest) String() string {
 func (*AcceptKeyLossRequest) ProtoMessage() {}
 
 func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4824,7 +4998,7 @@ func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptKeyLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptKeyLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AcceptKeyLossRequest) GetCell() uint32 {
@@ -4847,7 +5021,7 @@ type ExecEvent_Exit struct {
 
 func (x *ExecEvent_Exit) Reset() {
 	*x = ExecEvent_Exit{}
-	mi := &file_api_v1_api_proto_msgTypes[66]
+	mi := &file_api_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4859,7 +5033,7 @@ func (x *ExecEvent_Exit) String() string {
 func (*ExecEvent_Exit) ProtoMessage() {}
 
 func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[66]
+	mi := &file_api_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4915,7 +5089,7 @@ type ExecEvent_Attached struct {
 
 func (x *ExecEvent_Attached) Reset() {
 	*x = ExecEvent_Attached{}
-	mi := &file_api_v1_api_proto_msgTypes[67]
+	mi := &file_api_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4927,7 +5101,7 @@ func (x *ExecEvent_Attached) String() string {
 func (*ExecEvent_Attached) ProtoMessage() {}
 
 func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[67]
+	mi := &file_api_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4974,7 +5148,7 @@ type Details_Command struct {
 
 func (x *Details_Command) Reset() {
 	*x = Details_Command{}
-	mi := &file_api_v1_api_proto_msgTypes[68]
+	mi := &file_api_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4986,7 +5160,7 @@ func (x *Details_Command) String() string {
 func (*Details_Command) ProtoMessage() {}
 
 func (x *Details_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[68]
+	mi := &file_api_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5056,7 +5230,7 @@ type ExecBatchEvents_Item struct {
 
 func (x *ExecBatchEvents_Item) Reset() {
 	*x = ExecBatchEvents_Item{}
-	mi := &file_api_v1_api_proto_msgTypes[69]
+	mi := &file_api_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5068,7 +5242,7 @@ func (x *ExecBatchEvents_Item) String() string {
 func (*ExecBatchEvents_Item) ProtoMessage() {}
 
 func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[69]
+	mi := &file_api_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5127,7 +5301,7 @@ type Fleet_Worker struct {
 
 func (x *Fleet_Worker) Reset() {
 	*x = Fleet_Worker{}
-	mi := &file_api_v1_api_proto_msgTypes[70]
+	mi := &file_api_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5139,7 +5313,7 @@ func (x *Fleet_Worker) String() string {
 func (*Fleet_Worker) ProtoMessage() {}
 
 func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[70]
+	mi := &file_api_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5152,7 +5326,7 @@ func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Worker.ProtoReflect.Descriptor instead.
 func (*Fleet_Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{57, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{59, 0}
 }
 
 func (x *Fleet_Worker) GetName() string {
@@ -5269,7 +5443,7 @@ type Fleet_Cell struct {
 
 func (x *Fleet_Cell) Reset() {
 	*x = Fleet_Cell{}
-	mi := &file_api_v1_api_proto_msgTypes[71]
+	mi := &file_api_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5281,7 +5455,7 @@ func (x *Fleet_Cell) String() string {
 func (*Fleet_Cell) ProtoMessage() {}
 
 func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[71]
+	mi := &file_api_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5294,7 +5468,7 @@ func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Cell.ProtoReflect.Descriptor instead.
 func (*Fleet_Cell) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{57, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{59, 1}
 }
 
 func (x *Fleet_Cell) GetCell() uint32 {
@@ -5614,15 +5788,18 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06Answer\x12.\n" +
 	"\asandbox\x18\x01 \x01(\v2\x14.swarmbox.v1.SandboxR\asandbox\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12\x1a\n" +
-	"\battempts\x18\x03 \x01(\rR\battempts\"\xd3\x01\n" +
+	"\battempts\x18\x03 \x01(\rR\battempts\"\x95\x02\n" +
 	"\aAnswers\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.swarmbox.v1.AnswerR\aanswers\x12\x14\n" +
 	"\x05cells\x18\x02 \x01(\rR\x05cells\x12%\n" +
 	"\x0eworkers_silent\x18\x03 \x01(\bR\rworkersSilent\x12\"\n" +
 	"\n" +
-	"tag_secret\x18\x04 \x01(\fH\x00R\ttagSecret\x88\x01\x01\x12)\n" +
+	"tag_secret\x18\x04 \x01(\fH\x00R\ttagSecret\x88\x01\x01\x124\n" +
+	"\amissing\x18\x80\x05 \x01(\v2\x14.swarmbox.v1.MissingH\x01R\amissing\x88\x01\x01\x12)\n" +
 	"\x10worker_responded\x18\x05 \x01(\bR\x0fworkerRespondedB\r\n" +
-	"\v_tag_secret\"V\n" +
+	"\v_tag_secretB\n" +
+	"\n" +
+	"\b_missing\"V\n" +
 	"\vSomeAnswers\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\rR\aindexes\x12-\n" +
 	"\aanswers\x18\x02 \x03(\v2\x13.swarmbox.v1.AnswerR\aanswers\" \n" +
@@ -5802,18 +5979,22 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\arunning\x18\x01 \x01(\x04R\arunning\x12\x16\n" +
 	"\x06exited\x18\x02 \x01(\x04R\x06exited\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\x04R\x04lost\x12\x16\n" +
-	"\x06stored\x18\x04 \x01(\x04R\x06stored\"w\n" +
+	"\x06stored\x18\x04 \x01(\x04R\x06stored\"/\n" +
+	"\aMissing\x12\x14\n" +
+	"\x05cells\x18\x01 \x03(\rR\x05cells\x12\x0e\n" +
+	"\x02of\x18\x02 \x01(\rR\x02of\"\x92\x01\n" +
 	"\x0fListRunsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12$\n" +
-	"\x0ewith_keys_kept\x18\x14 \x01(\bR\fwithKeysKept\"r\n" +
+	"\x0ewith_keys_kept\x18\x14 \x01(\bR\fwithKeysKept\x12\x19\n" +
+	"\apartial\x18\x80\x05 \x01(\bR\apartial\"r\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x06counts\x18\x02 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\x12\x1e\n" +
 	"\arunning\x18\xa4\x03 \x01(\x04H\x00R\arunning\x88\x01\x01B\n" +
 	"\n" +
-	"\b_running\"\xef\x01\n" +
+	"\b_running\"\xb1\x02\n" +
 	"\x10ListRunsResponse\x12$\n" +
 	"\n" +
 	"incomplete\x18\xa4\x03 \x01(\bH\x00R\n" +
@@ -5822,27 +6003,39 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\vkeys_kept_s\x18\x14 \x01(\x01H\x01R\tkeysKeptS\x88\x01\x01\x12\x19\n" +
 	"\x05stale\x18\n" +
 	" \x01(\bH\x02R\x05stale\x88\x01\x01\x12\x1b\n" +
-	"\x06cursor\x18\x02 \x01(\tH\x03R\x06cursor\x88\x01\x01B\r\n" +
+	"\x06cursor\x18\x02 \x01(\tH\x03R\x06cursor\x88\x01\x01\x124\n" +
+	"\amissing\x18\x80\x05 \x01(\v2\x14.swarmbox.v1.MissingH\x04R\amissing\x88\x01\x01B\r\n" +
 	"\v_incompleteB\x0e\n" +
 	"\f_keys_kept_sB\b\n" +
 	"\x06_staleB\t\n" +
-	"\a_cursor\"\xa8\x01\n" +
+	"\a_cursorB\n" +
+	"\n" +
+	"\b_missing\"\xc3\x01\n" +
 	"\vListRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.swarmbox.v1.StateR\x05state\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05label\x18x \x01(\tR\x05label\x12\x19\n" +
-	"\bwith_lag\x18y \x01(\bR\awithLag\"\x94\x01\n" +
+	"\bwith_lag\x18y \x01(\bR\awithLag\x12\x19\n" +
+	"\apartial\x18\x80\x05 \x01(\bR\apartial\"\xd6\x01\n" +
 	"\fListResponse\x122\n" +
 	"\tsandboxes\x18\x01 \x03(\v2\x14.swarmbox.v1.SandboxR\tsandboxes\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05stale\x18\x03 \x01(\bR\x05stale\x12\x18\n" +
-	"\x05lag_s\x18x \x01(\x01H\x00R\x04lagS\x88\x01\x01B\b\n" +
-	"\x06_lag_s\"4\n" +
+	"\x05lag_s\x18x \x01(\x01H\x00R\x04lagS\x88\x01\x01\x124\n" +
+	"\amissing\x18\x80\x05 \x01(\v2\x14.swarmbox.v1.MissingH\x01R\amissing\x88\x01\x01B\b\n" +
+	"\x06_lag_sB\n" +
+	"\n" +
+	"\b_missing\"O\n" +
 	"\x0eKillRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\xd5\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x19\n" +
+	"\apartial\x18\x80\x05 \x01(\bR\apartial\"R\n" +
+	"\x0fKillRunResponse\x123\n" +
+	"\amissing\x18\x01 \x01(\v2\x14.swarmbox.v1.MissingH\x00R\amissing\x88\x01\x01B\n" +
+	"\n" +
+	"\b_missing\"\xf0\x01\n" +
 	"\x0fReadFeedRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +
@@ -5852,7 +6045,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"partitions\x12\x15\n" +
 	"\x06wait_s\x18\x05 \x01(\x01R\x05waitS\x12\x19\n" +
 	"\bcatch_up\x18\x06 \x01(\bR\acatchUp\x12(\n" +
-	"\x0fwith_unreadable\x18\xa4\x03 \x01(\bR\x0ewithUnreadable\"\xcc\x01\n" +
+	"\x0fwith_unreadable\x18\xa4\x03 \x01(\bR\x0ewithUnreadable\x12\x19\n" +
+	"\apartial\x18\x80\x05 \x01(\bR\apartial\"\x8e\x02\n" +
 	"\x10ReadFeedResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.swarmbox.v1.ResultR\aresults\x12\x12\n" +
 	"\x04lost\x18\x02 \x03(\tR\x04lost\x12\x1f\n" +
@@ -5862,7 +6056,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\x1f\n" +
 	"\n" +
 	"unreadable\x18\xa4\x03 \x03(\tR\n" +
-	"unreadable\"_\n" +
+	"unreadable\x124\n" +
+	"\amissing\x18\x80\x05 \x01(\v2\x14.swarmbox.v1.MissingH\x00R\amissing\x88\x01\x01B\n" +
+	"\n" +
+	"\b_missing\"_\n" +
 	"\tResources\x12\x14\n" +
 	"\x05slots\x18\x01 \x01(\x03R\x05slots\x12\x1d\n" +
 	"\n" +
@@ -5943,7 +6140,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\tprocesses\x10\x05\x12\t\n" +
 	"\x05spool\x10\x06\x12\x0e\n" +
 	"\n" +
-	"tcp_memory\x10\a2\xbb\x11\n" +
+	"tcp_memory\x10\a2\xc5\x11\n" +
 	"\bSwarmbox\x12:\n" +
 	"\x06Create\x12\x1a.swarmbox.v1.CreateRequest\x1a\x14.swarmbox.v1.Sandbox\x12D\n" +
 	"\vCreateBatch\x12\x1f.swarmbox.v1.CreateBatchRequest\x1a\x14.swarmbox.v1.Answers\x12K\n" +
@@ -5973,8 +6170,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x0eCreateSnapshot\x12\".swarmbox.v1.CreateSnapshotRequest\x1a\x15.swarmbox.v1.Snapshot\x12E\n" +
 	"\vGetSnapshot\x12\x1f.swarmbox.v1.GetSnapshotRequest\x1a\x15.swarmbox.v1.Snapshot\x12G\n" +
 	"\bListRuns\x12\x1c.swarmbox.v1.ListRunsRequest\x1a\x1d.swarmbox.v1.ListRunsResponse\x12;\n" +
-	"\x04List\x12\x18.swarmbox.v1.ListRequest\x1a\x19.swarmbox.v1.ListResponse\x12:\n" +
-	"\aKillRun\x12\x1b.swarmbox.v1.KillRunRequest\x1a\x12.swarmbox.v1.Empty\x12G\n" +
+	"\x04List\x12\x18.swarmbox.v1.ListRequest\x1a\x19.swarmbox.v1.ListResponse\x12D\n" +
+	"\aKillRun\x12\x1b.swarmbox.v1.KillRunRequest\x1a\x1c.swarmbox.v1.KillRunResponse\x12G\n" +
 	"\bReadFeed\x12\x1c.swarmbox.v1.ReadFeedRequest\x1a\x1d.swarmbox.v1.ReadFeedResponse\x12O\n" +
 	"\x0eReadFeedStream\x12\x1c.swarmbox.v1.ReadFeedRequest\x1a\x1d.swarmbox.v1.ReadFeedResponse0\x01\x12D\n" +
 	"\fPrepareImage\x12 .swarmbox.v1.PrepareImageRequest\x1a\x12.swarmbox.v1.Image\x12M\n" +
@@ -5998,7 +6195,7 @@ func file_api_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_api_v1_api_proto_goTypes = []any{
 	(State)(0),                    // 0: swarmbox.v1.State
 	(Reason)(0),                   // 1: swarmbox.v1.Reason
@@ -6052,171 +6249,178 @@ var file_api_v1_api_proto_goTypes = []any{
 	(*ReadFileRequest)(nil),       // 49: swarmbox.v1.ReadFileRequest
 	(*WriteFileRequest)(nil),      // 50: swarmbox.v1.WriteFileRequest
 	(*Counts)(nil),                // 51: swarmbox.v1.Counts
-	(*ListRunsRequest)(nil),       // 52: swarmbox.v1.ListRunsRequest
-	(*Run)(nil),                   // 53: swarmbox.v1.Run
-	(*ListRunsResponse)(nil),      // 54: swarmbox.v1.ListRunsResponse
-	(*ListRequest)(nil),           // 55: swarmbox.v1.ListRequest
-	(*ListResponse)(nil),          // 56: swarmbox.v1.ListResponse
-	(*KillRunRequest)(nil),        // 57: swarmbox.v1.KillRunRequest
-	(*ReadFeedRequest)(nil),       // 58: swarmbox.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),      // 59: swarmbox.v1.ReadFeedResponse
-	(*Resources)(nil),             // 60: swarmbox.v1.Resources
-	(*GetFleetRequest)(nil),       // 61: swarmbox.v1.GetFleetRequest
-	(*Fleet)(nil),                 // 62: swarmbox.v1.Fleet
-	(*DrainRequest)(nil),          // 63: swarmbox.v1.DrainRequest
-	(*AcceptKeyLossRequest)(nil),  // 64: swarmbox.v1.AcceptKeyLossRequest
-	nil,                           // 65: swarmbox.v1.CreateRequest.EnvEntry
-	nil,                           // 66: swarmbox.v1.CreateRequest.LabelsEntry
-	nil,                           // 67: swarmbox.v1.ImageConfig.EnvEntry
-	nil,                           // 68: swarmbox.v1.Sandbox.LabelsEntry
-	nil,                           // 69: swarmbox.v1.Result.LabelsEntry
-	nil,                           // 70: swarmbox.v1.ExecRequest.EnvEntry
-	(*ExecEvent_Exit)(nil),        // 71: swarmbox.v1.ExecEvent.Exit
-	(*ExecEvent_Attached)(nil),    // 72: swarmbox.v1.ExecEvent.Attached
-	(*Details_Command)(nil),       // 73: swarmbox.v1.Details.Command
-	(*ExecBatchEvents_Item)(nil),  // 74: swarmbox.v1.ExecBatchEvents.Item
-	(*Fleet_Worker)(nil),          // 75: swarmbox.v1.Fleet.Worker
-	(*Fleet_Cell)(nil),            // 76: swarmbox.v1.Fleet.Cell
+	(*Missing)(nil),               // 52: swarmbox.v1.Missing
+	(*ListRunsRequest)(nil),       // 53: swarmbox.v1.ListRunsRequest
+	(*Run)(nil),                   // 54: swarmbox.v1.Run
+	(*ListRunsResponse)(nil),      // 55: swarmbox.v1.ListRunsResponse
+	(*ListRequest)(nil),           // 56: swarmbox.v1.ListRequest
+	(*ListResponse)(nil),          // 57: swarmbox.v1.ListResponse
+	(*KillRunRequest)(nil),        // 58: swarmbox.v1.KillRunRequest
+	(*KillRunResponse)(nil),       // 59: swarmbox.v1.KillRunResponse
+	(*ReadFeedRequest)(nil),       // 60: swarmbox.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),      // 61: swarmbox.v1.ReadFeedResponse
+	(*Resources)(nil),             // 62: swarmbox.v1.Resources
+	(*GetFleetRequest)(nil),       // 63: swarmbox.v1.GetFleetRequest
+	(*Fleet)(nil),                 // 64: swarmbox.v1.Fleet
+	(*DrainRequest)(nil),          // 65: swarmbox.v1.DrainRequest
+	(*AcceptKeyLossRequest)(nil),  // 66: swarmbox.v1.AcceptKeyLossRequest
+	nil,                           // 67: swarmbox.v1.CreateRequest.EnvEntry
+	nil,                           // 68: swarmbox.v1.CreateRequest.LabelsEntry
+	nil,                           // 69: swarmbox.v1.ImageConfig.EnvEntry
+	nil,                           // 70: swarmbox.v1.Sandbox.LabelsEntry
+	nil,                           // 71: swarmbox.v1.Result.LabelsEntry
+	nil,                           // 72: swarmbox.v1.ExecRequest.EnvEntry
+	(*ExecEvent_Exit)(nil),        // 73: swarmbox.v1.ExecEvent.Exit
+	(*ExecEvent_Attached)(nil),    // 74: swarmbox.v1.ExecEvent.Attached
+	(*Details_Command)(nil),       // 75: swarmbox.v1.Details.Command
+	(*ExecBatchEvents_Item)(nil),  // 76: swarmbox.v1.ExecBatchEvents.Item
+	(*Fleet_Worker)(nil),          // 77: swarmbox.v1.Fleet.Worker
+	(*Fleet_Cell)(nil),            // 78: swarmbox.v1.Fleet.Cell
 }
 var file_api_v1_api_proto_depIdxs = []int32{
 	2,   // 0: swarmbox.v1.Eviction.short_of:type_name -> swarmbox.v1.Supply
 	31,  // 1: swarmbox.v1.Eviction.usage:type_name -> swarmbox.v1.Usage
 	3,   // 2: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
 	12,  // 3: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
-	65,  // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
+	67,  // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
 	8,   // 5: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
-	66,  // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
+	68,  // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
 	10,  // 7: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	23,  // 8: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
 	10,  // 9: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	17,  // 10: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
 	15,  // 11: swarmbox.v1.ListImagesResponse.images:type_name -> swarmbox.v1.StoredImage
 	10,  // 12: swarmbox.v1.RemoveImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	67,  // 13: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
+	69,  // 13: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
 	4,   // 14: swarmbox.v1.Snapshot.state:type_name -> swarmbox.v1.Snapshot.State
 	7,   // 15: swarmbox.v1.Snapshot.error:type_name -> swarmbox.v1.Error
 	9,   // 16: swarmbox.v1.Snapshot.fork:type_name -> swarmbox.v1.CreateRequest
 	0,   // 17: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
 	1,   // 18: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
-	68,  // 19: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
+	70,  // 19: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
 	6,   // 20: swarmbox.v1.Sandbox.eviction:type_name -> swarmbox.v1.Eviction
 	9,   // 21: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
 	23,  // 22: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
 	21,  // 23: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
 	7,   // 24: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
 	24,  // 25: swarmbox.v1.Answers.answers:type_name -> swarmbox.v1.Answer
-	24,  // 26: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
-	1,   // 27: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
-	8,   // 28: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
-	69,  // 29: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
-	32,  // 30: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
-	31,  // 31: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
-	70,  // 32: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
-	34,  // 33: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
-	37,  // 34: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
-	71,  // 35: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	72,  // 36: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
-	37,  // 37: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
-	37,  // 38: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
-	37,  // 39: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
-	34,  // 40: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
-	37,  // 41: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
-	37,  // 42: swarmbox.v1.SetNetworkRequest.call:type_name -> swarmbox.v1.CallID
-	37,  // 43: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
-	73,  // 44: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
-	44,  // 45: swarmbox.v1.Details.network:type_name -> swarmbox.v1.Network
-	33,  // 46: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
-	74,  // 47: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
-	8,   // 48: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
-	37,  // 49: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
-	51,  // 50: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	53,  // 51: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
-	0,   // 52: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	21,  // 53: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	30,  // 54: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
-	76,  // 55: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
-	75,  // 56: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
-	1,   // 57: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
-	31,  // 58: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
-	35,  // 59: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
-	7,   // 60: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
-	60,  // 61: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
-	60,  // 62: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
-	2,   // 63: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
-	60,  // 64: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
-	60,  // 65: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
-	51,  // 66: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
-	9,   // 67: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
-	22,  // 68: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
-	22,  // 69: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
-	27,  // 70: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
-	28,  // 71: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
-	29,  // 72: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
-	27,  // 73: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
-	29,  // 74: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
-	33,  // 75: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
-	36,  // 76: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	39,  // 77: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	41,  // 78: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	42,  // 79: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	47,  // 80: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
-	49,  // 81: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	50,  // 82: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	27,  // 83: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	45,  // 84: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	43,  // 85: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
-	38,  // 86: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	18,  // 87: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
-	19,  // 88: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
-	52,  // 89: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	55,  // 90: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
-	57,  // 91: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	58,  // 92: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	58,  // 93: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
-	11,  // 94: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
-	13,  // 95: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
-	16,  // 96: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
-	61,  // 97: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	63,  // 98: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	64,  // 99: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	21,  // 100: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	25,  // 101: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	26,  // 102: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	21,  // 103: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	25,  // 104: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	21,  // 105: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	21,  // 106: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	30,  // 107: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	35,  // 108: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	35,  // 109: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	40,  // 110: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	5,   // 111: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
-	5,   // 112: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	48,  // 113: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
-	8,   // 114: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	5,   // 115: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	46,  // 116: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
-	46,  // 117: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
-	44,  // 118: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
-	5,   // 119: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
-	20,  // 120: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
-	20,  // 121: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
-	54,  // 122: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	56,  // 123: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	5,   // 124: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
-	59,  // 125: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	59,  // 126: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
-	12,  // 127: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
-	14,  // 128: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	5,   // 129: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
-	62,  // 130: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	5,   // 131: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	5,   // 132: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	100, // [100:133] is the sub-list for method output_type
-	67,  // [67:100] is the sub-list for method input_type
-	67,  // [67:67] is the sub-list for extension type_name
-	67,  // [67:67] is the sub-list for extension extendee
-	0,   // [0:67] is the sub-list for field type_name
+	52,  // 26: swarmbox.v1.Answers.missing:type_name -> swarmbox.v1.Missing
+	24,  // 27: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
+	1,   // 28: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
+	8,   // 29: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
+	71,  // 30: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
+	32,  // 31: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
+	31,  // 32: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
+	72,  // 33: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
+	34,  // 34: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
+	37,  // 35: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
+	73,  // 36: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	74,  // 37: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
+	37,  // 38: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
+	37,  // 39: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
+	37,  // 40: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
+	34,  // 41: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
+	37,  // 42: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
+	37,  // 43: swarmbox.v1.SetNetworkRequest.call:type_name -> swarmbox.v1.CallID
+	37,  // 44: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
+	75,  // 45: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
+	44,  // 46: swarmbox.v1.Details.network:type_name -> swarmbox.v1.Network
+	33,  // 47: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
+	76,  // 48: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
+	8,   // 49: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
+	37,  // 50: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
+	51,  // 51: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	54,  // 52: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
+	52,  // 53: swarmbox.v1.ListRunsResponse.missing:type_name -> swarmbox.v1.Missing
+	0,   // 54: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	21,  // 55: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	52,  // 56: swarmbox.v1.ListResponse.missing:type_name -> swarmbox.v1.Missing
+	52,  // 57: swarmbox.v1.KillRunResponse.missing:type_name -> swarmbox.v1.Missing
+	30,  // 58: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
+	52,  // 59: swarmbox.v1.ReadFeedResponse.missing:type_name -> swarmbox.v1.Missing
+	78,  // 60: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
+	77,  // 61: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
+	1,   // 62: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
+	31,  // 63: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
+	35,  // 64: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
+	7,   // 65: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
+	62,  // 66: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
+	62,  // 67: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
+	2,   // 68: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
+	62,  // 69: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
+	62,  // 70: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
+	51,  // 71: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
+	9,   // 72: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
+	22,  // 73: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
+	22,  // 74: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
+	27,  // 75: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
+	28,  // 76: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
+	29,  // 77: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
+	27,  // 78: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
+	29,  // 79: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
+	33,  // 80: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
+	36,  // 81: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	39,  // 82: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	41,  // 83: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	42,  // 84: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	47,  // 85: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
+	49,  // 86: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	50,  // 87: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	27,  // 88: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	45,  // 89: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	43,  // 90: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
+	38,  // 91: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	18,  // 92: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	19,  // 93: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
+	53,  // 94: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	56,  // 95: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
+	58,  // 96: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
+	60,  // 97: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
+	60,  // 98: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	11,  // 99: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
+	13,  // 100: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
+	16,  // 101: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
+	63,  // 102: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	65,  // 103: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	66,  // 104: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	21,  // 105: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	25,  // 106: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	26,  // 107: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	21,  // 108: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	25,  // 109: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	21,  // 110: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	21,  // 111: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	30,  // 112: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	35,  // 113: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	35,  // 114: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	40,  // 115: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	5,   // 116: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
+	5,   // 117: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	48,  // 118: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
+	8,   // 119: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	5,   // 120: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	46,  // 121: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
+	46,  // 122: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
+	44,  // 123: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
+	5,   // 124: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
+	20,  // 125: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
+	20,  // 126: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
+	55,  // 127: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	57,  // 128: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	59,  // 129: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
+	61,  // 130: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	61,  // 131: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	12,  // 132: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
+	14,  // 133: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	5,   // 134: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
+	64,  // 135: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	5,   // 136: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	5,   // 137: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	105, // [105:138] is the sub-list for method output_type
+	72,  // [72:105] is the sub-list for method input_type
+	72,  // [72:72] is the sub-list for extension type_name
+	72,  // [72:72] is the sub-list for extension extendee
+	0,   // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_api_proto_init() }
@@ -6232,17 +6436,19 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[34].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[48].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[49].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[51].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[70].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[50].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[52].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[54].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[56].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[72].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_api_proto_rawDesc), len(file_api_v1_api_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   72,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

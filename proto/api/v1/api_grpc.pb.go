@@ -119,7 +119,7 @@ type SwarmboxClient interface {
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	// KillRun kills every sandbox of a run that was created before the call, and none that is created
 	// after it has returned. It waits for a silent worker to come back or be lost, which can take 15 s.
-	KillRun(ctx context.Context, in *KillRunRequest, opts ...grpc.CallOption) (*Empty, error)
+	KillRun(ctx context.Context, in *KillRunRequest, opts ...grpc.CallOption) (*KillRunResponse, error)
 	// ReadFeed returns a run's next results and losses. Following its cursor gives each once. A page is
 	// about 8 MiB, or more with large results, so raise gRPC's limit on a received message to 128 MiB.
 	ReadFeed(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (*ReadFeedResponse, error)
@@ -427,9 +427,9 @@ func (c *swarmboxClient) List(ctx context.Context, in *ListRequest, opts ...grpc
 	return out, nil
 }
 
-func (c *swarmboxClient) KillRun(ctx context.Context, in *KillRunRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *swarmboxClient) KillRun(ctx context.Context, in *KillRunRequest, opts ...grpc.CallOption) (*KillRunResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(KillRunResponse)
 	err := c.cc.Invoke(ctx, Swarmbox_KillRun_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -589,7 +589,7 @@ type SwarmboxServer interface {
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// KillRun kills every sandbox of a run that was created before the call, and none that is created
 	// after it has returned. It waits for a silent worker to come back or be lost, which can take 15 s.
-	KillRun(context.Context, *KillRunRequest) (*Empty, error)
+	KillRun(context.Context, *KillRunRequest) (*KillRunResponse, error)
 	// ReadFeed returns a run's next results and losses. Following its cursor gives each once. A page is
 	// about 8 MiB, or more with large results, so raise gRPC's limit on a received message to 128 MiB.
 	ReadFeed(context.Context, *ReadFeedRequest) (*ReadFeedResponse, error)
@@ -693,7 +693,7 @@ func (UnimplementedSwarmboxServer) ListRuns(context.Context, *ListRunsRequest) (
 func (UnimplementedSwarmboxServer) List(context.Context, *ListRequest) (*ListResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
 }
-func (UnimplementedSwarmboxServer) KillRun(context.Context, *KillRunRequest) (*Empty, error) {
+func (UnimplementedSwarmboxServer) KillRun(context.Context, *KillRunRequest) (*KillRunResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method KillRun not implemented")
 }
 func (UnimplementedSwarmboxServer) ReadFeed(context.Context, *ReadFeedRequest) (*ReadFeedResponse, error) {

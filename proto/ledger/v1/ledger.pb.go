@@ -111,6 +111,8 @@ type Command struct {
 	Map         *v1.ClusterMap `protobuf:"bytes,441,opt,name=map,proto3" json:"map,omitempty"`
 	Retain      *Retain        `protobuf:"bytes,51,opt,name=retain,proto3" json:"retain,omitempty"`
 	ReplicaZone *ReplicaZone   `protobuf:"bytes,640,opt,name=replica_zone,json=replicaZone,proto3" json:"replica_zone,omitempty"`
+	KeepKills   *v1.KeptKills  `protobuf:"bytes,641,opt,name=keep_kills,json=keepKills,proto3" json:"keep_kills,omitempty"`
+	DropKills   *v1.KeptKills  `protobuf:"bytes,642,opt,name=drop_kills,json=dropKills,proto3" json:"drop_kills,omitempty"`
 	// A collector's receipt. Like one in a join or a publish, it stops the cell if this log lacks what it vouches for.
 	Receipt        []byte          `protobuf:"bytes,52,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	AcceptRollback *AcceptRollback `protobuf:"bytes,53,opt,name=accept_rollback,json=acceptRollback,proto3" json:"accept_rollback,omitempty"`
@@ -218,6 +220,20 @@ func (x *Command) GetRetain() *Retain {
 func (x *Command) GetReplicaZone() *ReplicaZone {
 	if x != nil {
 		return x.ReplicaZone
+	}
+	return nil
+}
+
+func (x *Command) GetKeepKills() *v1.KeptKills {
+	if x != nil {
+		return x.KeepKills
+	}
+	return nil
+}
+
+func (x *Command) GetDropKills() *v1.KeptKills {
+	if x != nil {
+		return x.DropKills
 	}
 	return nil
 }
@@ -1169,6 +1185,8 @@ type Header struct {
 	AwaitsMap bool `protobuf:"varint,441,opt,name=awaits_map,json=awaitsMap,proto3" json:"awaits_map,omitempty"`
 	// By replica, as each last said.
 	ReplicaZones []string `protobuf:"bytes,640,rep,name=replica_zones,json=replicaZones,proto3" json:"replica_zones,omitempty"`
+	// Oldest first.
+	KeptKills []*v1.KeptKill `protobuf:"bytes,641,rep,name=kept_kills,json=keptKills,proto3" json:"kept_kills,omitempty"`
 	// The incarnations that have ended, and whose workers may still be shipping their results.
 	AwaitedSpools []uint32    `protobuf:"varint,320,rep,packed,name=awaited_spools,json=awaitedSpools,proto3" json:"awaited_spools,omitempty"`
 	CellId        string      `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
@@ -1295,6 +1313,13 @@ func (x *Header) GetAwaitsMap() bool {
 func (x *Header) GetReplicaZones() []string {
 	if x != nil {
 		return x.ReplicaZones
+	}
+	return nil
+}
+
+func (x *Header) GetKeptKills() []*v1.KeptKill {
+	if x != nil {
+		return x.KeptKills
 	}
 	return nil
 }
@@ -2858,14 +2883,18 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\x9f\v\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\x99\f\n" +
 	"\aCommand\x12\x19\n" +
 	"\avouches\x18\x8c\x01 \x01(\bR\avouches\x12\x19\n" +
 	"\aretires\x18\xc0\x02 \x01(\bR\aretires\x128\n" +
 	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x12/\n" +
 	"\x03map\x18\xb9\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x122\n" +
 	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12C\n" +
-	"\freplica_zone\x18\x80\x05 \x01(\v2\x1f.swarmbox.ledger.v1.ReplicaZoneR\vreplicaZone\x12\x18\n" +
+	"\freplica_zone\x18\x80\x05 \x01(\v2\x1f.swarmbox.ledger.v1.ReplicaZoneR\vreplicaZone\x12;\n" +
+	"\n" +
+	"keep_kills\x18\x81\x05 \x01(\v2\x1b.swarmbox.node.v1.KeptKillsR\tkeepKills\x12;\n" +
+	"\n" +
+	"drop_kills\x18\x82\x05 \x01(\v2\x1b.swarmbox.node.v1.KeptKillsR\tdropKills\x12\x18\n" +
 	"\areceipt\x184 \x01(\fR\areceipt\x12K\n" +
 	"\x0faccept_rollback\x185 \x01(\v2\".swarmbox.ledger.v1.AcceptRollbackR\x0eacceptRollback\x12)\n" +
 	"\x10stored_foundings\x186 \x03(\x06R\x0fstoredFoundings\x12\x14\n" +
@@ -2955,12 +2984,14 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xae\x10\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xea\x10\n" +
 	"\x06Header\x12/\n" +
 	"\x03map\x18\xb8\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x1e\n" +
 	"\n" +
 	"awaits_map\x18\xb9\x03 \x01(\bR\tawaitsMap\x12$\n" +
-	"\rreplica_zones\x18\x80\x05 \x03(\tR\freplicaZones\x12&\n" +
+	"\rreplica_zones\x18\x80\x05 \x03(\tR\freplicaZones\x12:\n" +
+	"\n" +
+	"kept_kills\x18\x81\x05 \x03(\v2\x1a.swarmbox.node.v1.KeptKillR\tkeptKills\x12&\n" +
 	"\x0eawaited_spools\x18\xc0\x02 \x03(\rR\rawaitedSpools\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12>\n" +
 	"\n" +
@@ -3184,22 +3215,24 @@ var file_ledger_v1_ledger_proto_goTypes = []any{
 	nil,                           // 28: swarmbox.ledger.v1.Labels.LabelsEntry
 	nil,                           // 29: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
 	(*v1.ClusterMap)(nil),         // 30: swarmbox.node.v1.ClusterMap
-	(*v1.JoinRequest)(nil),        // 31: swarmbox.node.v1.JoinRequest
-	(*v1.DecideRequest)(nil),      // 32: swarmbox.node.v1.DecideRequest
-	(*v1.AdoptRequest)(nil),       // 33: swarmbox.node.v1.AdoptRequest
-	(*v1.CommitRequest)(nil),      // 34: swarmbox.node.v1.CommitRequest
-	(*v1.CancelRunRequest)(nil),   // 35: swarmbox.node.v1.CancelRunRequest
-	(*v1.Binding)(nil),            // 36: swarmbox.node.v1.Binding
-	(*v1.IndexFile)(nil),          // 37: swarmbox.node.v1.IndexFile
-	(*v1.Damage)(nil),             // 38: swarmbox.node.v1.Damage
-	(*v1.ReindexRequest)(nil),     // 39: swarmbox.node.v1.ReindexRequest
-	(*v1.PublishRequest)(nil),     // 40: swarmbox.node.v1.PublishRequest
-	(*v1.Seat)(nil),               // 41: swarmbox.node.v1.Seat
-	(*v11.Counts)(nil),            // 42: swarmbox.v1.Counts
-	(*v1.Panel)(nil),              // 43: swarmbox.node.v1.Panel
-	(*v1.Segment)(nil),            // 44: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),         // 45: swarmbox.node.v1.WorkerInfo
-	(*v1.SeqSet)(nil),             // 46: swarmbox.node.v1.SeqSet
+	(*v1.KeptKills)(nil),          // 31: swarmbox.node.v1.KeptKills
+	(*v1.JoinRequest)(nil),        // 32: swarmbox.node.v1.JoinRequest
+	(*v1.DecideRequest)(nil),      // 33: swarmbox.node.v1.DecideRequest
+	(*v1.AdoptRequest)(nil),       // 34: swarmbox.node.v1.AdoptRequest
+	(*v1.CommitRequest)(nil),      // 35: swarmbox.node.v1.CommitRequest
+	(*v1.CancelRunRequest)(nil),   // 36: swarmbox.node.v1.CancelRunRequest
+	(*v1.Binding)(nil),            // 37: swarmbox.node.v1.Binding
+	(*v1.IndexFile)(nil),          // 38: swarmbox.node.v1.IndexFile
+	(*v1.Damage)(nil),             // 39: swarmbox.node.v1.Damage
+	(*v1.ReindexRequest)(nil),     // 40: swarmbox.node.v1.ReindexRequest
+	(*v1.PublishRequest)(nil),     // 41: swarmbox.node.v1.PublishRequest
+	(*v1.Seat)(nil),               // 42: swarmbox.node.v1.Seat
+	(*v1.KeptKill)(nil),           // 43: swarmbox.node.v1.KeptKill
+	(*v11.Counts)(nil),            // 44: swarmbox.v1.Counts
+	(*v1.Panel)(nil),              // 45: swarmbox.node.v1.Panel
+	(*v1.Segment)(nil),            // 46: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),         // 47: swarmbox.node.v1.WorkerInfo
+	(*v1.SeqSet)(nil),             // 48: swarmbox.node.v1.SeqSet
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
@@ -3207,73 +3240,76 @@ var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	30, // 2: swarmbox.ledger.v1.Command.map:type_name -> swarmbox.node.v1.ClusterMap
 	6,  // 3: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
 	4,  // 4: swarmbox.ledger.v1.Command.replica_zone:type_name -> swarmbox.ledger.v1.ReplicaZone
-	3,  // 5: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
-	31, // 6: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
-	7,  // 7: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
-	8,  // 8: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
-	11, // 9: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
-	32, // 10: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
-	33, // 11: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
-	34, // 12: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
-	35, // 13: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
-	36, // 14: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
-	12, // 15: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
-	37, // 16: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
-	38, // 17: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
-	9,  // 18: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
-	39, // 19: swarmbox.ledger.v1.Command.partly_reindexed:type_name -> swarmbox.node.v1.ReindexRequest
-	6,  // 20: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
-	5,  // 21: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
-	5,  // 22: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
-	40, // 23: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	10, // 24: swarmbox.ledger.v1.Silence.unasked:type_name -> swarmbox.ledger.v1.Unasked
-	41, // 25: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
-	14, // 26: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
-	25, // 27: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
-	27, // 28: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	36, // 29: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
-	30, // 30: swarmbox.ledger.v1.Header.map:type_name -> swarmbox.node.v1.ClusterMap
-	5,  // 31: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
-	17, // 32: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
-	18, // 33: swarmbox.ledger.v1.Header.eras:type_name -> swarmbox.ledger.v1.Era
-	42, // 34: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	43, // 35: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
-	43, // 36: swarmbox.ledger.v1.Header.noted_panel:type_name -> swarmbox.node.v1.Panel
-	20, // 37: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
-	21, // 38: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	44, // 39: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
-	37, // 40: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	19, // 41: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	16, // 42: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
-	15, // 43: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
-	44, // 44: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
-	43, // 45: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
-	35, // 46: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	44, // 47: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	45, // 48: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	40, // 49: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	23, // 50: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	46, // 51: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
-	46, // 52: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	46, // 53: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
-	46, // 54: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	46, // 55: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
-	46, // 56: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
-	46, // 57: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
-	46, // 58: swarmbox.ledger.v1.Incarnation.unstored:type_name -> swarmbox.node.v1.SeqSet
-	46, // 59: swarmbox.ledger.v1.Incarnation.losses_read:type_name -> swarmbox.node.v1.SeqSet
-	46, // 60: swarmbox.ledger.v1.Incarnation.withheld:type_name -> swarmbox.node.v1.SeqSet
-	43, // 61: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
-	28, // 62: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	22, // 63: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	29, // 64: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	26, // 65: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	42, // 66: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	31, // 5: swarmbox.ledger.v1.Command.keep_kills:type_name -> swarmbox.node.v1.KeptKills
+	31, // 6: swarmbox.ledger.v1.Command.drop_kills:type_name -> swarmbox.node.v1.KeptKills
+	3,  // 7: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
+	32, // 8: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
+	7,  // 9: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
+	8,  // 10: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
+	11, // 11: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
+	33, // 12: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
+	34, // 13: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
+	35, // 14: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
+	36, // 15: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
+	37, // 16: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
+	12, // 17: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
+	38, // 18: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
+	39, // 19: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
+	9,  // 20: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
+	40, // 21: swarmbox.ledger.v1.Command.partly_reindexed:type_name -> swarmbox.node.v1.ReindexRequest
+	6,  // 22: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
+	5,  // 23: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
+	5,  // 24: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
+	41, // 25: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	10, // 26: swarmbox.ledger.v1.Silence.unasked:type_name -> swarmbox.ledger.v1.Unasked
+	42, // 27: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	14, // 28: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
+	25, // 29: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
+	27, // 30: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
+	37, // 31: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	30, // 32: swarmbox.ledger.v1.Header.map:type_name -> swarmbox.node.v1.ClusterMap
+	43, // 33: swarmbox.ledger.v1.Header.kept_kills:type_name -> swarmbox.node.v1.KeptKill
+	5,  // 34: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
+	17, // 35: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
+	18, // 36: swarmbox.ledger.v1.Header.eras:type_name -> swarmbox.ledger.v1.Era
+	44, // 37: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	45, // 38: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	45, // 39: swarmbox.ledger.v1.Header.noted_panel:type_name -> swarmbox.node.v1.Panel
+	20, // 40: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
+	21, // 41: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	46, // 42: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
+	38, // 43: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	19, // 44: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	16, // 45: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
+	15, // 46: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
+	46, // 47: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
+	45, // 48: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
+	36, // 49: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	46, // 50: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	47, // 51: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	41, // 52: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	23, // 53: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	48, // 54: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
+	48, // 55: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	48, // 56: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
+	48, // 57: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	48, // 58: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
+	48, // 59: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
+	48, // 60: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
+	48, // 61: swarmbox.ledger.v1.Incarnation.unstored:type_name -> swarmbox.node.v1.SeqSet
+	48, // 62: swarmbox.ledger.v1.Incarnation.losses_read:type_name -> swarmbox.node.v1.SeqSet
+	48, // 63: swarmbox.ledger.v1.Incarnation.withheld:type_name -> swarmbox.node.v1.SeqSet
+	45, // 64: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
+	28, // 65: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	22, // 66: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	29, // 67: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	26, // 68: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	44, // 69: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }

@@ -79,6 +79,20 @@ func (m *Command) CloneVT() *Command {
 			r.Map = proto.Clone(rhs).(*v1.ClusterMap)
 		}
 	}
+	if rhs := m.KeepKills; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.KeptKills }); ok {
+			r.KeepKills = vtpb.CloneVT()
+		} else {
+			r.KeepKills = proto.Clone(rhs).(*v1.KeptKills)
+		}
+	}
+	if rhs := m.DropKills; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.KeptKills }); ok {
+			r.DropKills = vtpb.CloneVT()
+		} else {
+			r.DropKills = proto.Clone(rhs).(*v1.KeptKills)
+		}
+	}
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -493,6 +507,17 @@ func (m *Header) CloneVT() *Header {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ReplicaZones = tmpContainer
+	}
+	if rhs := m.KeptKills; rhs != nil {
+		tmpContainer := make([]*v1.KeptKill, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.KeptKill }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v1.KeptKill)
+			}
+		}
+		r.KeptKills = tmpContainer
 	}
 	if rhs := m.AwaitedSpools; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -1178,6 +1203,54 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DropKills != nil {
+		if vtmsg, ok := interface{}(m.DropKills).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.DropKills)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x92
+	}
+	if m.KeepKills != nil {
+		if vtmsg, ok := interface{}(m.KeepKills).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.KeepKills)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.ReplicaZone != nil {
 		size, err := m.ReplicaZone.MarshalToSizedBufferVT(dAtA[:i])
@@ -2386,6 +2459,32 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.KeptKills) > 0 {
+		for iNdEx := len(m.KeptKills) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.KeptKills[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.KeptKills[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x28
+			i--
+			dAtA[i] = 0x8a
+		}
 	}
 	if len(m.ReplicaZones) > 0 {
 		for iNdEx := len(m.ReplicaZones) - 1; iNdEx >= 0; iNdEx-- {
@@ -4600,6 +4699,26 @@ func (m *Command) SizeVT() (n int) {
 		l = m.ReplicaZone.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.KeepKills != nil {
+		if size, ok := interface{}(m.KeepKills).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.KeepKills)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DropKills != nil {
+		if size, ok := interface{}(m.DropKills).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.DropKills)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5121,6 +5240,18 @@ func (m *Header) SizeVT() (n int) {
 	if len(m.ReplicaZones) > 0 {
 		for _, s := range m.ReplicaZones {
 			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.KeptKills) > 0 {
+		for _, e := range m.KeptKills {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -6861,6 +6992,94 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.ReplicaZone.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 641:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepKills", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.KeepKills == nil {
+				m.KeepKills = &v1.KeptKills{}
+			}
+			if unmarshal, ok := interface{}(m.KeepKills).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.KeepKills); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 642:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropKills", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DropKills == nil {
+				m.DropKills = &v1.KeptKills{}
+			}
+			if unmarshal, ok := interface{}(m.DropKills).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.DropKills); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -9869,6 +10088,48 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ReplicaZones = append(m.ReplicaZones, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 641:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptKills", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeptKills = append(m.KeptKills, &v1.KeptKill{})
+			if unmarshal, ok := interface{}(m.KeptKills[len(m.KeptKills)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.KeptKills[len(m.KeptKills)-1]); err != nil {
+					return err
+				}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -14382,6 +14643,94 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 641:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepKills", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.KeepKills == nil {
+				m.KeepKills = &v1.KeptKills{}
+			}
+			if unmarshal, ok := interface{}(m.KeepKills).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.KeepKills); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 642:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropKills", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DropKills == nil {
+				m.DropKills = &v1.KeptKills{}
+			}
+			if unmarshal, ok := interface{}(m.DropKills).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.DropKills); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17395,6 +17744,48 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.ReplicaZones = append(m.ReplicaZones, stringValue)
+			iNdEx = postIndex
+		case 641:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptKills", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeptKills = append(m.KeptKills, &v1.KeptKill{})
+			if unmarshal, ok := interface{}(m.KeptKills[len(m.KeptKills)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.KeptKills[len(m.KeptKills)-1]); err != nil {
+					return err
+				}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

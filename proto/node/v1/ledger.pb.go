@@ -80,7 +80,7 @@ func (x AuditResponse_Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditResponse_Fate.Descriptor instead.
 func (AuditResponse_Fate) EnumDescriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{18, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type WorkerInfo struct {
@@ -1054,10 +1054,12 @@ type Digest struct {
 	// The number that the next worker to join will get.
 	NextIncarnation uint32 `protobuf:"varint,181,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
 	// As in Fleet.Cell.
-	ZoneRisk      string `protobuf:"bytes,640,opt,name=zone_risk,json=zoneRisk,proto3" json:"zone_risk,omitempty"`
-	LeastLeaseMs  int64  `protobuf:"varint,641,opt,name=least_lease_ms,json=leastLeaseMs,proto3" json:"least_lease_ms,omitempty"`
-	BacklogAgeS   int64  `protobuf:"varint,642,opt,name=backlog_age_s,json=backlogAgeS,proto3" json:"backlog_age_s,omitempty"`
-	Draining      uint32 `protobuf:"varint,643,opt,name=draining,proto3" json:"draining,omitempty"`
+	ZoneRisk     string `protobuf:"bytes,640,opt,name=zone_risk,json=zoneRisk,proto3" json:"zone_risk,omitempty"`
+	LeastLeaseMs int64  `protobuf:"varint,641,opt,name=least_lease_ms,json=leastLeaseMs,proto3" json:"least_lease_ms,omitempty"`
+	BacklogAgeS  int64  `protobuf:"varint,642,opt,name=backlog_age_s,json=backlogAgeS,proto3" json:"backlog_age_s,omitempty"`
+	Draining     uint32 `protobuf:"varint,643,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The cells for which it keeps kills.
+	KeepsKillsFor []uint32 `protobuf:"varint,644,rep,packed,name=keeps_kills_for,json=keepsKillsFor,proto3" json:"keeps_kills_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1244,6 +1246,13 @@ func (x *Digest) GetDraining() uint32 {
 		return x.Draining
 	}
 	return 0
+}
+
+func (x *Digest) GetKeepsKillsFor() []uint32 {
+	if x != nil {
+		return x.KeepsKillsFor
+	}
+	return nil
 }
 
 type StatusRequest struct {
@@ -1440,20 +1449,233 @@ func (x *StatusResponse) GetNextIncarnation() uint32 {
 	return 0
 }
 
-type ListRequest struct {
+// KeptKill is for a run's sandboxes that a cell had recorded by some time of its steady clock, in one life.
+type KeptKill struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	State         v1.State               `protobuf:"varint,2,opt,name=state,proto3,enum=swarmbox.v1.State" json:"state,omitempty"`
-	After         *ID                    `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	Label         string                 `protobuf:"bytes,120,opt,name=label,proto3" json:"label,omitempty"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Run           string                 `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	Life          uint64                 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
+	SteadyMs      int64                  `protobuf:"varint,4,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptKill) Reset() {
+	*x = KeptKill{}
+	mi := &file_node_v1_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptKill) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptKill) ProtoMessage() {}
+
+func (x *KeptKill) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptKill.ProtoReflect.Descriptor instead.
+func (*KeptKill) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *KeptKill) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *KeptKill) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *KeptKill) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *KeptKill) GetSteadyMs() int64 {
+	if x != nil {
+		return x.SteadyMs
+	}
+	return 0
+}
+
+type KeptKills struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kills         []*KeptKill            `protobuf:"bytes,1,rep,name=kills,proto3" json:"kills,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptKills) Reset() {
+	*x = KeptKills{}
+	mi := &file_node_v1_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptKills) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptKills) ProtoMessage() {}
+
+func (x *KeptKills) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptKills.ProtoReflect.Descriptor instead.
+func (*KeptKills) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *KeptKills) GetKills() []*KeptKill {
+	if x != nil {
+		return x.Kills
+	}
+	return nil
+}
+
+type TakeKillsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeKillsRequest) Reset() {
+	*x = TakeKillsRequest{}
+	mi := &file_node_v1_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeKillsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeKillsRequest) ProtoMessage() {}
+
+func (x *TakeKillsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeKillsRequest.ProtoReflect.Descriptor instead.
+func (*TakeKillsRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *TakeKillsRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+type KeysKeptResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For a run that is not listed.
+	LongestMs int64 `protobuf:"varint,1,opt,name=longest_ms,json=longestMs,proto3" json:"longest_ms,omitempty"`
+	// In order. Each is a run's fingerprint, whose last byte is replaced by how many 255ths of longest_ms it has left.
+	Runs          []uint32 `protobuf:"fixed32,2,rep,packed,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeysKeptResponse) Reset() {
+	*x = KeysKeptResponse{}
+	mi := &file_node_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeysKeptResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeysKeptResponse) ProtoMessage() {}
+
+func (x *KeysKeptResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeysKeptResponse.ProtoReflect.Descriptor instead.
+func (*KeysKeptResponse) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *KeysKeptResponse) GetLongestMs() int64 {
+	if x != nil {
+		return x.LongestMs
+	}
+	return 0
+}
+
+func (x *KeysKeptResponse) GetRuns() []uint32 {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+type ListRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the live sandboxes that this is for, if set.
+	ForKill       *KeptKill `protobuf:"bytes,640,opt,name=for_kill,json=forKill,proto3" json:"for_kill,omitempty"`
+	Run           string    `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	State         v1.State  `protobuf:"varint,2,opt,name=state,proto3,enum=swarmbox.v1.State" json:"state,omitempty"`
+	After         *ID       `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         uint32    `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Label         string    `protobuf:"bytes,120,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[10]
+	mi := &file_node_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1687,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[10]
+	mi := &file_node_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1700,14 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListRequest) GetForKill() *KeptKill {
+	if x != nil {
+		return x.ForKill
+	}
+	return nil
 }
 
 func (x *ListRequest) GetRun() string {
@@ -1528,7 +1757,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[11]
+	mi := &file_node_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1769,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[11]
+	mi := &file_node_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1782,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListResponse) GetSandboxes() []*v1.Sandbox {
@@ -1589,7 +1818,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_node_v1_ledger_proto_msgTypes[12]
+	mi := &file_node_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1830,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[12]
+	mi := &file_node_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1843,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Moment) GetClockMs() int64 {
@@ -1644,7 +1873,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[13]
+	mi := &file_node_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1885,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[13]
+	mi := &file_node_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1898,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -1710,7 +1939,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[14]
+	mi := &file_node_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1951,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[14]
+	mi := &file_node_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1964,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DecideRequest) GetEpoch() uint32 {
@@ -1784,7 +2013,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[15]
+	mi := &file_node_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +2025,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[15]
+	mi := &file_node_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +2038,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DecideResponse) GetWinners() []*Binding {
@@ -1837,7 +2066,7 @@ type BindingsRequest struct {
 
 func (x *BindingsRequest) Reset() {
 	*x = BindingsRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[16]
+	mi := &file_node_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +2078,7 @@ func (x *BindingsRequest) String() string {
 func (*BindingsRequest) ProtoMessage() {}
 
 func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[16]
+	mi := &file_node_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +2091,7 @@ func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindingsRequest.ProtoReflect.Descriptor instead.
 func (*BindingsRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BindingsRequest) GetPublished() bool {
@@ -1890,7 +2119,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[17]
+	mi := &file_node_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2131,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[17]
+	mi := &file_node_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2144,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AuditRequest) GetIds() []*ID {
@@ -1948,7 +2177,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[18]
+	mi := &file_node_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2189,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[18]
+	mi := &file_node_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2202,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditResponse) GetFates() []AuditResponse_Fate {
@@ -2015,7 +2244,7 @@ type AdoptRequest struct {
 
 func (x *AdoptRequest) Reset() {
 	*x = AdoptRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[19]
+	mi := &file_node_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2256,7 @@ func (x *AdoptRequest) String() string {
 func (*AdoptRequest) ProtoMessage() {}
 
 func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[19]
+	mi := &file_node_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2269,7 @@ func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptRequest.ProtoReflect.Descriptor instead.
 func (*AdoptRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AdoptRequest) GetWinners() []*Binding {
@@ -2076,7 +2305,7 @@ type ReindexRequest struct {
 
 func (x *ReindexRequest) Reset() {
 	*x = ReindexRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[20]
+	mi := &file_node_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2317,7 @@ func (x *ReindexRequest) String() string {
 func (*ReindexRequest) ProtoMessage() {}
 
 func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[20]
+	mi := &file_node_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2330,7 @@ func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReindexRequest.ProtoReflect.Descriptor instead.
 func (*ReindexRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReindexRequest) GetLife() uint64 {
@@ -2157,7 +2386,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_v1_ledger_proto_msgTypes[21]
+	mi := &file_node_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2398,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[21]
+	mi := &file_node_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2411,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Damage) GetIds() []*ID {
@@ -2224,7 +2453,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[22]
+	mi := &file_node_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2465,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[22]
+	mi := &file_node_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2478,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AnnounceRequest) GetZone() string {
@@ -2363,7 +2592,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[23]
+	mi := &file_node_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2604,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[23]
+	mi := &file_node_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2617,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AnnounceResponse) GetDrawCellId() bool {
@@ -2507,7 +2736,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[24]
+	mi := &file_node_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2748,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[24]
+	mi := &file_node_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2761,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CommitRequest) GetSegment() *Segment {
@@ -2589,7 +2818,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	mi := &file_node_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2830,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	mi := &file_node_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2843,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CommitResponse) GetTooOld() bool {
@@ -2654,7 +2883,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[26]
+	mi := &file_node_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2895,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[26]
+	mi := &file_node_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2908,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FeedRequest) GetRun() string {
@@ -2753,7 +2982,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[27]
+	mi := &file_node_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2994,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[27]
+	mi := &file_node_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +3007,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TailRequest) GetAfter() uint64 {
@@ -2824,7 +3053,7 @@ type FeedEntry struct {
 
 func (x *FeedEntry) Reset() {
 	*x = FeedEntry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[28]
+	mi := &file_node_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +3065,7 @@ func (x *FeedEntry) String() string {
 func (*FeedEntry) ProtoMessage() {}
 
 func (x *FeedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[28]
+	mi := &file_node_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +3078,7 @@ func (x *FeedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEntry.ProtoReflect.Descriptor instead.
 func (*FeedEntry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FeedEntry) GetPosition() uint64 {
@@ -2911,7 +3140,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[29]
+	mi := &file_node_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3152,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[29]
+	mi := &file_node_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3165,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FeedResponse) GetEntries() []*FeedEntry {
@@ -3013,7 +3242,7 @@ type IndexFile struct {
 
 func (x *IndexFile) Reset() {
 	*x = IndexFile{}
-	mi := &file_node_v1_ledger_proto_msgTypes[30]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3254,7 @@ func (x *IndexFile) String() string {
 func (*IndexFile) ProtoMessage() {}
 
 func (x *IndexFile) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[30]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3267,7 @@ func (x *IndexFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexFile.ProtoReflect.Descriptor instead.
 func (*IndexFile) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *IndexFile) GetAfter() uint64 {
@@ -3101,7 +3330,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_ledger_proto_msgTypes[31]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3342,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[31]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3383,7 @@ type Digest_Want struct {
 
 func (x *Digest_Want) Reset() {
 	*x = Digest_Want{}
-	mi := &file_node_v1_ledger_proto_msgTypes[32]
+	mi := &file_node_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3395,7 @@ func (x *Digest_Want) String() string {
 func (*Digest_Want) ProtoMessage() {}
 
 func (x *Digest_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[32]
+	mi := &file_node_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3443,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3455,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3468,7 @@ func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Entry.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{24, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *CommitRequest_Entry) GetIncarnation() uint32 {
@@ -3303,7 +3532,7 @@ type FeedResponse_Chunk struct {
 
 func (x *FeedResponse_Chunk) Reset() {
 	*x = FeedResponse_Chunk{}
-	mi := &file_node_v1_ledger_proto_msgTypes[35]
+	mi := &file_node_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3315,7 +3544,7 @@ func (x *FeedResponse_Chunk) String() string {
 func (*FeedResponse_Chunk) ProtoMessage() {}
 
 func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[35]
+	mi := &file_node_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3328,7 +3557,7 @@ func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse_Chunk.ProtoReflect.Descriptor instead.
 func (*FeedResponse_Chunk) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *FeedResponse_Chunk) GetCopies() []*Extent {
@@ -3449,7 +3678,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x10changes_deferred\x18\x10 \x01(\bR\x0fchangesDeferred\x12!\n" +
 	"\fmore_cancels\x18F \x01(\bR\vmoreCancels\x12\x1c\n" +
 	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\"\x1a\n" +
-	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x80\t\n" +
+	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa9\t\n" +
 	"\x06Digest\x124\n" +
 	"\x06joined\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06joined\x12\x12\n" +
 	"\x04left\x18\x02 \x03(\rR\x04left\x125\n" +
@@ -3478,7 +3707,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\tzone_risk\x18\x80\x05 \x01(\tR\bzoneRisk\x12%\n" +
 	"\x0eleast_lease_ms\x18\x81\x05 \x01(\x03R\fleastLeaseMs\x12#\n" +
 	"\rbacklog_age_s\x18\x82\x05 \x01(\x03R\vbacklogAgeS\x12\x1b\n" +
-	"\bdraining\x18\x83\x05 \x01(\rR\bdraining\x1a6\n" +
+	"\bdraining\x18\x83\x05 \x01(\rR\bdraining\x12'\n" +
+	"\x0fkeeps_kills_for\x18\x84\x05 \x03(\rR\rkeepsKillsFor\x1a6\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04unit\x18\x01 \x01(\x03R\x04unit\x12\x18\n" +
 	"\aamounts\x18\x02 \x03(\rR\aamounts\x1aN\n" +
@@ -3500,8 +3730,22 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\bstatuses\x18\x01 \x03(\v2\x18.swarmbox.node.v1.StatusR\bstatuses\x12!\n" +
 	"\fverdict_near\x18\x02 \x01(\bR\vverdictNear\x12\x13\n" +
 	"\x04life\x18\xb4\x01 \x01(\x06R\x04life\x12*\n" +
-	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\"\xa1\x01\n" +
-	"\vListRequest\x12\x10\n" +
+	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\"a\n" +
+	"\bKeptKill\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\tR\x03run\x12\x12\n" +
+	"\x04life\x18\x03 \x01(\x06R\x04life\x12\x1b\n" +
+	"\tsteady_ms\x18\x04 \x01(\x03R\bsteadyMs\"=\n" +
+	"\tKeptKills\x120\n" +
+	"\x05kills\x18\x01 \x03(\v2\x1a.swarmbox.node.v1.KeptKillR\x05kills\"&\n" +
+	"\x10TakeKillsRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\"E\n" +
+	"\x10KeysKeptResponse\x12\x1d\n" +
+	"\n" +
+	"longest_ms\x18\x01 \x01(\x03R\tlongestMs\x12\x12\n" +
+	"\x04runs\x18\x02 \x03(\aR\x04runs\"\xd9\x01\n" +
+	"\vListRequest\x126\n" +
+	"\bfor_kill\x18\x80\x05 \x01(\v2\x1a.swarmbox.node.v1.KeptKillR\aforKill\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.swarmbox.v1.StateR\x05state\x12*\n" +
 	"\x05after\x18\x03 \x01(\v2\x14.swarmbox.node.v1.IDR\x05after\x12\x14\n" +
@@ -3650,7 +3894,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
 	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
 	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
-	"\x04ends\x18\a \x03(\rR\x04ends2\xf5\r\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends2\x83\x10\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12>\n" +
@@ -3661,7 +3905,11 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04List\x12\x1d.swarmbox.node.v1.ListRequest\x1a\x1e.swarmbox.node.v1.ListResponse\x12G\n" +
 	"\bListRuns\x12\x1c.swarmbox.v1.ListRunsRequest\x1a\x1d.swarmbox.v1.ListRunsResponse\x123\n" +
 	"\x03Now\x12\x12.swarmbox.v1.Empty\x1a\x18.swarmbox.node.v1.Moment\x12C\n" +
-	"\tCancelRun\x12\".swarmbox.node.v1.CancelRunRequest\x1a\x12.swarmbox.v1.Empty\x12K\n" +
+	"\tCancelRun\x12\".swarmbox.node.v1.CancelRunRequest\x1a\x12.swarmbox.v1.Empty\x12<\n" +
+	"\tKeepKills\x12\x1b.swarmbox.node.v1.KeptKills\x1a\x12.swarmbox.v1.Empty\x12L\n" +
+	"\tTakeKills\x12\".swarmbox.node.v1.TakeKillsRequest\x1a\x1b.swarmbox.node.v1.KeptKills\x12<\n" +
+	"\tDropKills\x12\x1b.swarmbox.node.v1.KeptKills\x1a\x12.swarmbox.v1.Empty\x12B\n" +
+	"\bKeysKept\x12\x12.swarmbox.v1.Empty\x1a\".swarmbox.node.v1.KeysKeptResponse\x12K\n" +
 	"\x06Decide\x12\x1f.swarmbox.node.v1.DecideRequest\x1a .swarmbox.node.v1.DecideResponse\x12L\n" +
 	"\bBindings\x12!.swarmbox.node.v1.BindingsRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x01\x12H\n" +
 	"\x05Audit\x12\x1e.swarmbox.node.v1.AuditRequest\x1a\x1f.swarmbox.node.v1.AuditResponse\x12;\n" +
@@ -3693,7 +3941,7 @@ func file_node_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_node_v1_ledger_proto_goTypes = []any{
 	(AuditResponse_Fate)(0),     // 0: swarmbox.node.v1.AuditResponse.Fate
 	(*WorkerInfo)(nil),          // 1: swarmbox.node.v1.WorkerInfo
@@ -3706,165 +3954,179 @@ var file_node_v1_ledger_proto_goTypes = []any{
 	(*StatusRequest)(nil),       // 8: swarmbox.node.v1.StatusRequest
 	(*Status)(nil),              // 9: swarmbox.node.v1.Status
 	(*StatusResponse)(nil),      // 10: swarmbox.node.v1.StatusResponse
-	(*ListRequest)(nil),         // 11: swarmbox.node.v1.ListRequest
-	(*ListResponse)(nil),        // 12: swarmbox.node.v1.ListResponse
-	(*Moment)(nil),              // 13: swarmbox.node.v1.Moment
-	(*CancelRunRequest)(nil),    // 14: swarmbox.node.v1.CancelRunRequest
-	(*DecideRequest)(nil),       // 15: swarmbox.node.v1.DecideRequest
-	(*DecideResponse)(nil),      // 16: swarmbox.node.v1.DecideResponse
-	(*BindingsRequest)(nil),     // 17: swarmbox.node.v1.BindingsRequest
-	(*AuditRequest)(nil),        // 18: swarmbox.node.v1.AuditRequest
-	(*AuditResponse)(nil),       // 19: swarmbox.node.v1.AuditResponse
-	(*AdoptRequest)(nil),        // 20: swarmbox.node.v1.AdoptRequest
-	(*ReindexRequest)(nil),      // 21: swarmbox.node.v1.ReindexRequest
-	(*Damage)(nil),              // 22: swarmbox.node.v1.Damage
-	(*AnnounceRequest)(nil),     // 23: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),    // 24: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),       // 25: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),      // 26: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),         // 27: swarmbox.node.v1.FeedRequest
-	(*TailRequest)(nil),         // 28: swarmbox.node.v1.TailRequest
-	(*FeedEntry)(nil),           // 29: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),        // 30: swarmbox.node.v1.FeedResponse
-	(*IndexFile)(nil),           // 31: swarmbox.node.v1.IndexFile
-	(*Digest_Column)(nil),       // 32: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),         // 33: swarmbox.node.v1.Digest.Want
-	nil,                         // 34: swarmbox.node.v1.Digest.ShortOfEntry
-	(*CommitRequest_Entry)(nil), // 35: swarmbox.node.v1.CommitRequest.Entry
-	(*FeedResponse_Chunk)(nil),  // 36: swarmbox.node.v1.FeedResponse.Chunk
-	(*v1.Resources)(nil),        // 37: swarmbox.v1.Resources
-	(*Panel)(nil),               // 38: swarmbox.node.v1.Panel
-	(*ClusterMap)(nil),          // 39: swarmbox.node.v1.ClusterMap
-	(*Change)(nil),              // 40: swarmbox.node.v1.Change
-	(*SeqSet)(nil),              // 41: swarmbox.node.v1.SeqSet
-	(v1.Supply)(0),              // 42: swarmbox.v1.Supply
-	(*v1.Counts)(nil),           // 43: swarmbox.v1.Counts
-	(*ID)(nil),                  // 44: swarmbox.node.v1.ID
-	(*v1.Sandbox)(nil),          // 45: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),            // 46: swarmbox.v1.Error
-	(*Extent)(nil),              // 47: swarmbox.node.v1.Extent
-	(v1.State)(0),               // 48: swarmbox.v1.State
-	(*Binding)(nil),             // 49: swarmbox.node.v1.Binding
-	(*Segment)(nil),             // 50: swarmbox.node.v1.Segment
-	(*Notes)(nil),               // 51: swarmbox.node.v1.Notes
-	(*v1.Empty)(nil),            // 52: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),  // 53: swarmbox.v1.ListRunsRequest
-	(*FoundRequest)(nil),        // 54: swarmbox.node.v1.FoundRequest
-	(*Segments)(nil),            // 55: swarmbox.node.v1.Segments
-	(*v1.ListRunsResponse)(nil), // 56: swarmbox.v1.ListRunsResponse
-	(*CopyChunk)(nil),           // 57: swarmbox.node.v1.CopyChunk
-	(*CellDescription)(nil),     // 58: swarmbox.node.v1.CellDescription
+	(*KeptKill)(nil),            // 11: swarmbox.node.v1.KeptKill
+	(*KeptKills)(nil),           // 12: swarmbox.node.v1.KeptKills
+	(*TakeKillsRequest)(nil),    // 13: swarmbox.node.v1.TakeKillsRequest
+	(*KeysKeptResponse)(nil),    // 14: swarmbox.node.v1.KeysKeptResponse
+	(*ListRequest)(nil),         // 15: swarmbox.node.v1.ListRequest
+	(*ListResponse)(nil),        // 16: swarmbox.node.v1.ListResponse
+	(*Moment)(nil),              // 17: swarmbox.node.v1.Moment
+	(*CancelRunRequest)(nil),    // 18: swarmbox.node.v1.CancelRunRequest
+	(*DecideRequest)(nil),       // 19: swarmbox.node.v1.DecideRequest
+	(*DecideResponse)(nil),      // 20: swarmbox.node.v1.DecideResponse
+	(*BindingsRequest)(nil),     // 21: swarmbox.node.v1.BindingsRequest
+	(*AuditRequest)(nil),        // 22: swarmbox.node.v1.AuditRequest
+	(*AuditResponse)(nil),       // 23: swarmbox.node.v1.AuditResponse
+	(*AdoptRequest)(nil),        // 24: swarmbox.node.v1.AdoptRequest
+	(*ReindexRequest)(nil),      // 25: swarmbox.node.v1.ReindexRequest
+	(*Damage)(nil),              // 26: swarmbox.node.v1.Damage
+	(*AnnounceRequest)(nil),     // 27: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),    // 28: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),       // 29: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),      // 30: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),         // 31: swarmbox.node.v1.FeedRequest
+	(*TailRequest)(nil),         // 32: swarmbox.node.v1.TailRequest
+	(*FeedEntry)(nil),           // 33: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),        // 34: swarmbox.node.v1.FeedResponse
+	(*IndexFile)(nil),           // 35: swarmbox.node.v1.IndexFile
+	(*Digest_Column)(nil),       // 36: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),         // 37: swarmbox.node.v1.Digest.Want
+	nil,                         // 38: swarmbox.node.v1.Digest.ShortOfEntry
+	(*CommitRequest_Entry)(nil), // 39: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),  // 40: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.Resources)(nil),        // 41: swarmbox.v1.Resources
+	(*Panel)(nil),               // 42: swarmbox.node.v1.Panel
+	(*ClusterMap)(nil),          // 43: swarmbox.node.v1.ClusterMap
+	(*Change)(nil),              // 44: swarmbox.node.v1.Change
+	(*SeqSet)(nil),              // 45: swarmbox.node.v1.SeqSet
+	(v1.Supply)(0),              // 46: swarmbox.v1.Supply
+	(*v1.Counts)(nil),           // 47: swarmbox.v1.Counts
+	(*ID)(nil),                  // 48: swarmbox.node.v1.ID
+	(*v1.Sandbox)(nil),          // 49: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),            // 50: swarmbox.v1.Error
+	(*Extent)(nil),              // 51: swarmbox.node.v1.Extent
+	(v1.State)(0),               // 52: swarmbox.v1.State
+	(*Binding)(nil),             // 53: swarmbox.node.v1.Binding
+	(*Segment)(nil),             // 54: swarmbox.node.v1.Segment
+	(*Notes)(nil),               // 55: swarmbox.node.v1.Notes
+	(*v1.Empty)(nil),            // 56: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),  // 57: swarmbox.v1.ListRunsRequest
+	(*FoundRequest)(nil),        // 58: swarmbox.node.v1.FoundRequest
+	(*Segments)(nil),            // 59: swarmbox.node.v1.Segments
+	(*v1.ListRunsResponse)(nil), // 60: swarmbox.v1.ListRunsResponse
+	(*CopyChunk)(nil),           // 61: swarmbox.node.v1.CopyChunk
+	(*CellDescription)(nil),     // 62: swarmbox.node.v1.CellDescription
 }
 var file_node_v1_ledger_proto_depIdxs = []int32{
-	37, // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	41, // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	1,  // 1: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	38, // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
-	39, // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
-	38, // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
-	40, // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	41, // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
-	37, // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	37, // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	42, // 9: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
-	38, // 10: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	42, // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
+	43, // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
+	42, // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
+	44, // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	45, // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
+	41, // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	41, // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	46, // 9: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
+	42, // 10: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
 	1,  // 11: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	32, // 12: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	32, // 13: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	32, // 14: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	38, // 15: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	39, // 16: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
-	43, // 17: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	33, // 18: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
-	34, // 19: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
+	36, // 12: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	36, // 13: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	36, // 14: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	42, // 15: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	43, // 16: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
+	47, // 17: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	37, // 18: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	38, // 19: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
 	1,  // 20: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	44, // 21: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	45, // 22: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	46, // 23: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	47, // 24: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	48, // 21: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	49, // 22: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	50, // 23: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	51, // 24: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
 	9,  // 25: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	48, // 26: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	44, // 27: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	45, // 28: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	13, // 29: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
-	49, // 30: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	49, // 31: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	38, // 32: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	44, // 33: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	0,  // 34: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	49, // 35: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	50, // 36: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	44, // 37: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	44, // 38: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	50, // 39: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	35, // 40: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	51, // 41: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	47, // 42: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	44, // 43: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	44, // 44: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	29, // 45: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	36, // 46: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	50, // 47: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	37, // 48: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	42, // 49: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
-	40, // 50: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	47, // 51: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	2,  // 52: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	4,  // 53: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	4,  // 54: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
-	52, // 55: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	6,  // 56: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	8,  // 57: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	11, // 58: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	53, // 59: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	52, // 60: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	14, // 61: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	15, // 62: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	17, // 63: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	18, // 64: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	20, // 65: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	52, // 66: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	52, // 67: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	54, // 68: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	23, // 69: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	25, // 70: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	27, // 71: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	28, // 72: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	31, // 73: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	22, // 74: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	55, // 75: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	21, // 76: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	52, // 77: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	3,  // 78: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	5,  // 79: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	52, // 80: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
-	13, // 81: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	7,  // 82: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	10, // 83: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	12, // 84: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	56, // 85: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	13, // 86: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	52, // 87: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	16, // 88: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	57, // 89: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	19, // 90: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	52, // 91: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	52, // 92: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	58, // 93: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	52, // 94: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	24, // 95: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	26, // 96: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	30, // 97: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	30, // 98: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	52, // 99: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	52, // 100: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	55, // 101: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	55, // 102: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	51, // 103: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	78, // [78:104] is the sub-list for method output_type
-	52, // [52:78] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	11, // 26: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
+	11, // 27: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
+	52, // 28: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	48, // 29: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	49, // 30: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	17, // 31: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
+	53, // 32: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	53, // 33: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	42, // 34: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	48, // 35: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	0,  // 36: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	53, // 37: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	54, // 38: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	48, // 39: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	48, // 40: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	54, // 41: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	39, // 42: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	55, // 43: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	51, // 44: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	48, // 45: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	48, // 46: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	33, // 47: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	40, // 48: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	54, // 49: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	41, // 50: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	46, // 51: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
+	44, // 52: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	51, // 53: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	2,  // 54: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	4,  // 55: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	4,  // 56: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
+	56, // 57: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	6,  // 58: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	8,  // 59: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	15, // 60: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	57, // 61: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	56, // 62: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	18, // 63: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	12, // 64: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
+	13, // 65: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
+	12, // 66: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
+	56, // 67: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
+	19, // 68: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	21, // 69: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	22, // 70: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	24, // 71: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	56, // 72: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	56, // 73: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	58, // 74: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	27, // 75: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	29, // 76: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	31, // 77: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	32, // 78: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	35, // 79: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	26, // 80: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	59, // 81: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	25, // 82: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	56, // 83: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	3,  // 84: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	5,  // 85: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	56, // 86: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
+	17, // 87: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	7,  // 88: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	10, // 89: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	16, // 90: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	60, // 91: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	17, // 92: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	56, // 93: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	56, // 94: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	12, // 95: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	56, // 96: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	14, // 97: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	20, // 98: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	61, // 99: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	23, // 100: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	56, // 101: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	56, // 102: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	62, // 103: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	56, // 104: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	28, // 105: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	30, // 106: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	34, // 107: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	34, // 108: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	56, // 109: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	56, // 110: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	59, // 111: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	59, // 112: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	55, // 113: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	84, // [84:114] is the sub-list for method output_type
+	54, // [54:84] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_ledger_proto_init() }
@@ -3883,7 +4145,7 @@ func file_node_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_ledger_proto_rawDesc), len(file_node_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,10 @@ const (
 	Ledger_ListRuns_FullMethodName      = "/swarmbox.node.v1.Ledger/ListRuns"
 	Ledger_Now_FullMethodName           = "/swarmbox.node.v1.Ledger/Now"
 	Ledger_CancelRun_FullMethodName     = "/swarmbox.node.v1.Ledger/CancelRun"
+	Ledger_KeepKills_FullMethodName     = "/swarmbox.node.v1.Ledger/KeepKills"
+	Ledger_TakeKills_FullMethodName     = "/swarmbox.node.v1.Ledger/TakeKills"
+	Ledger_DropKills_FullMethodName     = "/swarmbox.node.v1.Ledger/DropKills"
+	Ledger_KeysKept_FullMethodName      = "/swarmbox.node.v1.Ledger/KeysKept"
 	Ledger_Decide_FullMethodName        = "/swarmbox.node.v1.Ledger/Decide"
 	Ledger_Bindings_FullMethodName      = "/swarmbox.node.v1.Ledger/Bindings"
 	Ledger_Audit_FullMethodName         = "/swarmbox.node.v1.Ledger/Audit"
@@ -73,6 +77,13 @@ type LedgerClient interface {
 	// CancelRun returns once every worker has killed the run's sandboxes, or been given up. It gives
 	// conflict if the request came too late, and will never take effect.
 	CancelRun(ctx context.Context, in *CancelRunRequest, opts ...grpc.CallOption) (*v1.Empty, error)
+	// KeepKills logs cancellations for cells that are out of reach. TakeKills lends some of those to a scheduler to carry
+	// out, and DropKills says that it has.
+	KeepKills(ctx context.Context, in *KeptKills, opts ...grpc.CallOption) (*v1.Empty, error)
+	TakeKills(ctx context.Context, in *TakeKillsRequest, opts ...grpc.CallOption) (*KeptKills, error)
+	DropKills(ctx context.Context, in *KeptKills, opts ...grpc.CallOption) (*v1.Empty, error)
+	// KeysKept answers for every run, so that a scheduler can still answer while the cell is out of reach.
+	KeysKept(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*KeysKeptResponse, error)
 	// Decide is the key protocol's slow path.
 	Decide(ctx context.Context, in *DecideRequest, opts ...grpc.CallOption) (*DecideResponse, error)
 	// Bindings streams logged winners, or the bindings of published sandboxes.
@@ -217,6 +228,46 @@ func (c *ledgerClient) CancelRun(ctx context.Context, in *CancelRunRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.Empty)
 	err := c.cc.Invoke(ctx, Ledger_CancelRun_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) KeepKills(ctx context.Context, in *KeptKills, opts ...grpc.CallOption) (*v1.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Empty)
+	err := c.cc.Invoke(ctx, Ledger_KeepKills_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) TakeKills(ctx context.Context, in *TakeKillsRequest, opts ...grpc.CallOption) (*KeptKills, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(KeptKills)
+	err := c.cc.Invoke(ctx, Ledger_TakeKills_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) DropKills(ctx context.Context, in *KeptKills, opts ...grpc.CallOption) (*v1.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Empty)
+	err := c.cc.Invoke(ctx, Ledger_DropKills_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) KeysKept(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*KeysKeptResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(KeysKeptResponse)
+	err := c.cc.Invoke(ctx, Ledger_KeysKept_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -415,6 +466,13 @@ type LedgerServer interface {
 	// CancelRun returns once every worker has killed the run's sandboxes, or been given up. It gives
 	// conflict if the request came too late, and will never take effect.
 	CancelRun(context.Context, *CancelRunRequest) (*v1.Empty, error)
+	// KeepKills logs cancellations for cells that are out of reach. TakeKills lends some of those to a scheduler to carry
+	// out, and DropKills says that it has.
+	KeepKills(context.Context, *KeptKills) (*v1.Empty, error)
+	TakeKills(context.Context, *TakeKillsRequest) (*KeptKills, error)
+	DropKills(context.Context, *KeptKills) (*v1.Empty, error)
+	// KeysKept answers for every run, so that a scheduler can still answer while the cell is out of reach.
+	KeysKept(context.Context, *v1.Empty) (*KeysKeptResponse, error)
 	// Decide is the key protocol's slow path.
 	Decide(context.Context, *DecideRequest) (*DecideResponse, error)
 	// Bindings streams logged winners, or the bindings of published sandboxes.
@@ -485,6 +543,18 @@ func (UnimplementedLedgerServer) Now(context.Context, *v1.Empty) (*Moment, error
 }
 func (UnimplementedLedgerServer) CancelRun(context.Context, *CancelRunRequest) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelRun not implemented")
+}
+func (UnimplementedLedgerServer) KeepKills(context.Context, *KeptKills) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method KeepKills not implemented")
+}
+func (UnimplementedLedgerServer) TakeKills(context.Context, *TakeKillsRequest) (*KeptKills, error) {
+	return nil, status.Error(codes.Unimplemented, "method TakeKills not implemented")
+}
+func (UnimplementedLedgerServer) DropKills(context.Context, *KeptKills) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method DropKills not implemented")
+}
+func (UnimplementedLedgerServer) KeysKept(context.Context, *v1.Empty) (*KeysKeptResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method KeysKept not implemented")
 }
 func (UnimplementedLedgerServer) Decide(context.Context, *DecideRequest) (*DecideResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Decide not implemented")
@@ -724,6 +794,78 @@ func _Ledger_CancelRun_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).CancelRun(ctx, req.(*CancelRunRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_KeepKills_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeptKills)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).KeepKills(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_KeepKills_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).KeepKills(ctx, req.(*KeptKills))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_TakeKills_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TakeKillsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).TakeKills(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_TakeKills_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).TakeKills(ctx, req.(*TakeKillsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_DropKills_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeptKills)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).DropKills(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_DropKills_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).DropKills(ctx, req.(*KeptKills))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_KeysKept_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).KeysKept(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_KeysKept_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).KeysKept(ctx, req.(*v1.Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1051,6 +1193,22 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CancelRun",
 			Handler:    _Ledger_CancelRun_Handler,
+		},
+		{
+			MethodName: "KeepKills",
+			Handler:    _Ledger_KeepKills_Handler,
+		},
+		{
+			MethodName: "TakeKills",
+			Handler:    _Ledger_TakeKills_Handler,
+		},
+		{
+			MethodName: "DropKills",
+			Handler:    _Ledger_DropKills_Handler,
+		},
+		{
+			MethodName: "KeysKept",
+			Handler:    _Ledger_KeysKept_Handler,
 		},
 		{
 			MethodName: "Decide",

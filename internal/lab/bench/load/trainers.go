@@ -54,9 +54,23 @@ func (t *trainers) killRegularly(ctx context.Context, run string, start time.Tim
 		t.calls.Go(func() {
 			killing, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
-			t.kill(killing, history.Kill{Run: run})
+			if t.Workload.Runs.Partial {
+				t.killPartly(killing, run)
+			} else {
+				t.kill(killing, history.Kill{Run: run})
+			}
 		})
 	}
+}
+
+func (t *trainers) killPartly(ctx context.Context, run string) {
+	sent := t.Clock.Now()
+	missing, err := t.insistent.KillRunPartial(ctx, run)
+	record := &history.Kill{Run: run, Sent: sent, Returned: t.Clock.Now(), Code: codeOf(err)}
+	for _, cell := range missing.GetCells() {
+		record.Missing |= 1 << cell
+	}
+	t.History.Add(record)
 }
 
 // finish is called once the feeds are dry, and has each resumed reader catch up.
@@ -88,18 +102,22 @@ func (t *trainers) resumeRegularly(ctx, away context.Context, run string, gap fu
 					cursor = "" // as a 410 advises. That puts it among the oldest results, so it may get another.
 				}
 				ctxtime.Sleep(ctx, minHabitGap)
-			case t.recordResumed(run, page) == 0:
+			case t.recordResumed(run, page) > 0:
+				cursor = page.Cursor
+			case page.Missing != nil:
+				cursor, caughtUp = page.Cursor, !last
+				t.History.Add(&history.Visit{Run: run, Resumed: true, CaughtUp: sent, At: visit.At, Missing: page.Missing.Cells})
+				ctxtime.Sleep(ctx, minHabitGap)
+			default:
 				visit.CaughtUp, cursor, caughtUp = sent, page.Cursor, true
 				t.History.Add(&visit)
-			default:
-				cursor = page.Cursor
 			}
 		}
 	}
 }
 
 func (t *trainers) readPage(ctx context.Context, run, cursor string) (page *apiv1.ReadFeedResponse, err error) {
-	for page, err = range t.insistent.Read(ctx, client.Feed{Run: run, Cursor: cursor}) {
+	for page, err = range t.insistent.Read(ctx, client.Feed{Run: run, Cursor: cursor, Partial: t.Workload.Runs.Partial}) {
 		break
 	}
 	return page, err

@@ -118,6 +118,7 @@ func (p *problems) behaviour(w *Workload) {
 	p.fraction("retries.concurrent_fraction", w.Retries.ConcurrentFraction)
 	p.fraction("kills.fraction", w.Kills.Fraction)
 	p.need(w.Runs.Count > 0 && w.Runs.Count <= maxRuns, "runs.count must be from 1 to %d", maxRuns)
+	p.need(!w.Runs.Partial || w.Fleet.Cells > 1 && w.Fleet.Cells <= 32, "runs.partial needs fleet.cells from 2 to 32")
 	p.need(w.LabelBytes >= 0, "label_bytes must not be negative")
 	p.need(w.StatusReads.PerS >= 0, "status_reads.per_s must not be negative")
 	p.need(min(w.Runs.Zipf, w.Retries.Zipf, w.StatusReads.Zipf) >= 0, "a zipf must not be negative")

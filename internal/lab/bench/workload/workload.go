@@ -144,6 +144,8 @@ type Runs struct {
 	KillEveryS Distribution `json:"kill_every_s,omitzero"`
 	// ResumeAfterS, if set, gives each run a second reader, which stays away so long whenever it has caught up.
 	ResumeAfterS Distribution `json:"resume_after_s,omitzero"`
+	// Partial has those kills and that reader go on without cells that are out of reach.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // Retries says which keys are sent again.

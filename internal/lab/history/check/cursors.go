@@ -9,6 +9,7 @@ import (
 
 // cursors requires that a feed refuses a cursor only for its age.
 func (j *judge) cursors() {
+	j.partialAnswers()
 	for _, visits := range j.visits {
 		for _, v := range visits {
 			if v.Code == history.OK {

@@ -26,7 +26,7 @@ func (j *judge) process(s *sandbox, p *history.Proc) {
 		}
 	}
 	for _, k := range s.kills {
-		if k.Code != history.OK || s.accepted == nil || s.accepted.Returned > k.Sent {
+		if k.Code != history.OK || s.accepted == nil || s.accepted.Returned > k.Sent || w.Node != nil && k.Missing>>w.Cell&1 != 0 {
 			continue
 		}
 		if due := j.doneBy(w, k.Sent, k.Returned, killWithin); due < forever {

@@ -79,7 +79,10 @@ func reusedRun(s *story) bugs {
 	s.run("w0", 10, 100).killed(21)
 	s.run("w0", 52, 100).killed(54)
 	next, last := s.run("w0", 20.2, 30), s.run("w0", 70, 80)
+	page := add(s, &history.Visit{Run: "r", Resumed: true, CaughtUp: at(51), At: at(52), Missing: []uint32{0}})
 	return bugs{
+		"partial: a page lacks a sound cell":          func() { page.CaughtUp, page.At = at(30), at(31) },
+		"partial: a kill skips a sound cell":          func() { add(s, &history.Kill{Run: "q", Sent: at(30), Returned: at(31), Missing: 1}) },
 		"kill.reach: a worker hears of it late":       func() { next.killed(24) },
 		"kill.reach: an unknown outcome, long before": func() { last.killed(71) },
 	}

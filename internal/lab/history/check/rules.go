@@ -119,6 +119,7 @@ const (
 	isolated
 	killWorks
 	killReach
+	partial
 	execOnce
 	execOutput
 	execAnswered
@@ -181,6 +182,7 @@ var rules = [ruleCount]struct{ name, promise string }{
 	isolated:             {"P12.isolated", "each sandbox is a real process in a pid namespace of its own"},
 	killWorks:            {"kill", "a sandbox is dead within 5 s of an acknowledged kill"},
 	killReach:            {"kill.reach", "the kill of a run spares what is created after it has returned"},
+	partial:              {"partial", "a partial answer leaves out only the cells that a fault keeps out of reach"},
 	execOnce:             {"exec.once", "a command's key starts at most one process, in its own sandbox"},
 	execOutput:           {"exec.output", "a command's output and exit code are its process's, whole and once, from any offset"},
 	execAnswered:         {"exec.answered", "a command completes, unless its sandbox ends"},

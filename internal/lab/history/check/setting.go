@@ -29,6 +29,7 @@ type setting struct {
 	// Losses are by ID, and visits by run. resumedVisits are some of visits, in order.
 	losses, resumedLosses map[string][]*history.Loss
 	visits, resumedVisits map[string][]*history.Visit
+	partialVisits         []*history.Visit
 
 	meta *history.Meta
 	// e is the clocks' error.
@@ -96,6 +97,10 @@ func (s *setting) add(record history.Record) {
 			s.losses[r.ID] = append(s.losses[r.ID], r)
 		}
 	case *history.Visit:
+		if len(r.Missing) > 0 {
+			s.partialVisits = append(s.partialVisits, r)
+			break
+		}
 		s.visits[r.Run] = append(s.visits[r.Run], r)
 		if r.Resumed {
 			s.resumedVisits[r.Run] = append(s.resumedVisits[r.Run], r)

@@ -157,14 +157,18 @@ class AsyncClient:
         partition: int = 0,
         partitions: int = 1,
         wait_s: float = 0,
+        partial: bool = False,
     ) -> Page:
         """Read a run's feed as it is, whoever submitted the jobs. Readers can split it in parts."""
         request = pb.ReadFeedRequest(
             run=run, cursor=cursor, partition=partition, partitions=partitions, wait_s=wait_s
         )
+        request.partial = partial
         page = await self._transport.call("ReadFeed", request, pb.ReadFeedResponse, reading(wait_s))
         results = [from_result(result, result.key) for result in page.results]
-        return Page(results, list(page.lost), list(page.result_lost), page.cursor)
+        self._transport.pool.note_missing(page.missing)
+        missing = tuple(page.missing.cells)
+        return Page(results, list(page.lost), list(page.result_lost), page.cursor, missing)
 
     async def list(
         self,

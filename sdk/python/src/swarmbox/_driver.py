@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 import time
 from collections.abc import Callable, Coroutine
 
 from ._errors import Expired, ObjectFailing, SwarmboxError, Unavailable
+from ._missing import home_is_missing
 from ._offers import Batch
 from ._proto import api_pb2 as pb
 from ._request import labelled_try
@@ -29,6 +31,7 @@ _GLANCE_S = 1.0
 _FEED_PATIENCE_S = 8.0
 _ERROR_STANDS_S = 1.0
 _FAILING_OBJECT_PAUSE_S = 0.25
+_MISSING_PAUSE_S = 0.25
 _LIST_LAG_S = 5.0  # the most, unless a list is stale
 # A list that may lack some is of no use unless it is good for this long.
 _LEAST_GOOD_S = 5.0
@@ -66,6 +69,10 @@ class Driver:
         if self._transport.closed or self._bug:
             return
         state, now, tasks = self._state, time.monotonic(), self._tasks
+        if state.offers.unanswered:
+            missing = self._transport.pool.missing
+            avoids = functools.partial(home_is_missing, missing, self._run)
+            state.avoids_key = avoids if missing.cells else None
         while batch := state.next_batch(now):
             self._start(object(), self._offer(batch))
         if state.offers.needs_token and "token" not in tasks:
@@ -175,25 +182,27 @@ class Driver:
         await self.wait(lambda: not state.creates_wait_for_feed, _GLANCE_S)
         with contextlib.suppress(SwarmboxError):
             asked_at, reply = time.monotonic(), await self._count_run()
-            if reply.keys_kept_s and not reply.runs:
+            if reply.keys_kept_s and not reply.runs and not reply.missing.cells:
                 state.on_run_unknown()
             await self.wait(lambda: not state.creates_wait_for_feed, _FEED_PATIENCE_S)
             state.on_keys_kept(reply.keys_kept_s, asked_at)
 
     async def _count_run(self) -> pb.ListRunsResponse:
         asked_at, request = time.monotonic(), pb.ListRunsRequest(run=self._run, with_keys_kept=True)
+        request.partial = True
         reply = await self._transport.call("ListRuns", request, pb.ListRunsResponse)
         self._state.on_run_counted(reply.keys_kept_s, asked_at)
         return reply
 
     async def _find_live_tries(self) -> None:
-        """Wait for a whole list, unless the cluster keeps all the run's keys."""
+        """Wait for a whole list, unless the cluster keeps all the run's keys, or lacks a cell."""
         give_up_at = time.monotonic() + _LIST_LAG_S + self._transport.patience_s
         while (asked_at := time.monotonic()) < give_up_at:
-            tries, lag_s = await self._list_tries()
+            tries, lag_s, partial = await self._list_tries()
             counted = await self._count_run()
             now, trusted_s = time.monotonic(), self._state.key_trusted_s
-            has_past = counted.runs or not counted.keys_kept_s
+            partial = partial or bool(counted.missing.cells)
+            has_past = counted.runs or not counted.keys_kept_s or partial
             whole_for_s = asked_at - lag_s - self._opened_at
             if not has_past or whole_for_s >= trusted_s:
                 good_until = math.inf
@@ -205,20 +214,23 @@ class Driver:
                 self._state.on_live_tries(tries, good_until, now)
                 return
             await asyncio.sleep(_RELIST_S)
+            if partial:  # the creates go on waiting, but other jobs' results must be read
+                return
         raise Unavailable(f"the list of run {self._run} is stale, so a job could run twice")
 
-    async def _list_tries(self) -> tuple[dict[bytes, int], float]:
-        """Return the last try of each job that had several, and how far behind the list is."""
+    async def _list_tries(self) -> tuple[dict[bytes, int], float, bool]:
+        """Return each retried job's last try, the list's lag, and whether it lacks a cell."""
         request = pb.ListRequest(run=self._run, label=TRY_LABEL, limit=_LIST_LIMIT, with_lag=True)
         tries: dict[bytes, int] = {}
-        lag_s = 0.0
+        lag_s, partial, request.partial = 0.0, False, True
         while True:
             page = await self._transport.call("List", request, pb.ListResponse, reading(0))
-            lag_s = max(lag_s, math.inf if page.stale else page.lag_s)
+            partial = partial or bool(page.missing.cells)
+            lag_s = max(lag_s, math.inf if page.stale or partial else page.lag_s)
             for mark, number in filter(None, (labelled_try(b.labels) for b in page.sandboxes)):
                 tries[mark] = max(number, tries.get(mark, 0))
             if not page.cursor:
-                return tries, lag_s
+                return tries, lag_s, partial
             request.cursor = page.cursor
 
     async def _read_feed(self) -> None:
@@ -226,6 +238,10 @@ class Driver:
         try:
             if state.wants_live_tries:
                 await self._find_live_tries()
+            if state.offers.held:
+                asked_at = time.monotonic()
+                state.on_keys_kept((await self._count_run()).keys_kept_s, asked_at)
+                self.step()
             await self._transport.retry(self._read_stream)
         except SwarmboxError as error:
             self.feed_error = error
@@ -243,14 +259,19 @@ class Driver:
         self._reading_from = None
         request = state.next_read()
         request.run, request.wait_s = self._run, 0 if request.catch_up else _FEED_WAIT_S
-        request.with_unreadable = True
+        request.with_unreadable = request.partial = True
         encoded, how = request.SerializeToString(), reading(request.wait_s)
         try:
             with scheduler.stream("ReadFeedStream", encoded, pb.ReadFeedResponse, how) as stream:
                 while page := await stream.read():
                     self._reading_from, self._object_failing_since = scheduler, math.inf
                     state.on_page(page, asked_at, time.monotonic())
+                    self._transport.pool.note_missing(page.missing)
                     self.step()
+                    if page.missing.cells:
+                        self._reading_until = 0  # another scheduler may reach them
+                        if page.caught_up and request.catch_up:
+                            await asyncio.sleep(_MISSING_PAUSE_S)
                     if page.unreadable and not page.results:
                         await asyncio.sleep(_FAILING_OBJECT_PAUSE_S)
                     if page.caught_up or not await self.wait(lambda: state.wants_page, _STAY_S):

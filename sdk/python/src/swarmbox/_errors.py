@@ -25,6 +25,9 @@ class SwarmboxError(Exception):
 class BadRequest(SwarmboxError):
     """The request is wrong, and sending it again will not help."""
 
+    cursor = ""
+    """If a cell has been repaired: the cursor that reads only that cell's results again."""
+
 
 class NotFound(SwarmboxError):
     """There is no such sandbox, result or file."""
@@ -115,7 +118,7 @@ def from_answer(error: pb.Error) -> SwarmboxError:
     if error.object_failing:
         failure = ObjectFailing(error.message)
     failure.retry_after_s = error.retry_after_s
-    if isinstance(failure, SandboxLost | Expired):
+    if isinstance(failure, SandboxLost | Expired | BadRequest):
         failure.cursor = error.cursor
     return failure
 

@@ -45,6 +45,8 @@ class Offers:
         self.unanswered = 0
         self.paused_until = -math.inf
         """The cluster asked to be left alone until then."""
+        self.held: list[Request] = []
+        """They wait for a cell that is out of reach, and hold up no others."""
         self._queue: deque[Request] = deque()
         self._delayed: list[tuple[float, int, list[Request]]] = []  # a heap, by when they are due
         self._refused: list[tuple[float, int, list[Request]]] = []  # the same, for want of room
@@ -125,6 +127,16 @@ class Offers:
         self._bytes_in_flight += len(batch.encoded)
         return batch
 
+    def hold(self, which: list[bool]) -> None:
+        """Set some of the upcoming requests aside, until `release`."""
+        upcoming = [(self._queue.popleft(), held) for held in which]
+        self.held += (request for request, held in upcoming if held)
+        self._queue.extendleft(request for request, held in reversed(upcoming) if not held)
+
+    def release(self) -> None:
+        self._queue.extendleft(reversed(self.held))
+        self.held = []
+
     def answered(self, count: int) -> None:
         """Note that so many requests need not be sent again."""
         self._in_flight -= count
@@ -161,6 +173,7 @@ class Offers:
 
     def keep_only_doubtful(self) -> None:
         """Drop the waiting requests that cannot have started, and let the rest go at once."""
+        self.release()
         later = self._delayed + self._refused
         waiting = [*self._queue, *(r for _, _, requests in later for r in requests)]
         self._queue = deque(r for r in waiting if r.doubtful_since < math.inf)

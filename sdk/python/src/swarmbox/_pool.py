@@ -16,6 +16,7 @@ from collections.abc import Callable, Coroutine, Iterator, Sequence
 
 from ._budget import Budget
 from ._errors import Unavailable
+from ._proto import api_pb2 as pb
 from ._scheduler import CALL_TIMEOUT_S, Credentials, Scheduler
 
 _MAX_IN_USE = 4  # the others are spares, and are not dialled
@@ -41,6 +42,8 @@ class Pool:
         """How often the time for a large reply has been doubled."""
         self.slow_read_at = -math.inf
         """When a read last ended that took longer than the usual time."""
+        self.missing = pb.Missing()
+        """The cells that were out of reach, when a scheduler last said."""
         self._budget = budget
         self._all = [Scheduler(address, credentials, self) for address in addresses]
         random.shuffle(self._all)
@@ -57,6 +60,9 @@ class Pool:
         """Take those in use in turn. If all are down, take all in turn."""
         choices = self._up[:_MAX_IN_USE] or self._all
         return choices[next(self._turns) % len(choices)]
+
+    def note_missing(self, missing: pb.Missing) -> None:
+        self.missing.CopyFrom(missing)  # a reference would keep its whole page in memory
 
     def any_up(self) -> bool:
         return bool(self._up)

@@ -10,11 +10,11 @@ from collections.abc import AsyncIterator, Iterable, Iterator
 from ._driver import Driver
 from ._errors import Unavailable
 from ._jobs import Ready
+from ._kill import kill_run
 from ._offers import MAX_BATCH_JOBS
 from ._progress import Progress
 from ._proto import api_pb2 as pb
 from ._request import Request, RequestMaker, Sealer
-from ._scheduler import Manner
 from ._shelf import Shelf
 from ._state import Limits, RunState
 from ._transport import SETTLE_CREATES_S, Block, Transport
@@ -22,7 +22,6 @@ from ._types import Job, Outcome
 
 MAX_UNANSWERED_JOBS = 100_000  # submit waits above this
 _VOID_AGAIN_S = 0.5
-_KILLING = Manner(wait_s=1)  # it waits to hear from every worker
 
 
 class AsyncRun(Block):
@@ -188,5 +187,4 @@ class AsyncRun(Block):
         finally:
             # Killing a run waits to hear from every worker, which would add a second to each batch.
             if self._named or state.may_have_sandboxes:
-                request = pb.KillRunRequest(run=self.name, key=secrets.token_hex(16))
-                await self._transport.call("KillRun", request, pb.Empty, _KILLING)
+                await kill_run(self._transport, self.name, list(state.jobs.by_id))

@@ -78,6 +78,7 @@ class Judge(Protocol):
     round_trip_s: float
     read_timeouts: int
     slow_read_at: float
+    missing: pb.Missing
 
     def any_up(self) -> bool: ...
     def suspect(self, scheduler: "Scheduler") -> None: ...
@@ -128,7 +129,8 @@ class Scheduler:
         self.workers_silent = False
         try:
             reply = await stub(b"", timeout=timeout_s, metadata=self._metadata)
-            self.workers_silent = pb.Answers.FromString(reply).workers_silent
+            answers = pb.Answers.FromString(reply)
+            self.workers_silent, self._judge.missing = answers.workers_silent, answers.missing
         except grpc.aio.AioRpcError as error:
             failure = from_grpc(error)
             if isinstance(failure, Unavailable) and not from_scheduler(error):

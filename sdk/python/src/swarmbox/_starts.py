@@ -19,6 +19,7 @@ from ._errors import (
     Unavailable,
     from_answer,
 )
+from ._missing import home_is_missing
 from ._proto import api_pb2 as pb
 from ._request import Request
 from ._sandbox import AsyncSandbox
@@ -67,11 +68,17 @@ class Starts:
             self._started = deque((i for i in self._started if i not in ended), _MAX_FOLLOWED)
             self._progress_at = time.monotonic()
 
+    async def _make_key(self, run: str) -> str:
+        await self._transport.connect()
+        while home_is_missing(self._transport.pool.missing, run, key := secrets.token_urlsafe(16)):
+            pass
+        return key
+
     async def start(
         self, job: Job, run: str, on_image: Callable[[str], None], inherited: bytes = b""
     ) -> AsyncSandbox:
         transport = self._transport
-        request = Request(job, run, job.key or secrets.token_urlsafe(16), inherited)
+        request = Request(job, run, job.key or await self._make_key(run), inherited)
         name = run, request.key
         unrefused, waiting_since = 0, time.monotonic()
 

@@ -11,12 +11,16 @@ A job's later try can be held up, and arrive after this trainer has died and the
 run. While the run is young, the job's earlier keys lead that trainer to the same try. In an older
 run they may have expired, so a later try is first announced, by a void that has its label.
 Every create is dated, so it cannot start once its announcement may have expired too.
+
+While a cell is out of reach, the feed cannot be read to its end. Only the creates that this rule
+would stop are then held back. That cell may have a result for any key, whatever the key's home.
 """
 
 import copy
 import heapq
 import math
 from collections import deque
+from collections.abc import Callable
 from typing import NamedTuple
 
 from ._budget import Patience, pause_s
@@ -31,6 +35,7 @@ from ._errors import (
     from_answer,
 )
 from ._jobs import Jobs, OpenJob, Ready
+from ._missing import Absence
 from ._offers import Batch, Offers
 from ._proto import api_pb2 as pb
 from ._request import NO_SECRET, Request, Sealer
@@ -91,6 +96,9 @@ class RunState:
         """After a cancel, the creates that could still start, since their keys were not voided."""
         self.image_progress = ""
         """The latest news of an image that some job has waited for."""
+        self.absence = Absence(self.jobs, limits.patience_s)
+        self.avoids_key: Callable[[str], bool] | None = None
+        """Set while some keys' home is out of reach."""
         self._cursor = cursor
         self._safe_cursor = cursor  # behind every result that no job has asked for
         self._cursor_is_trainers = True  # and not one that this cluster has just given out
@@ -121,6 +129,10 @@ class RunState:
 
     def stall(self, now: float, *, reading_results: bool) -> SwarmboxError | None:
         """Return an error to raise, if nothing has been accepted for too long. Retries go on."""
+        if (reading_results or self.offers.held) and (
+            error := self.absence.stall(now, reading_results=reading_results)
+        ):
+            return error
         if not (self._patience.exhausted and self.offers.unanswered):
             return None
         if reading_results and self.jobs.by_id:
@@ -168,9 +180,15 @@ class RunState:
         if now >= self._tries_good_until:
             self.tries_listed_at = self._tries_good_until = math.inf
         while upcoming := self.offers.upcoming(now):
-            self.creates_wait_for_feed = self._any_key_may_be_forgotten(upcoming, now)
-            if self.creates_wait_for_feed:
+            must_wait = self._any_key_may_be_forgotten(upcoming, now)
+            self.creates_wait_for_feed = must_wait or bool(self.offers.held)
+            if must_wait and self.absence.cells:
+                self.offers.hold([self._any_key_may_be_forgotten([r], now) for r in upcoming])
+                continue
+            if must_wait:
                 return None
+            if self.avoids_key:
+                self._change_keys(upcoming, self.avoids_key)
             if self._any_doubt:
                 self._trust_feed_for_old_doubts(upcoming, now)
             is_old = now >= self.young_until and not self.cancelled
@@ -288,6 +306,13 @@ class RunState:
             for r in requests
         )
 
+    def _change_keys(self, requests: list[Request], avoids: Callable[[str], bool]) -> None:
+        """Skip to the next try, if this one cannot have started and no other trainer needs it."""
+        for request in requests:
+            free = not request.fingerprint and request.doubtful_since == math.inf
+            if free and avoids(request.key) and (job := self.jobs.of_request(request)):
+                self.jobs.try_again(job)
+
     def _trust_feed_for_old_doubts(self, requests: list[Request], now: float) -> None:
         for request in requests:
             job = self.jobs.of_request(request)
@@ -336,7 +361,13 @@ class RunState:
         self._cursor, self._cursor_is_trainers = page.cursor, False
         if not jobs.holds_cursor_back:
             self._safe_cursor = page.cursor
-        if page.caught_up and not awaits_store:
+        if self.absence.on_page(page, now):
+            self._look_up_all(now)  # their workers can say which are lost
+        if page.caught_up:
+            self.offers.release()
+        if page.caught_up and self.absence.cells:
+            self._fetch_overdue()
+        elif page.caught_up and not awaits_store:
             self._caught_up_at = asked_at
             self.creates_wait_for_feed = False
             self._settle_overdue(now)
@@ -346,7 +377,7 @@ class RunState:
         if isinstance(error, Expired):
             self._cursor = error.cursor
         elif isinstance(error, BadRequest) and self._cursor and not self._cursor_is_trainers:
-            self._cursor = self._safe_cursor = ""  # a cell has begun a new life
+            self._cursor, self._safe_cursor = error.cursor, ""  # a cell has begun a new life
         elif isinstance(error, SandboxLost) and error.cursor:
             self._cursor = error.cursor
         else:
@@ -362,6 +393,8 @@ class RunState:
     def on_keys_kept(self, kept_s: float, asked_at: float) -> None:
         """While the cluster keeps all the run's keys, creates need not wait for the feed."""
         self._keys_kept_until = trusted_until(kept_s, asked_at)
+        if kept_s:
+            self.offers.release()
 
     def on_run_counted(self, kept_s: float, asked_at: float) -> None:
         # A try may be held up for one period of trust, and a list that missed it used for another.
@@ -375,6 +408,12 @@ class RunState:
         self._tries_good_until = good_until
         self.jobs.found_live_tries(tries)
         self.tries_listed_at = now
+
+    def _fetch_overdue(self) -> None:
+        """Get stored results by ID, since the feed's end is out of reach."""
+        overdue = [o for o in self._overdue if not o.request.withdrawn]
+        self._fetches += (o.job.sandbox_id for o in overdue if not o.expired)
+        self._overdue = deque(o for o in overdue if o.expired)
 
     def _settle_overdue(self, now: float) -> None:
         expired: list[_Overdue] = []

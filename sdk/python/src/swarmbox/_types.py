@@ -219,6 +219,8 @@ class Page:
     lost: list[str]
     result_lost: list[str]
     cursor: str
+    missing_cells: tuple[int, ...] = ()
+    """With `partial`: those that were out of reach. Later pages will have their results."""
 
 
 def to_bytes(data: bytes | str) -> bytes:

@@ -406,18 +406,20 @@ class Answer(_message.Message):
     def __init__(self, sandbox: _Optional[_Union[Sandbox, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., attempts: _Optional[int] = ...) -> None: ...
 
 class Answers(_message.Message):
-    __slots__ = ("answers", "cells", "workers_silent", "tag_secret", "worker_responded")
+    __slots__ = ("answers", "cells", "workers_silent", "tag_secret", "missing", "worker_responded")
     ANSWERS_FIELD_NUMBER: _ClassVar[int]
     CELLS_FIELD_NUMBER: _ClassVar[int]
     WORKERS_SILENT_FIELD_NUMBER: _ClassVar[int]
     TAG_SECRET_FIELD_NUMBER: _ClassVar[int]
+    MISSING_FIELD_NUMBER: _ClassVar[int]
     WORKER_RESPONDED_FIELD_NUMBER: _ClassVar[int]
     answers: _containers.RepeatedCompositeFieldContainer[Answer]
     cells: int
     workers_silent: bool
     tag_secret: bytes
+    missing: Missing
     worker_responded: bool
-    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., cells: _Optional[int] = ..., workers_silent: bool = ..., tag_secret: _Optional[bytes] = ..., worker_responded: bool = ...) -> None: ...
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., cells: _Optional[int] = ..., workers_silent: bool = ..., tag_secret: _Optional[bytes] = ..., missing: _Optional[_Union[Missing, _Mapping]] = ..., worker_responded: bool = ...) -> None: ...
 
 class SomeAnswers(_message.Message):
     __slots__ = ("indexes", "answers")
@@ -799,17 +801,27 @@ class Counts(_message.Message):
     stored: int
     def __init__(self, running: _Optional[int] = ..., exited: _Optional[int] = ..., lost: _Optional[int] = ..., stored: _Optional[int] = ...) -> None: ...
 
+class Missing(_message.Message):
+    __slots__ = ("cells", "of")
+    CELLS_FIELD_NUMBER: _ClassVar[int]
+    OF_FIELD_NUMBER: _ClassVar[int]
+    cells: _containers.RepeatedScalarFieldContainer[int]
+    of: int
+    def __init__(self, cells: _Optional[_Iterable[int]] = ..., of: _Optional[int] = ...) -> None: ...
+
 class ListRunsRequest(_message.Message):
-    __slots__ = ("run", "limit", "cursor", "with_keys_kept")
+    __slots__ = ("run", "limit", "cursor", "with_keys_kept", "partial")
     RUN_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     WITH_KEYS_KEPT_FIELD_NUMBER: _ClassVar[int]
+    PARTIAL_FIELD_NUMBER: _ClassVar[int]
     run: str
     limit: int
     cursor: str
     with_keys_kept: bool
-    def __init__(self, run: _Optional[str] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., with_keys_kept: bool = ...) -> None: ...
+    partial: bool
+    def __init__(self, run: _Optional[str] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., with_keys_kept: bool = ..., partial: bool = ...) -> None: ...
 
 class Run(_message.Message):
     __slots__ = ("name", "counts", "running")
@@ -822,57 +834,71 @@ class Run(_message.Message):
     def __init__(self, name: _Optional[str] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ..., running: _Optional[int] = ...) -> None: ...
 
 class ListRunsResponse(_message.Message):
-    __slots__ = ("incomplete", "runs", "keys_kept_s", "stale", "cursor")
+    __slots__ = ("incomplete", "runs", "keys_kept_s", "stale", "cursor", "missing")
     INCOMPLETE_FIELD_NUMBER: _ClassVar[int]
     RUNS_FIELD_NUMBER: _ClassVar[int]
     KEYS_KEPT_S_FIELD_NUMBER: _ClassVar[int]
     STALE_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    MISSING_FIELD_NUMBER: _ClassVar[int]
     incomplete: bool
     runs: _containers.RepeatedCompositeFieldContainer[Run]
     keys_kept_s: float
     stale: bool
     cursor: str
-    def __init__(self, incomplete: bool = ..., runs: _Optional[_Iterable[_Union[Run, _Mapping]]] = ..., keys_kept_s: _Optional[float] = ..., stale: bool = ..., cursor: _Optional[str] = ...) -> None: ...
+    missing: Missing
+    def __init__(self, incomplete: bool = ..., runs: _Optional[_Iterable[_Union[Run, _Mapping]]] = ..., keys_kept_s: _Optional[float] = ..., stale: bool = ..., cursor: _Optional[str] = ..., missing: _Optional[_Union[Missing, _Mapping]] = ...) -> None: ...
 
 class ListRequest(_message.Message):
-    __slots__ = ("run", "state", "limit", "cursor", "label", "with_lag")
+    __slots__ = ("run", "state", "limit", "cursor", "label", "with_lag", "partial")
     RUN_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     LABEL_FIELD_NUMBER: _ClassVar[int]
     WITH_LAG_FIELD_NUMBER: _ClassVar[int]
+    PARTIAL_FIELD_NUMBER: _ClassVar[int]
     run: str
     state: State
     limit: int
     cursor: str
     label: str
     with_lag: bool
-    def __init__(self, run: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., label: _Optional[str] = ..., with_lag: bool = ...) -> None: ...
+    partial: bool
+    def __init__(self, run: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., label: _Optional[str] = ..., with_lag: bool = ..., partial: bool = ...) -> None: ...
 
 class ListResponse(_message.Message):
-    __slots__ = ("sandboxes", "cursor", "stale", "lag_s")
+    __slots__ = ("sandboxes", "cursor", "stale", "lag_s", "missing")
     SANDBOXES_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     STALE_FIELD_NUMBER: _ClassVar[int]
     LAG_S_FIELD_NUMBER: _ClassVar[int]
+    MISSING_FIELD_NUMBER: _ClassVar[int]
     sandboxes: _containers.RepeatedCompositeFieldContainer[Sandbox]
     cursor: str
     stale: bool
     lag_s: float
-    def __init__(self, sandboxes: _Optional[_Iterable[_Union[Sandbox, _Mapping]]] = ..., cursor: _Optional[str] = ..., stale: bool = ..., lag_s: _Optional[float] = ...) -> None: ...
+    missing: Missing
+    def __init__(self, sandboxes: _Optional[_Iterable[_Union[Sandbox, _Mapping]]] = ..., cursor: _Optional[str] = ..., stale: bool = ..., lag_s: _Optional[float] = ..., missing: _Optional[_Union[Missing, _Mapping]] = ...) -> None: ...
 
 class KillRunRequest(_message.Message):
-    __slots__ = ("run", "key")
+    __slots__ = ("run", "key", "partial")
     RUN_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    PARTIAL_FIELD_NUMBER: _ClassVar[int]
     run: str
     key: str
-    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ...) -> None: ...
+    partial: bool
+    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., partial: bool = ...) -> None: ...
+
+class KillRunResponse(_message.Message):
+    __slots__ = ("missing",)
+    MISSING_FIELD_NUMBER: _ClassVar[int]
+    missing: Missing
+    def __init__(self, missing: _Optional[_Union[Missing, _Mapping]] = ...) -> None: ...
 
 class ReadFeedRequest(_message.Message):
-    __slots__ = ("run", "cursor", "partition", "partitions", "wait_s", "catch_up", "with_unreadable")
+    __slots__ = ("run", "cursor", "partition", "partitions", "wait_s", "catch_up", "with_unreadable", "partial")
     RUN_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     PARTITION_FIELD_NUMBER: _ClassVar[int]
@@ -880,6 +906,7 @@ class ReadFeedRequest(_message.Message):
     WAIT_S_FIELD_NUMBER: _ClassVar[int]
     CATCH_UP_FIELD_NUMBER: _ClassVar[int]
     WITH_UNREADABLE_FIELD_NUMBER: _ClassVar[int]
+    PARTIAL_FIELD_NUMBER: _ClassVar[int]
     run: str
     cursor: str
     partition: int
@@ -887,23 +914,26 @@ class ReadFeedRequest(_message.Message):
     wait_s: float
     catch_up: bool
     with_unreadable: bool
-    def __init__(self, run: _Optional[str] = ..., cursor: _Optional[str] = ..., partition: _Optional[int] = ..., partitions: _Optional[int] = ..., wait_s: _Optional[float] = ..., catch_up: bool = ..., with_unreadable: bool = ...) -> None: ...
+    partial: bool
+    def __init__(self, run: _Optional[str] = ..., cursor: _Optional[str] = ..., partition: _Optional[int] = ..., partitions: _Optional[int] = ..., wait_s: _Optional[float] = ..., catch_up: bool = ..., with_unreadable: bool = ..., partial: bool = ...) -> None: ...
 
 class ReadFeedResponse(_message.Message):
-    __slots__ = ("results", "lost", "result_lost", "cursor", "caught_up", "unreadable")
+    __slots__ = ("results", "lost", "result_lost", "cursor", "caught_up", "unreadable", "missing")
     RESULTS_FIELD_NUMBER: _ClassVar[int]
     LOST_FIELD_NUMBER: _ClassVar[int]
     RESULT_LOST_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     CAUGHT_UP_FIELD_NUMBER: _ClassVar[int]
     UNREADABLE_FIELD_NUMBER: _ClassVar[int]
+    MISSING_FIELD_NUMBER: _ClassVar[int]
     results: _containers.RepeatedCompositeFieldContainer[Result]
     lost: _containers.RepeatedScalarFieldContainer[str]
     result_lost: _containers.RepeatedScalarFieldContainer[str]
     cursor: str
     caught_up: bool
     unreadable: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., lost: _Optional[_Iterable[str]] = ..., result_lost: _Optional[_Iterable[str]] = ..., cursor: _Optional[str] = ..., caught_up: bool = ..., unreadable: _Optional[_Iterable[str]] = ...) -> None: ...
+    missing: Missing
+    def __init__(self, results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., lost: _Optional[_Iterable[str]] = ..., result_lost: _Optional[_Iterable[str]] = ..., cursor: _Optional[str] = ..., caught_up: bool = ..., unreadable: _Optional[_Iterable[str]] = ..., missing: _Optional[_Union[Missing, _Mapping]] = ...) -> None: ...
 
 class Resources(_message.Message):
     __slots__ = ("slots", "cpu_millis", "memory_mib")

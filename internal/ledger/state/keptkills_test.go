@@ -1,0 +1,57 @@
+package state
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/results/feedindex"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+func TestAKeptKillSparesWhatItsCellRecordedAfterItWasLastHeard(t *testing.T) {
+	c, w := joinWith()
+	c.pass(time.Second)
+	w.publish(change(1, apiv1.State_running), change(2, apiv1.State_exited))
+	c.pass(2 * time.Second)
+	kill := &nodev1.KeptKill{Run: "run", Life: c.Life(), SteadyMs: c.Digest().SteadyMs}
+	w.publish(change(3, apiv1.State_running))
+	c.restore(t)
+	c.pass(3 * time.Second)
+	victims := func() []*apiv1.Sandbox {
+		return c.List(&nodev1.ListRequest{Run: "run", ForKill: kill}, new(Walk), c.now)
+	}
+	require.Len(t, victims(), 1)
+	require.Equal(t, w.status(1).Sandbox.Id, victims()[0].Id)
+	kill.Life++
+	require.Empty(t, victims(), "another life has another clock")
+}
+
+func TestAKillIsKeptUntilItOrALaterOneHasBeenCarriedOut(t *testing.T) {
+	c := newCell()
+	at := func(ms int64) *nodev1.KeptKills {
+		return &nodev1.KeptKills{Kills: []*nodev1.KeptKill{{Cell: 1, Run: "run", SteadyMs: ms}}}
+	}
+	c.apply(&ledgerv1.Command{KeepKills: at(1)}, &ledgerv1.Command{KeepKills: at(2)}, &ledgerv1.Command{KeepKills: at(2)}, &ledgerv1.Command{DropKills: at(1)})
+	c.restore(t)
+	require.Len(t, c.KillsKeptFor(1), 1)
+	require.Equal(t, []uint32{1}, c.Digest().KeepsKillsFor)
+	c.apply(&ledgerv1.Command{DropKills: at(2)})
+	require.Empty(t, c.Digest().KeepsKillsFor)
+}
+
+func TestTheSummaryOfKeysKeptNeverSaysMoreThanIsSo(t *testing.T) {
+	c, _ := joinWith(change(1, apiv1.State_running))
+	for range 8 {
+		all := c.KeysKept()
+		slices.Sort(all.Runs)
+		for _, run := range []string{"run", "new"} {
+			require.InDelta(t, c.keysKept(run)-time.Second/2, all.Of(feedindex.Fingerprint(run)), float64(time.Second/2))
+		}
+		c.pass(c.Retention() / 6)
+	}
+}

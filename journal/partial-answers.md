@@ -1,0 +1,45 @@
+# A lost zone or cell stays a local matter
+
+**The problem.** With one ledger of six down, creates went on, but every call about a run needed every cell. A named run got 0 of 120 outcomes, and raised after 125 s. Leaving a `with` block took 135 s.
+And one zone could hold all three witnesses of a cell. Its loss failed 16.8% of all creates until an operator acted.
+
+## Zones
+
+A zone of its own now ranks between a witness's health and a host of its own. The ledger already swapped a seat for a better one, so nothing more was needed to move them.
+In one run of zone.json, on 12 cores of a busy machine with simulated sandboxes, a third of every role was cut off at 2,000 creates a second. All 119,944 were accepted, and the worst second started 99.8% on time.
+
+## Is this run new?
+
+Leaving a cell out of a page or a list is easy. The hard part is the SDK's rule that a finished job never runs twice. Keys expire long before results do, so before it sends a key it must read the feed to its end, or know that the run is younger than its keys.
+
+| option | why or why not |
+|---|---|
+| Hold back only the keys whose home is missing | Wrong. A sandbox can run outside its key's home. |
+| Take a run that the other cells do not know for a new one | A guess. A run of one job leaves a trace in one cell only. |
+| Have the SDK mark each run in a majority of cells | It adds writes to every named run, cannot work with two cells, and knows nothing of other clients' runs. |
+| Send each cell's runs with its digests | Up to 100,000 runs would delay a stream's first digest, which placement waits for. |
+| **Each scheduler asks each cell now and then how long it keeps each run's keys** | Chosen. An old answer is still true, less its age. So once a minute will do, at 4 bytes a run. |
+
+Only the last was built. Its cost is that the answer runs out one retention after the cell was last heard, and that a scheduler which starts during the outage has none. Named runs with keys then wait.
+
+## A kill for an absent cell
+
+A kill must spare what is created after it has returned, and [creates do not pass through the ledger](killing-a-run.md). So a kill that is applied later needs a line between before and after.
+
+| the line | why or why not |
+|---|---|
+| The time since the call | It needs an upper bound. Cells' clocks stop while they are down, and a process's does not outlast it. |
+| None, since a cell with no ledger is fenced anyway | A scheduler cannot tell a dead ledger from one that it cannot reach. |
+| **The absent cell's own clock, as of its last digest** | Chosen. Whatever it had recorded by then was created before the call returned, whatever any clock does. |
+
+Sandboxes that it recorded later cannot be placed, so such a kill always says that it is incomplete. A scheduler carries it out by ID, so workers did not change.
+
+## Wrong guesses
+
+- A short try at a silent cell looked harmless. But a ledger whose disks hang still gives a kill its date, and then holds it for 20 s. A partial kill now sends nothing to a cell that sends no digests.
+- Placement looked beside the point. In the SDK's first test, 20 of 60 jobs went to the workers of the paused cell, which had seconds of lease left. They finished there, and their results waited for the ledger. A silent cell now comes after the others.
+- The SDK was to leave its block with a warning after any incomplete kill. But a block that is left with no error must leave nothing running. It now does so only once all of its own sandboxes read as ended.
+
+## Not done
+
+A job that had finished in the missing cell waits for it, though its worker has the result and could hand it over. Placement by image does not yet avoid a silent cell.
