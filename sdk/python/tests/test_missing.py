@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -13,15 +14,15 @@ from swarmbox._proto import api_pb2 as pb
 from .cluster import REPOSITORY, Cluster, eventually, up
 from .test_run import echoes, outputs
 
-
-def keyed(count: int) -> list[Job]:
-    return [Job(["echo", str(i)], key=f"k{i}") for i in range(count)]
+FENCE_S = 10
 
 
 def signal_ledger(cluster: Cluster, client: swarmbox.Client, number: signal.Signals) -> None:
     for replica in range(3):
         cluster.signal("ledger", replica, number)
     missing = (0,) if number == signal.SIGSTOP else ()
+    if missing:  # until its workers are fenced, they take what the others refuse
+        time.sleep(FENCE_S)
     eventually(lambda: client.read_feed("none", partial=True).missing_cells == missing)
 
 
@@ -29,7 +30,7 @@ def test_new_runs_need_no_missing_cell() -> None:
     flags = "--cells=3", "--workers=3", "--slots=100", "--schedulers=1"
     with up(*flags) as cluster, swarmbox.Client(cluster.urls) as client:
         with client.run("young") as run:
-            run.submit(keyed(30))
+            run.submit(echoes(30))
             first = {outcome.id for outcome in run.results()}
         signal_ledger(cluster, client, signal.SIGSTOP)
         try:
@@ -41,7 +42,7 @@ def test_new_runs_need_no_missing_cell() -> None:
             assert keys and not any(home_is_missing(missing, run.name, key) for key in keys)
 
             with client.run("new") as run:
-                run.submit(keyed(120))
+                run.submit(echoes(120))
                 assert outputs(list(run.results())) == list(range(120))
 
             ls = [str(REPOSITORY / "bin/swarmbox"), "ls", "--partial", "--url", cluster.urls[0]]
@@ -50,7 +51,7 @@ def test_new_runs_need_no_missing_cell() -> None:
         finally:
             signal_ledger(cluster, client, signal.SIGCONT)
         with client.run("young") as run:
-            run.submit(keyed(30))
+            run.submit(echoes(30))
             assert {outcome.id for outcome in run.results()} == first
 
 
@@ -59,7 +60,7 @@ def test_an_old_run_holds_back_only_the_jobs_that_may_have_run_in_the_missing_ce
     with up(*flags) as cluster, swarmbox.Client(cluster.urls, patience_s=3) as client:
         runs = [client.run(f"r{i}", key_retention_s=2) for i in range(24)]
         for run in runs:
-            run.submit(keyed(1))
+            run.submit(echoes(1))
         ids = {run.name: next(run.results()).id for run in runs}
 
         def expired(sandbox_id: str) -> bool:
@@ -72,8 +73,8 @@ def test_an_old_run_holds_back_only_the_jobs_that_may_have_run_in_the_missing_ce
             # No other cell has heard of this run.
             name = next(n for n in ids if not client.read_feed(n, partial=True).results)
             run = client.run(name, key_retention_s=2)
-            run.submit([*keyed(1), Job(["echo", "1"])])
-            assert next(run.results()).key != "k0"
+            run.submit([*echoes(1), Job(["echo", "1"])])
+            assert next(run.results()).key != "0"
             with pytest.raises(swarmbox.Unavailable, match=r"need cells \[0\]"):
                 next(run.results())
         finally:
