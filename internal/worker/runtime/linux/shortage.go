@@ -19,7 +19,7 @@ import (
 
 const (
 	// maxHold is how long a sandbox is held back in one shortage. After that, the room that it waits for is not coming.
-	maxHold = 10 * time.Second
+	maxHold = 30 * time.Second
 	// reclaimPatience is how long an eviction waits for a reclaim, and how long a reclaim is not tried again.
 	reclaimPatience = 5 * time.Second
 	// deathPatience is how long an evicted sandbox's room is counted on.
@@ -115,7 +115,12 @@ func (v *evictor) add(p *process, requestMiB, limitMiB uint32) {
 func (v *evictor) live() []*borrower {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	maps.DeleteFunc(v.borrowers, func(b *borrower, _ bool) bool { return b.live.Err() != nil })
+	for b := range v.borrowers {
+		if b.live.Err() != nil {
+			b.setHeld(false, time.Time{}) // before Linux 6.18 its processes need their quota to die
+			delete(v.borrowers, b)
+		}
+	}
 	return slices.Collect(maps.Keys(v.borrowers))
 }
 
@@ -153,8 +158,7 @@ func (v *evictor) check(all []*borrower, now time.Time) time.Duration {
 				v.usedBy(b)
 			}
 		}
-		seconds := float64(plenty+room.marginBytes/2) / float64(v.bytesPerSecond())
-		return max(time.Duration(min(seconds, longestCheckGap.Seconds())*float64(time.Second)), shortestCheckGap)
+		return v.timeToTake(plenty + room.marginBytes/2)
 	}
 	var above []*borrower
 	for _, b := range all {
@@ -170,27 +174,41 @@ func (v *evictor) check(all []*borrower, now time.Time) time.Duration {
 	if len(above) > 0 && room.spareBytes() < 0 {
 		v.makeRoom(above, room, now)
 	} else {
-		takeTurns(above, room.spareBytes(), now)
+		takeTurns(above, room, now)
 	}
-	return shortestCheckGap
+	return v.timeToTake(room.spareBytes() - room.marginBytes/2)
 }
 
-// takeTurns lets as many sandboxes grow as could all reach their limits, and at least one. If all grew together, none might
-// get far enough to finish and give its room back. It takes the largest first.
-func takeTurns(above []*borrower, spareBytes int64, now time.Time) {
-	anyMayGrow := false
+func (v *evictor) timeToTake(bytes int64) time.Duration {
+	seconds := min(float64(bytes)/float64(v.bytesPerSecond()), longestCheckGap.Seconds())
+	return max(time.Duration(seconds*float64(time.Second)), shortestCheckGap)
+}
+
+// takeTurns lets as many sandboxes grow as could all reach their limits, the largest first. If all grew together, none might
+// get far enough to finish and give its room back. So one may always grow, unless the margin is near and others are at their peaks.
+func takeTurns(above []*borrower, room headroom, now time.Time) {
+	const negligibleFraction = 16 // of the margin
+	var growing []*borrower
+	var atPeakBytes int64
 	for _, b := range above {
-		if !b.held && now.Sub(b.grewAt) > staysGrowing {
-			continue
+		switch {
+		case b.excessBytes() < room.marginBytes/negligibleFraction:
+			b.setHeld(false, now)
+		case b.held || now.Sub(b.grewAt) <= staysGrowing:
+			growing = append(growing, b)
+		default:
+			atPeakBytes += b.excessBytes()
 		}
+	}
+	spareBytes, marginIsNear := room.spareBytes(), room.spareBytes() < room.marginBytes/2
+	for turn, b := range growing {
 		spareBytes -= b.limitBytes - b.usedBytes
 		hasWaitedEnough := !b.firstHeldAt.IsZero() && now.Sub(b.firstHeldAt) > maxHold
-		hold := anyMayGrow && spareBytes < 0 && !hasWaitedEnough
+		hold := spareBytes < 0 && !hasWaitedEnough && (turn > 0 || marginIsNear && atPeakBytes >= room.marginBytes)
 		if b.held && !hold {
 			b.grewAt = now // it has the turn, though it has yet to use it
 		}
 		b.setHeld(hold, now)
-		anyMayGrow = true
 	}
 }
 

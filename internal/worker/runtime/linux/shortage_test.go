@@ -52,7 +52,7 @@ func TestSandboxesWhosePeaksDoNotFitTogetherTakeTurns(t *testing.T) {
 	h := enclose(t, linux.Config{CapacityMiB: 1536})
 	var all []*runtimetest.Sandbox
 	for range 3 {
-		all = append(all, h.Begin(holding(600, 0.2, 64, 768)))
+		all = append(all, h.Begin(holding(600, 2, 64, 768)))
 	}
 	for _, s := range all {
 		runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_completed, 0)
