@@ -20,22 +20,30 @@ type holder struct {
 // MeasureMemory also records, until Close, how much memory each payload holds. It reads all of /proc, so it is for small runs.
 func (o *Observer) MeasureMemory() {
 	o.measuring.Go(func() {
+		firstSeen := map[string]time.Time{}
 		for tick := time.Tick(collectInterval); ; {
 			select {
 			case <-o.stop:
 				return
 			case <-tick:
-				o.measure(o.findHolders())
+				o.measure(o.findHolders(firstSeen))
 			}
 		}
 	})
 }
 
 // findHolders returns the payloads by their directories in /proc. Each has its worker's pipe open.
-func (o *Observer) findHolders() map[string]holder {
+// firstSeen has the other processes, which are soon passed over.
+func (o *Observer) findHolders(firstSeen map[string]time.Time) map[string]holder {
+	const execsWithin = 2 * time.Second
 	holders := map[string]holder{}
 	dirs, _ := filepath.Glob("/proc/[0-9]*") // the pattern is good
 	for _, dir := range dirs {
+		if at, known := firstSeen[dir]; !known {
+			firstSeen[dir] = time.Now()
+		} else if time.Since(at) > execsWithin {
+			continue
+		}
 		if name, _ := os.ReadFile(dir + "/comm"); string(name) != filepath.Base(payload.Path)+"\n" {
 			continue
 		}
@@ -45,6 +53,7 @@ func (o *Observer) findHolders() map[string]holder {
 		for _, r := range o.roots {
 			if own, _ := r.reports.Stat(); err == nil && len(args) > 1 && os.SameFile(pipe, own) {
 				holders[dir] = holder{r, args[1]}
+				delete(firstSeen, dir)
 			}
 		}
 	}
