@@ -127,6 +127,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [unreadable-results.md](unreadable-results.md) | An error of the store never makes a result lost: the cursor owes it |
 | [proxy.md](proxy.md) | E2B's API and `/run_code` move to the trainer's machine, which ends with the proxy |
 | [stalls.md](stalls.md) | Capacity is what the host has, and waiting for a neighbour's CPU or disk extends a timeout |
+| [eviction.md](eviction.md) | Sandboxes borrow memory and disk, take turns when those run short, and only then are evicted |
 | [disk-requests.md](disk-requests.md) | A sandbox's disk is allocated before it is accepted |
 | [cost-of-right-answers.md](cost-of-right-answers.md) | Views are made ahead, and a load keeps to the berths that it has used |
 | [rollouts](rollouts.md) | The rollouts workload and its oracle |

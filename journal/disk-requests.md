@@ -30,6 +30,7 @@ This is how far into the data a tree of 179 MiB reached, with a file of 12 MiB w
 | **and 256 KiB set aside for each CPU, in place of 2 MiB** | 178 |
 | the same with `mb_order2_req` raised, which I had guessed would help | 210 to 268 |
 
+On Linux 6.1 the data still began a group later, since ext4 passes over a group whose bitmap is not loaded. Reading `mb_groups` loads it.
 The tuning is done only for such requests. As in a limit, a sixteenth of a request goes to inode tables.
 
 ## Inodes

@@ -39,8 +39,13 @@ var (
 )
 
 func showShortage(shortOf apiv1.Supply) {
-	shortOfMetric.Reset()
-	if shortOf != apiv1.Supply_supply_unspecified {
-		shortOfMetric.WithLabelValues(shortOf.String()).Set(1)
+	for number, name := range apiv1.Supply_name {
+		switch apiv1.Supply(number) {
+		case apiv1.Supply_supply_unspecified:
+		case shortOf:
+			shortOfMetric.WithLabelValues(name).Set(1)
+		default:
+			shortOfMetric.WithLabelValues(name).Set(0)
+		}
 	}
 }

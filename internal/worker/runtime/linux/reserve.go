@@ -3,6 +3,7 @@ package linux
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -146,6 +147,11 @@ func (d *scratchDisk) withRoot(use func(fd int) error) error {
 func (d *scratchDisk) fillInOrder() {
 	_ = apply("/sys/fs/ext4/"+filepath.Base(d.device), // under a read-only /sys it is only roughly in order
 		setting{file: "mb_stream_req", value: math.MaxInt32}, setting{file: "mb_group_prealloc", value: 64})
+	// It also passes over groups whose bitmaps it has yet to load. Listing them loads them, and two pages reach the first with data.
+	if groups, err := os.Open("/proc/fs/ext4/" + filepath.Base(d.device) + "/mb_groups"); err == nil {
+		_, _ = io.CopyN(io.Discard, groups, 8<<10)
+		groups.Close()
+	}
 }
 
 // expire closes a disk that has been kept with its room, unless it has been used since. Giving the room back and keeping
