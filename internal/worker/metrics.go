@@ -38,6 +38,12 @@ var (
 	})
 )
 
+func init() {
+	for _, supply := range []apiv1.Supply{apiv1.Supply_memory, apiv1.Supply_disk} {
+		evictionsMetric.WithLabelValues(supply.String())
+	}
+}
+
 func showShortage(shortOf apiv1.Supply) {
 	for number, name := range apiv1.Supply_name {
 		switch apiv1.Supply(number) {

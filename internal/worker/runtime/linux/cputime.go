@@ -3,6 +3,7 @@ package linux
 import (
 	"context"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -79,12 +80,21 @@ func (c *command) limitCPUTime() (stop func()) {
 		return func() {}
 	}
 	ctx, stop := context.WithCancel(p.live)
-	go c.cpuBudget.enforce(ctx, p.stalls.limitCores, func() time.Duration { return p.berth.cgroups.cpuOfCommand(c.pid) }, c.hangUp)
+	reapedAtFirst := time.Duration(math.MaxInt64) // which may all be earlier commands'
+	go c.cpuBudget.enforce(ctx, p.stalls.limitCores, func() time.Duration {
+		live, reaped, found := p.berth.cgroups.cpuOfCommand(c.pid)
+		if !found {
+			return 0
+		}
+		reapedAtFirst = min(reapedAtFirst, reaped)
+		return live + reaped - reapedAtFirst
+	}, c.hangUp)
 	return stop
 }
 
 // cpuOfCommand takes its pid inside the sandbox. Its visitor adopts its orphans, so its processes are that one's descendants.
-func (c *cgroups) cpuOfCommand(pid uint32) time.Duration {
+// reaped is of all that the visitor has ever reaped.
+func (c *cgroups) cpuOfCommand(pid uint32) (live, reaped time.Duration, found bool) {
 	members, _ := c.members() // the next reading may succeed
 	children, visitor := map[int][]int{}, 0
 	isMember := map[int]bool{}
@@ -99,15 +109,15 @@ func (c *cgroups) cpuOfCommand(pid uint32) time.Duration {
 		}
 	}
 	if visitor == 0 {
-		return 0
+		return 0, 0, false
 	}
 	// Parents are read before their children, so that one which is reaped meanwhile is not counted twice.
-	_, _, used := processTimes(visitor)
+	_, _, reaped = processTimes(visitor)
 	for next := children[visitor]; len(next) > 0; next = append(next[1:], children[next[0]]...) {
-		_, own, reaped := processTimes(next[0])
-		used += own + reaped
+		_, own, ofChildren := processTimes(next[0])
+		live += own + ofChildren
 	}
-	return used
+	return live, reaped, true
 }
 
 // processTimes returns zeros for a process that has gone.

@@ -37,6 +37,11 @@ func TestCPUTimeIsLimitedForSandboxesAndForCommands(t *testing.T) {
 			t.Log(script, result.Usage)
 		}
 	}
+	agent.Output(burn(0.3))
+	next := shell("sleep 0.5")
+	next.CpuTimeS = 0.2
+	require.Equal(t, apiv1.Reason_completed, agent.Do(next).Reason, "an earlier command's time is not its own")
+
 	brief := runtimetest.Command("true")
 	brief.CpuTimeS = 1e-6
 	require.Equal(t, apiv1.Reason_cpu_limit, h.Run(brief).Reason, "although it ended before it could be killed")
