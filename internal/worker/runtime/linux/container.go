@@ -28,6 +28,7 @@ type containers struct {
 	images     sync.Map // of *mountedImage, by SHA-256
 	scratch    scratchPool
 	bases      basePool
+	firstImage sync.Once
 	server     server.Server
 }
 
@@ -91,11 +92,14 @@ type mountedImage struct {
 func (r *linuxRuntime) MountImage(source *server.Source) (*server.Mount, error) {
 	c, sum := &r.containers, string(source.Image.Sha256)
 	// This shows that a container can be given all that it needs, before one is accepted.
-	disk, err := c.scratch.take(sandbox.DefaultDiskMiB, 0)
-	if err != nil {
-		return nil, err
+	if len(c.scratch.users()) == 0 {
+		disk, err := c.scratch.take(sandbox.DefaultDiskMiB, 0)
+		if err != nil {
+			return nil, err
+		}
+		c.scratch.keep(disk)
 	}
-	c.scratch.keep(disk)
+	c.firstImage.Do(func() { go r.holdSuperblocksForImages() })
 	file, err := c.server.Open(source)
 	if err != nil {
 		return nil, err
@@ -123,6 +127,7 @@ type container struct {
 	disk       *scratchDisk
 	bases      *basePool
 	base       *base // once it has a berth
+	pass       pass
 	user       string
 	workingDir string
 	overlay    *os.File // its root, from when that is mounted until its result is known

@@ -20,6 +20,9 @@ const (
 	// passTime is how long a pass is good for. One that is held by a worker that has been stopped
 	// or killed, or by a start that is slow, is free again after this.
 	passTime = 10 * time.Millisecond
+	// A start in an image takes the mount lock ten times, and a long queue for that lock moves more slowly than a short one.
+	// So such starts share fewer passes, which last longer, and give them back once their mounts are made.
+	imagePasses, imagePassTime = 16, 50 * time.Millisecond
 )
 
 // A gate limits the starts in flight of all the workers of a host, through a page that they share.
@@ -75,13 +78,23 @@ func mapShared[T any](path string) (*T, error) {
 	return (*T)(unsafe.Pointer(&page[0])), nil
 }
 
-func (g *gate) enter() pass {
+func (g *gate) enter() pass { return g.enterAmong(maxStartsInFlight, passTime) }
+
+func (g *gate) enterFor(c *container) pass {
+	if c == nil {
+		return g.enter()
+	}
+	c.pass = g.enterAmong(imagePasses, imagePassTime)
+	return c.pass
+}
+
+func (g *gate) enterAmong(passes int, lasts time.Duration) pass {
 	g.queue.Lock()
 	defer g.queue.Unlock()
 	for {
 		returns, now := g.shared.returns.Load(), clockNs(unix.CLOCK_MONOTONIC)
-		mine := now + int64(passTime)
-		for number := range g.shared.expiries {
+		mine := now + int64(lasts)
+		for number := range passes {
 			expiry := &g.shared.expiries[number]
 			// One that is far in the future was taken under another time namespace.
 			if old := expiry.Load(); (old < now || old > now+int64(time.Second)) && expiry.CompareAndSwap(old, mine) {
@@ -94,6 +107,7 @@ func (g *gate) enter() pass {
 	}
 }
 
+// leave may be called twice.
 func (g *gate) leave(p pass) {
 	if p != (pass{}) && g.shared.expiries[p.number].CompareAndSwap(p.expiryNs, 0) {
 		g.shared.returns.Add(1)

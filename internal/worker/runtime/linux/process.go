@@ -168,7 +168,7 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 	}
 	var pass pass
 	if !e.berths.hasInitFor(p.initKey) { // or else it will take few of the host's locks
-		pass = e.gate.enter()
+		pass = e.gate.enterFor(p.container)
 	}
 	p.berth, err = e.berths.take(limitsOf(spec, p.maxProcesses), p.initKey)
 	if err == nil {
@@ -345,6 +345,7 @@ func (p *process) awaitStart(q *request) (started frame, err error) {
 			p.container.base.replace(f, p.root.beganNs)
 		case f.kind == frameOverlay && p.container != nil:
 			p.container.overlay = f.file
+			p.enclosure.gate.leave(p.container.pass)
 		default:
 			f.file.Close()
 			return frame{}, errBadFrame

@@ -1,6 +1,10 @@
 package linux
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // Every memory cgroup has a table with a place for each superblock that the host has ever had at
 // once. Each 64 more make the kernel enlarge all of those tables, under a lock that every mount
@@ -14,15 +18,25 @@ func (r *linuxRuntime) holdSuperblocks() (release func()) {
 	if r.lean {
 		perSandbox = 1
 	}
-	var limit unix.Rlimit
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
-	slots := r.berths.slots
-	spares := min(r.spareBerths, slots)
+	spares := min(r.spareBerths, r.berths.slots)
 	if !r.lean { // spare inits have their own
 		spares -= r.views.ahead
 	}
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	return makeSuperblocks(min(perSandbox*spares, int(limit.Cur)-r.berths.slots-reservedFiles))
+}
+
+// holdSuperblocksForImages does the same for the scratch disks that are made ahead, when the worker first has an image.
+func (r *linuxRuntime) holdSuperblocksForImages() {
+	const perContainer = 7 // its overlay, /proc, /dev, terminals and message queues, and two for a named root
+	const lasts = 5 * time.Second
+	time.AfterFunc(lasts, makeSuperblocks(min(perContainer*r.containers.scratch.ahead, int(r.spareFiles)/keptViewsFraction)))
+}
+
+func makeSuperblocks(count int) (release func()) {
 	var held []int
-	for range min(perSandbox*spares, int(limit.Cur)-slots-reservedFiles) {
+	for range count {
 		fd, err := unix.Fsopen("ramfs", unix.FSOPEN_CLOEXEC)
 		if err != nil {
 			break

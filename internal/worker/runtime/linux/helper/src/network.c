@@ -44,20 +44,38 @@ static void add_loopback_address(int fd, in_addr_t address) {
     must(ioctl(fd, SIOCSIFADDR, &alias), "add an address to loopback");
 }
 
+static int open_own_network(void *fd) { return (*(int *)fd = open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC)) < 0; }
+
+// The kernel offers each event of a device, such as a loop device, to every network namespace of the first user namespace,
+// under one lock. So where the host allows it, ours belongs to a user namespace that has no process. See journal/starts-in-images.md.
+static int make_network(void) {
+    static char stack[4096] __attribute__((aligned(16)));
+    int flags = CLONE_NEWUSER | CLONE_NEWNET | CLONE_VM | CLONE_FILES | CLONE_VFORK | SIGCHLD, network = -1;
+    pid_t maker = rootless ? -1 : clone(open_own_network, stack + sizeof stack, flags, &network);
+    if (maker < 0) {
+        must(unshare(CLONE_NEWNET), "make a network namespace");
+        open_own_network(&network);
+    } else {
+        waitpid(maker, NULL, 0);
+    }
+    must(setns(must(network, "open the network namespace"), 0), "enter a network namespace");
+    return network;
+}
+
 // Enters the pooled namespace, or a new one if that is -1, and returns its descriptor.
 int enter_network(int pooled) {
     if (pooled >= 0) {
         must(setns(pooled, 0), "enter a network namespace");
         return pooled;
     }
-    must(unshare(CLONE_NEWNET), "make a network namespace");
+    int network = make_network();
     int fd = must(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket");
     must(ioctl(fd, SIOCSIFFLAGS, &(struct ifreq){.ifr_name = "lo", .ifr_flags = IFF_UP}),
          "start loopback");
     add_loopback_address(fd, htonl(SECOND_LOOPBACK_ADDRESS));
     close(fd);
     permit_everyone();
-    return must(open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC), "open the network namespace");
+    return network;
 }
 
 static int make_socket(int family, int type) {
