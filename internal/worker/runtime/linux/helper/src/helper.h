@@ -264,7 +264,7 @@ void enter_container(struct request *, int root);
 #define LOWEST_PORT_SETTING "sys/net/ipv4/ip_unprivileged_port_start" // in /proc
 int mount_private_proc(void); // one that can be written, and that no path leads to; or -1
 bool try_setting(int proc, const char *path, const char *value);
-int enter_network(int pooled);
+int enter_network(int pooled, bool is_spare);
 // The C library takes a machine whose only address is 127.0.0.1 to have no IPv4, and AI_ADDRCONFIG then finds no name.
 #define SECOND_LOOPBACK_ADDRESS (INADDR_LOOPBACK + 1)
 int own_network(void);

@@ -215,7 +215,7 @@ void run_init(void) {
     enum purpose purpose = take_number(&request);
     int network = take_fd(&request);
     prepare_for_brokers(); // whose sockets would keep the sandbox's network from being used again
-    if (!lean) network = enter_network(network);
+    if (!lean) network = enter_network(network, purpose == FOR_NETWORK);
     if (purpose == FOR_NETWORK) {
         send_parts(FRAME_OK, 0, NULL, 0, network);
         _exit(0);

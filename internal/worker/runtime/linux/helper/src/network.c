@@ -47,11 +47,12 @@ static void add_loopback_address(int fd, in_addr_t address) {
 static int open_own_network(void *fd) { return (*(int *)fd = open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC)) < 0; }
 
 // The kernel offers each event of a device, such as a loop device, to every network namespace of the first user namespace,
-// under one lock. So where the host allows it, ours belongs to a user namespace that has no process. See journal/starts-in-images.md.
-static int make_network(void) {
+// under one lock. So where the host allows it, a spare belongs to a user namespace that has no process.
+// Its maker takes a pid, which a sandbox's own init cannot spare. See journal/starts-in-images.md.
+static int make_network(bool is_spare) {
     static char stack[4096] __attribute__((aligned(16)));
     int flags = CLONE_NEWUSER | CLONE_NEWNET | CLONE_VM | CLONE_FILES | CLONE_VFORK | SIGCHLD, network = -1;
-    pid_t maker = rootless ? -1 : clone(open_own_network, stack + sizeof stack, flags, &network);
+    pid_t maker = rootless || !is_spare ? -1 : clone(open_own_network, stack + sizeof stack, flags, &network);
     if (maker < 0) {
         must(unshare(CLONE_NEWNET), "make a network namespace");
         open_own_network(&network);
@@ -63,12 +64,12 @@ static int make_network(void) {
 }
 
 // Enters the pooled namespace, or a new one if that is -1, and returns its descriptor.
-int enter_network(int pooled) {
+int enter_network(int pooled, bool is_spare) {
     if (pooled >= 0) {
         must(setns(pooled, 0), "enter a network namespace");
         return pooled;
     }
-    int network = make_network();
+    int network = make_network(is_spare);
     int fd = must(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket");
     must(ioctl(fd, SIOCSIFFLAGS, &(struct ifreq){.ifr_name = "lo", .ifr_flags = IFF_UP}),
          "start loopback");
