@@ -12,7 +12,7 @@ Each limit hid the next. They were found by sampling where tasks slept, and by t
 |---|---|---|
 | A start took the host's mount lock about 30 times, and made two user namespaces. | By counting. The bench's sandboxes also have a named root, whose overlays were made at each start. | A berth keeps a *base*: its `/sys`, its named root and its user namespaces. A start copies the mounts once, and takes the lock about 10 times. |
 | `LOOP_CTL_GET_FREE` names one device to all who ask. | Up to 338 threads slept in `loop_control_ioctl`. | A worker claims a number by a lock on `/dev/loop-control`, and losers step on at random. |
-| Each event of a loop device visits every network namespace, under one lock. | With 8,000 namespaces, an attach took 1 to 3 s, and the host did about 230 a second. | The kernel leaves out namespaces that another user namespace owns, so those made ahead now have one. Doing that in a sandbox's own init broke a test of kept inits. |
+| Each event of a loop device visits every network namespace, under one lock. | With 8,000 namespaces, an attach took 1 to 3 s, and the host did about 230 a second. | The kernel leaves out namespaces that another user namespace owns, so those made ahead now have one. When a sandbox's own init did that too, a test of kept inits failed in three runs of three. The pid that it takes is the likely cause, which was not traced. |
 | Each 64 more superblocks enlarge a table in every memory cgroup. | In the first second of a fresh host's load, 100 starts slept in `shrinker_alloc` and `shrinker_free`. | With `--spare-slots`, a worker's first image makes it grow the tables, and make more scratch disks. |
 | A long queue for the mount lock moves slowly. | 2,000 a second held for two seconds, and then 55 starts slept there. A pass of the host's gate expired after 10 ms, so it bounded nothing. | Starts in images share a few passes, until their mounts are made. |
 | A host that falls behind is sent more copies of each image. | 1,000 to 1,470 of the 1,600 possible, where 100 served the first phase. Each needs a fetch, a loop device and a mount. | See [placement](image-placement.md). |
