@@ -38,10 +38,7 @@ func resultsCommand() *cobra.Command {
 		case len(ids) == 0:
 			return showFeed(ctx, s, feed, *follow)
 		}
-		result, err := getResult(ctx, s, ids[0], *follow)
-		if errors.Is(err, client.ErrExpired) {
-			result, err = findInFeed(ctx, s, feed, ids[0], err)
-		}
+		result, err := findResult(ctx, s, feed, ids[0], *follow)
 		if err != nil {
 			return err
 		}
@@ -51,6 +48,15 @@ func resultsCommand() *cobra.Command {
 		}
 		return errors.Join(err, console.SaveFiles(*outputDir, result.Files))
 	})
+}
+
+// findResult looks in the feed for the result of an ID that has expired.
+func findResult(ctx context.Context, s session, feed client.Feed, id string, wait bool) (*apiv1.Result, error) {
+	result, err := getResult(ctx, s, id, wait)
+	if errors.Is(err, client.ErrExpired) {
+		return findInFeed(ctx, s, feed, id, err)
+	}
+	return result, err
 }
 
 // getResult tells a result that is not stored yet from one that the platform has lost. The API calls both not found,

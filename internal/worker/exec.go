@@ -29,7 +29,7 @@ func (w *worker) Exec(req *apiv1.ExecRequest, stream eventStream) error {
 	if err != nil {
 		return err
 	}
-	command, err := b.process.Exec(ctx, req)
+	command, err := b.history.Recording(b.process.Exec)(ctx, req)
 	if err != nil {
 		return err
 	}
@@ -76,7 +76,7 @@ func (w *worker) liveTable(b *box) *execs.Table {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if b.execs == nil && b.stage < released {
-		b.execs = w.execs.NewTable(b.process.Exec, b.memoryMiB)
+		b.execs = w.execs.NewTable(b.history.Recording(b.process.Exec), b.memoryMiB)
 	}
 	return b.execs
 }

@@ -50,6 +50,7 @@ type box struct {
 	stopStart func()        // set while the runtime is starting it
 	killedUs  int64         // when it was killed, if that was before it had a process
 	execs     *execs.Table  // made by the first call that needs it
+	history   execs.History // which has its own lock
 }
 
 func newBox(spec *sandbox.Spec) *box {
@@ -227,6 +228,7 @@ func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 	result.Id, result.Run, result.Key, result.Labels, result.Tag = b.id.String(), b.run, b.rawKey, b.labels, b.tag
 	result.AcceptedUs, result.ImageDigest = b.ticket.WonAt.UnixMicro(), b.image.GetDigest()
 	result.Snapshot = inc.snapshots.Promise(b.id, b.snapshots, result)
+	result.Worker, result.Commands = w.cfg.Name, b.history.Records()
 	encoded := segment.Encode(result)
 	defer buffers.Pool.Put(&encoded)
 

@@ -15,7 +15,11 @@ func (c Console) Network(n *apiv1.Network) {
 		return
 	}
 	fmt.Fprintln(c.Out, "may reach:", cmp.Or(strings.Join(n.GetAllowNetwork(), " "), "nothing"))
-	if refused := n.GetRefusedDestinations(); len(refused) > 0 {
+	c.refusals(n.GetRefusedDestinations())
+}
+
+func (c Console) refusals(refused []string) {
+	if len(refused) > 0 {
 		fmt.Fprintln(c.Out, "was refused:", strings.Join(refused, " "))
 	}
 }

@@ -2327,8 +2327,12 @@ type Result struct {
 	// Up to 16 destinations that allow_network kept it from, each HOST:PORT, or a name that it could not
 	// look up. A sandbox that never had a network has none.
 	RefusedDestinations []string `protobuf:"bytes,620,rep,name=refused_destinations,json=refusedDestinations,proto3" json:"refused_destinations,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The name of the worker that ran it.
+	Worker string `protobuf:"bytes,621,opt,name=worker,proto3" json:"worker,omitempty"`
+	// Up to 32 of its commands, in order of start: the last 16, and earlier ones, with failures preferred.
+	Commands      []*CommandRecord `protobuf:"bytes,622,rep,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -2490,6 +2494,20 @@ func (x *Result) GetUsage() *Usage {
 func (x *Result) GetRefusedDestinations() []string {
 	if x != nil {
 		return x.RefusedDestinations
+	}
+	return nil
+}
+
+func (x *Result) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *Result) GetCommands() []*CommandRecord {
+	if x != nil {
+		return x.Commands
 	}
 	return nil
 }
@@ -3395,6 +3413,96 @@ func (x *ResizeTerminalRequest) GetCall() *CallID {
 	return nil
 }
 
+// A CommandRecord is what a result keeps of one command.
+type CommandRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counted from 1, so a gap shows the commands that are left out.
+	Number uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// Up to 200 bytes of each argument, and 600 in all.
+	Command []string `protobuf:"bytes,2,rep,name=command,proto3" json:"command,omitempty"`
+	// By the worker's clock, in microseconds since 1970.
+	StartedUs int64 `protobuf:"varint,3,opt,name=started_us,json=startedUs,proto3" json:"started_us,omitempty"`
+	EndedUs   int64 `protobuf:"varint,4,opt,name=ended_us,json=endedUs,proto3" json:"ended_us,omitempty"`
+	// Absent if it was running when its sandbox ended.
+	Exit *ExecEvent_Exit `protobuf:"bytes,5,opt,name=exit,proto3" json:"exit,omitempty"`
+	// The last 512 bytes of its two streams together.
+	LastOutput    []byte `protobuf:"bytes,6,opt,name=last_output,json=lastOutput,proto3" json:"last_output,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommandRecord) Reset() {
+	*x = CommandRecord{}
+	mi := &file_api_v1_api_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommandRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommandRecord) ProtoMessage() {}
+
+func (x *CommandRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommandRecord.ProtoReflect.Descriptor instead.
+func (*CommandRecord) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *CommandRecord) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *CommandRecord) GetCommand() []string {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *CommandRecord) GetStartedUs() int64 {
+	if x != nil {
+		return x.StartedUs
+	}
+	return 0
+}
+
+func (x *CommandRecord) GetEndedUs() int64 {
+	if x != nil {
+		return x.EndedUs
+	}
+	return 0
+}
+
+func (x *CommandRecord) GetExit() *ExecEvent_Exit {
+	if x != nil {
+		return x.Exit
+	}
+	return nil
+}
+
+func (x *CommandRecord) GetLastOutput() []byte {
+	if x != nil {
+		return x.LastOutput
+	}
+	return nil
+}
+
 type SetNetworkRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -3410,7 +3518,7 @@ type SetNetworkRequest struct {
 
 func (x *SetNetworkRequest) Reset() {
 	*x = SetNetworkRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3530,7 @@ func (x *SetNetworkRequest) String() string {
 func (*SetNetworkRequest) ProtoMessage() {}
 
 func (x *SetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3543,7 @@ func (x *SetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*SetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetNetworkRequest) GetId() string {
@@ -3480,7 +3588,7 @@ type Network struct {
 
 func (x *Network) Reset() {
 	*x = Network{}
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3600,7 @@ func (x *Network) String() string {
 func (*Network) ProtoMessage() {}
 
 func (x *Network) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3613,7 @@ func (x *Network) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Network.ProtoReflect.Descriptor instead.
 func (*Network) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Network) GetAllowNetwork() []string {
@@ -3541,7 +3649,7 @@ type SetTimeoutRequest struct {
 
 func (x *SetTimeoutRequest) Reset() {
 	*x = SetTimeoutRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3661,7 @@ func (x *SetTimeoutRequest) String() string {
 func (*SetTimeoutRequest) ProtoMessage() {}
 
 func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3674,7 @@ func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*SetTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetTimeoutRequest) GetId() string {
@@ -3611,7 +3719,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3623,7 +3731,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3636,7 +3744,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Details) GetStartedUs() int64 {
@@ -3704,7 +3812,7 @@ type ExecBatchRequest struct {
 
 func (x *ExecBatchRequest) Reset() {
 	*x = ExecBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3824,7 @@ func (x *ExecBatchRequest) String() string {
 func (*ExecBatchRequest) ProtoMessage() {}
 
 func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3837,7 @@ func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchRequest.ProtoReflect.Descriptor instead.
 func (*ExecBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExecBatchRequest) GetRequests() []*ExecRequest {
@@ -3748,7 +3856,7 @@ type ExecBatchEvents struct {
 
 func (x *ExecBatchEvents) Reset() {
 	*x = ExecBatchEvents{}
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +3868,7 @@ func (x *ExecBatchEvents) String() string {
 func (*ExecBatchEvents) ProtoMessage() {}
 
 func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3773,7 +3881,7 @@ func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ExecBatchEvents) GetEvents() []*ExecBatchEvents_Item {
@@ -3795,7 +3903,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +3915,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +3928,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReadFileRequest) GetId() string {
@@ -3857,7 +3965,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3869,7 +3977,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3882,7 +3990,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WriteFileRequest) GetId() string {
@@ -3926,7 +4034,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3938,7 +4046,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3951,7 +4059,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Counts) GetRunning() uint64 {
@@ -3995,7 +4103,7 @@ type Missing struct {
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4007,7 +4115,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4020,7 +4128,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Missing) GetCells() []uint32 {
@@ -4054,7 +4162,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4066,7 +4174,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4079,7 +4187,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListRunsRequest) GetRun() string {
@@ -4130,7 +4238,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_api_v1_api_proto_msgTypes[49]
+	mi := &file_api_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4142,7 +4250,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[49]
+	mi := &file_api_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4155,7 +4263,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Run) GetName() string {
@@ -4199,7 +4307,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[50]
+	mi := &file_api_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4211,7 +4319,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[50]
+	mi := &file_api_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4224,7 +4332,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListRunsResponse) GetIncomplete() bool {
@@ -4289,7 +4397,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[51]
+	mi := &file_api_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4301,7 +4409,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[51]
+	mi := &file_api_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4314,7 +4422,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListRequest) GetRun() string {
@@ -4383,7 +4491,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4395,7 +4503,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4408,7 +4516,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListResponse) GetSandboxes() []*Sandbox {
@@ -4460,7 +4568,7 @@ type KillRunRequest struct {
 
 func (x *KillRunRequest) Reset() {
 	*x = KillRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4472,7 +4580,7 @@ func (x *KillRunRequest) String() string {
 func (*KillRunRequest) ProtoMessage() {}
 
 func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4485,7 +4593,7 @@ func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunRequest.ProtoReflect.Descriptor instead.
 func (*KillRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *KillRunRequest) GetRun() string {
@@ -4520,7 +4628,7 @@ type KillRunResponse struct {
 
 func (x *KillRunResponse) Reset() {
 	*x = KillRunResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4640,7 @@ func (x *KillRunResponse) String() string {
 func (*KillRunResponse) ProtoMessage() {}
 
 func (x *KillRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4653,7 @@ func (x *KillRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunResponse.ProtoReflect.Descriptor instead.
 func (*KillRunResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *KillRunResponse) GetMissing() *Missing {
@@ -4579,7 +4687,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4591,7 +4699,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4604,7 +4712,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ReadFeedRequest) GetRun() string {
@@ -4686,7 +4794,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4698,7 +4806,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4711,7 +4819,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReadFeedResponse) GetResults() []*Result {
@@ -4774,7 +4882,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4786,7 +4894,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4799,7 +4907,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Resources) GetSlots() int64 {
@@ -4833,7 +4941,7 @@ type GetFleetRequest struct {
 
 func (x *GetFleetRequest) Reset() {
 	*x = GetFleetRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4845,7 +4953,7 @@ func (x *GetFleetRequest) String() string {
 func (*GetFleetRequest) ProtoMessage() {}
 
 func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4858,7 +4966,7 @@ func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetFleetRequest) GetCellsOnly() bool {
@@ -4878,7 +4986,7 @@ type Fleet struct {
 
 func (x *Fleet) Reset() {
 	*x = Fleet{}
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4890,7 +4998,7 @@ func (x *Fleet) String() string {
 func (*Fleet) ProtoMessage() {}
 
 func (x *Fleet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4903,7 +5011,7 @@ func (x *Fleet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet.ProtoReflect.Descriptor instead.
 func (*Fleet) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Fleet) GetCells() []*Fleet_Cell {
@@ -4929,7 +5037,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[60]
+	mi := &file_api_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4941,7 +5049,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[60]
+	mi := &file_api_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4954,7 +5062,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *DrainRequest) GetWorker() string {
@@ -4973,7 +5081,7 @@ type AcceptKeyLossRequest struct {
 
 func (x *AcceptKeyLossRequest) Reset() {
 	*x = AcceptKeyLossRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[61]
+	mi := &file_api_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4985,7 +5093,7 @@ func (x *AcceptKeyLossRequest) String() string {
 func (*AcceptKeyLossRequest) ProtoMessage() {}
 
 func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[61]
+	mi := &file_api_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4998,7 +5106,7 @@ func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptKeyLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptKeyLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AcceptKeyLossRequest) GetCell() uint32 {
@@ -5021,7 +5129,7 @@ type ExecEvent_Exit struct {
 
 func (x *ExecEvent_Exit) Reset() {
 	*x = ExecEvent_Exit{}
-	mi := &file_api_v1_api_proto_msgTypes[68]
+	mi := &file_api_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5033,7 +5141,7 @@ func (x *ExecEvent_Exit) String() string {
 func (*ExecEvent_Exit) ProtoMessage() {}
 
 func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[68]
+	mi := &file_api_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5089,7 +5197,7 @@ type ExecEvent_Attached struct {
 
 func (x *ExecEvent_Attached) Reset() {
 	*x = ExecEvent_Attached{}
-	mi := &file_api_v1_api_proto_msgTypes[69]
+	mi := &file_api_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5101,7 +5209,7 @@ func (x *ExecEvent_Attached) String() string {
 func (*ExecEvent_Attached) ProtoMessage() {}
 
 func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[69]
+	mi := &file_api_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5148,7 +5256,7 @@ type Details_Command struct {
 
 func (x *Details_Command) Reset() {
 	*x = Details_Command{}
-	mi := &file_api_v1_api_proto_msgTypes[70]
+	mi := &file_api_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5160,7 +5268,7 @@ func (x *Details_Command) String() string {
 func (*Details_Command) ProtoMessage() {}
 
 func (x *Details_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[70]
+	mi := &file_api_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5173,7 +5281,7 @@ func (x *Details_Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details_Command.ProtoReflect.Descriptor instead.
 func (*Details_Command) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{41, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{42, 0}
 }
 
 func (x *Details_Command) GetKey() string {
@@ -5230,7 +5338,7 @@ type ExecBatchEvents_Item struct {
 
 func (x *ExecBatchEvents_Item) Reset() {
 	*x = ExecBatchEvents_Item{}
-	mi := &file_api_v1_api_proto_msgTypes[71]
+	mi := &file_api_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5242,7 +5350,7 @@ func (x *ExecBatchEvents_Item) String() string {
 func (*ExecBatchEvents_Item) ProtoMessage() {}
 
 func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[71]
+	mi := &file_api_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5255,7 +5363,7 @@ func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents_Item.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents_Item) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{43, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{44, 0}
 }
 
 func (x *ExecBatchEvents_Item) GetIndex() uint32 {
@@ -5301,7 +5409,7 @@ type Fleet_Worker struct {
 
 func (x *Fleet_Worker) Reset() {
 	*x = Fleet_Worker{}
-	mi := &file_api_v1_api_proto_msgTypes[72]
+	mi := &file_api_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5313,7 +5421,7 @@ func (x *Fleet_Worker) String() string {
 func (*Fleet_Worker) ProtoMessage() {}
 
 func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[72]
+	mi := &file_api_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5326,7 +5434,7 @@ func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Worker.ProtoReflect.Descriptor instead.
 func (*Fleet_Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{59, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{60, 0}
 }
 
 func (x *Fleet_Worker) GetName() string {
@@ -5443,7 +5551,7 @@ type Fleet_Cell struct {
 
 func (x *Fleet_Cell) Reset() {
 	*x = Fleet_Cell{}
-	mi := &file_api_v1_api_proto_msgTypes[73]
+	mi := &file_api_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5455,7 +5563,7 @@ func (x *Fleet_Cell) String() string {
 func (*Fleet_Cell) ProtoMessage() {}
 
 func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[73]
+	mi := &file_api_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5468,7 +5576,7 @@ func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Cell.ProtoReflect.Descriptor instead.
 func (*Fleet_Cell) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{59, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{60, 1}
 }
 
 func (x *Fleet_Cell) GetCell() uint32 {
@@ -5812,7 +5920,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"ask_worker\x18\x03 \x01(\bR\taskWorker\"4\n" +
 	"\vWaitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xca\x05\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\x9c\x06\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12+\n" +
@@ -5835,7 +5943,9 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\fimage_digest\x18\x1e \x01(\tR\vimageDigest\x12 \n" +
 	"\bsnapshot\x18\xc4\x04 \x01(\tH\x00R\bsnapshot\x88\x01\x01\x12(\n" +
 	"\x05usage\x18\x0e \x01(\v2\x12.swarmbox.v1.UsageR\x05usage\x122\n" +
-	"\x14refused_destinations\x18\xec\x04 \x03(\tR\x13refusedDestinations\x1a9\n" +
+	"\x14refused_destinations\x18\xec\x04 \x03(\tR\x13refusedDestinations\x12\x17\n" +
+	"\x06worker\x18\xed\x04 \x01(\tR\x06worker\x127\n" +
+	"\bcommands\x18\xee\x04 \x03(\v2\x1a.swarmbox.v1.CommandRecordR\bcommands\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\v\n" +
@@ -5920,7 +6030,16 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x121\n" +
 	"\bterminal\x18\x03 \x01(\v2\x15.swarmbox.v1.TerminalR\bterminal\x12'\n" +
-	"\x04call\x18\x04 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xa4\x01\n" +
+	"\x04call\x18\x04 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xcd\x01\n" +
+	"\rCommandRecord\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x18\n" +
+	"\acommand\x18\x02 \x03(\tR\acommand\x12\x1d\n" +
+	"\n" +
+	"started_us\x18\x03 \x01(\x03R\tstartedUs\x12\x19\n" +
+	"\bended_us\x18\x04 \x01(\x03R\aendedUs\x12/\n" +
+	"\x04exit\x18\x05 \x01(\v2\x1b.swarmbox.v1.ExecEvent.ExitR\x04exit\x12\x1f\n" +
+	"\vlast_output\x18\x06 \x01(\fR\n" +
+	"lastOutput\"\xa4\x01\n" +
 	"\x11SetNetworkRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rallow_network\x18\x02 \x03(\tR\fallowNetwork\x12'\n" +
@@ -6195,7 +6314,7 @@ func file_api_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_api_v1_api_proto_goTypes = []any{
 	(State)(0),                    // 0: swarmbox.v1.State
 	(Reason)(0),                   // 1: swarmbox.v1.Reason
@@ -6240,187 +6359,190 @@ var file_api_v1_api_proto_goTypes = []any{
 	(*WriteStdinResponse)(nil),    // 40: swarmbox.v1.WriteStdinResponse
 	(*SignalExecRequest)(nil),     // 41: swarmbox.v1.SignalExecRequest
 	(*ResizeTerminalRequest)(nil), // 42: swarmbox.v1.ResizeTerminalRequest
-	(*SetNetworkRequest)(nil),     // 43: swarmbox.v1.SetNetworkRequest
-	(*Network)(nil),               // 44: swarmbox.v1.Network
-	(*SetTimeoutRequest)(nil),     // 45: swarmbox.v1.SetTimeoutRequest
-	(*Details)(nil),               // 46: swarmbox.v1.Details
-	(*ExecBatchRequest)(nil),      // 47: swarmbox.v1.ExecBatchRequest
-	(*ExecBatchEvents)(nil),       // 48: swarmbox.v1.ExecBatchEvents
-	(*ReadFileRequest)(nil),       // 49: swarmbox.v1.ReadFileRequest
-	(*WriteFileRequest)(nil),      // 50: swarmbox.v1.WriteFileRequest
-	(*Counts)(nil),                // 51: swarmbox.v1.Counts
-	(*Missing)(nil),               // 52: swarmbox.v1.Missing
-	(*ListRunsRequest)(nil),       // 53: swarmbox.v1.ListRunsRequest
-	(*Run)(nil),                   // 54: swarmbox.v1.Run
-	(*ListRunsResponse)(nil),      // 55: swarmbox.v1.ListRunsResponse
-	(*ListRequest)(nil),           // 56: swarmbox.v1.ListRequest
-	(*ListResponse)(nil),          // 57: swarmbox.v1.ListResponse
-	(*KillRunRequest)(nil),        // 58: swarmbox.v1.KillRunRequest
-	(*KillRunResponse)(nil),       // 59: swarmbox.v1.KillRunResponse
-	(*ReadFeedRequest)(nil),       // 60: swarmbox.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),      // 61: swarmbox.v1.ReadFeedResponse
-	(*Resources)(nil),             // 62: swarmbox.v1.Resources
-	(*GetFleetRequest)(nil),       // 63: swarmbox.v1.GetFleetRequest
-	(*Fleet)(nil),                 // 64: swarmbox.v1.Fleet
-	(*DrainRequest)(nil),          // 65: swarmbox.v1.DrainRequest
-	(*AcceptKeyLossRequest)(nil),  // 66: swarmbox.v1.AcceptKeyLossRequest
-	nil,                           // 67: swarmbox.v1.CreateRequest.EnvEntry
-	nil,                           // 68: swarmbox.v1.CreateRequest.LabelsEntry
-	nil,                           // 69: swarmbox.v1.ImageConfig.EnvEntry
-	nil,                           // 70: swarmbox.v1.Sandbox.LabelsEntry
-	nil,                           // 71: swarmbox.v1.Result.LabelsEntry
-	nil,                           // 72: swarmbox.v1.ExecRequest.EnvEntry
-	(*ExecEvent_Exit)(nil),        // 73: swarmbox.v1.ExecEvent.Exit
-	(*ExecEvent_Attached)(nil),    // 74: swarmbox.v1.ExecEvent.Attached
-	(*Details_Command)(nil),       // 75: swarmbox.v1.Details.Command
-	(*ExecBatchEvents_Item)(nil),  // 76: swarmbox.v1.ExecBatchEvents.Item
-	(*Fleet_Worker)(nil),          // 77: swarmbox.v1.Fleet.Worker
-	(*Fleet_Cell)(nil),            // 78: swarmbox.v1.Fleet.Cell
+	(*CommandRecord)(nil),         // 43: swarmbox.v1.CommandRecord
+	(*SetNetworkRequest)(nil),     // 44: swarmbox.v1.SetNetworkRequest
+	(*Network)(nil),               // 45: swarmbox.v1.Network
+	(*SetTimeoutRequest)(nil),     // 46: swarmbox.v1.SetTimeoutRequest
+	(*Details)(nil),               // 47: swarmbox.v1.Details
+	(*ExecBatchRequest)(nil),      // 48: swarmbox.v1.ExecBatchRequest
+	(*ExecBatchEvents)(nil),       // 49: swarmbox.v1.ExecBatchEvents
+	(*ReadFileRequest)(nil),       // 50: swarmbox.v1.ReadFileRequest
+	(*WriteFileRequest)(nil),      // 51: swarmbox.v1.WriteFileRequest
+	(*Counts)(nil),                // 52: swarmbox.v1.Counts
+	(*Missing)(nil),               // 53: swarmbox.v1.Missing
+	(*ListRunsRequest)(nil),       // 54: swarmbox.v1.ListRunsRequest
+	(*Run)(nil),                   // 55: swarmbox.v1.Run
+	(*ListRunsResponse)(nil),      // 56: swarmbox.v1.ListRunsResponse
+	(*ListRequest)(nil),           // 57: swarmbox.v1.ListRequest
+	(*ListResponse)(nil),          // 58: swarmbox.v1.ListResponse
+	(*KillRunRequest)(nil),        // 59: swarmbox.v1.KillRunRequest
+	(*KillRunResponse)(nil),       // 60: swarmbox.v1.KillRunResponse
+	(*ReadFeedRequest)(nil),       // 61: swarmbox.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),      // 62: swarmbox.v1.ReadFeedResponse
+	(*Resources)(nil),             // 63: swarmbox.v1.Resources
+	(*GetFleetRequest)(nil),       // 64: swarmbox.v1.GetFleetRequest
+	(*Fleet)(nil),                 // 65: swarmbox.v1.Fleet
+	(*DrainRequest)(nil),          // 66: swarmbox.v1.DrainRequest
+	(*AcceptKeyLossRequest)(nil),  // 67: swarmbox.v1.AcceptKeyLossRequest
+	nil,                           // 68: swarmbox.v1.CreateRequest.EnvEntry
+	nil,                           // 69: swarmbox.v1.CreateRequest.LabelsEntry
+	nil,                           // 70: swarmbox.v1.ImageConfig.EnvEntry
+	nil,                           // 71: swarmbox.v1.Sandbox.LabelsEntry
+	nil,                           // 72: swarmbox.v1.Result.LabelsEntry
+	nil,                           // 73: swarmbox.v1.ExecRequest.EnvEntry
+	(*ExecEvent_Exit)(nil),        // 74: swarmbox.v1.ExecEvent.Exit
+	(*ExecEvent_Attached)(nil),    // 75: swarmbox.v1.ExecEvent.Attached
+	(*Details_Command)(nil),       // 76: swarmbox.v1.Details.Command
+	(*ExecBatchEvents_Item)(nil),  // 77: swarmbox.v1.ExecBatchEvents.Item
+	(*Fleet_Worker)(nil),          // 78: swarmbox.v1.Fleet.Worker
+	(*Fleet_Cell)(nil),            // 79: swarmbox.v1.Fleet.Cell
 }
 var file_api_v1_api_proto_depIdxs = []int32{
 	2,   // 0: swarmbox.v1.Eviction.short_of:type_name -> swarmbox.v1.Supply
 	31,  // 1: swarmbox.v1.Eviction.usage:type_name -> swarmbox.v1.Usage
 	3,   // 2: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
 	12,  // 3: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
-	67,  // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
+	68,  // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
 	8,   // 5: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
-	68,  // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
+	69,  // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
 	10,  // 7: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	23,  // 8: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
 	10,  // 9: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	17,  // 10: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
 	15,  // 11: swarmbox.v1.ListImagesResponse.images:type_name -> swarmbox.v1.StoredImage
 	10,  // 12: swarmbox.v1.RemoveImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	69,  // 13: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
+	70,  // 13: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
 	4,   // 14: swarmbox.v1.Snapshot.state:type_name -> swarmbox.v1.Snapshot.State
 	7,   // 15: swarmbox.v1.Snapshot.error:type_name -> swarmbox.v1.Error
 	9,   // 16: swarmbox.v1.Snapshot.fork:type_name -> swarmbox.v1.CreateRequest
 	0,   // 17: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
 	1,   // 18: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
-	70,  // 19: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
+	71,  // 19: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
 	6,   // 20: swarmbox.v1.Sandbox.eviction:type_name -> swarmbox.v1.Eviction
 	9,   // 21: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
 	23,  // 22: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
 	21,  // 23: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
 	7,   // 24: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
 	24,  // 25: swarmbox.v1.Answers.answers:type_name -> swarmbox.v1.Answer
-	52,  // 26: swarmbox.v1.Answers.missing:type_name -> swarmbox.v1.Missing
+	53,  // 26: swarmbox.v1.Answers.missing:type_name -> swarmbox.v1.Missing
 	24,  // 27: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
 	1,   // 28: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
 	8,   // 29: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
-	71,  // 30: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
+	72,  // 30: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
 	32,  // 31: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
 	31,  // 32: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
-	72,  // 33: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
-	34,  // 34: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
-	37,  // 35: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
-	73,  // 36: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	74,  // 37: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
-	37,  // 38: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
-	37,  // 39: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
-	37,  // 40: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
-	34,  // 41: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
-	37,  // 42: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
-	37,  // 43: swarmbox.v1.SetNetworkRequest.call:type_name -> swarmbox.v1.CallID
-	37,  // 44: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
-	75,  // 45: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
-	44,  // 46: swarmbox.v1.Details.network:type_name -> swarmbox.v1.Network
-	33,  // 47: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
-	76,  // 48: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
-	8,   // 49: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
-	37,  // 50: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
-	51,  // 51: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	54,  // 52: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
-	52,  // 53: swarmbox.v1.ListRunsResponse.missing:type_name -> swarmbox.v1.Missing
-	0,   // 54: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	21,  // 55: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	52,  // 56: swarmbox.v1.ListResponse.missing:type_name -> swarmbox.v1.Missing
-	52,  // 57: swarmbox.v1.KillRunResponse.missing:type_name -> swarmbox.v1.Missing
-	30,  // 58: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
-	52,  // 59: swarmbox.v1.ReadFeedResponse.missing:type_name -> swarmbox.v1.Missing
-	78,  // 60: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
-	77,  // 61: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
-	1,   // 62: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
-	31,  // 63: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
-	35,  // 64: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
-	7,   // 65: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
-	62,  // 66: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
-	62,  // 67: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
-	2,   // 68: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
-	62,  // 69: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
-	62,  // 70: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
-	51,  // 71: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
-	9,   // 72: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
-	22,  // 73: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
-	22,  // 74: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
-	27,  // 75: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
-	28,  // 76: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
-	29,  // 77: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
-	27,  // 78: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
-	29,  // 79: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
-	33,  // 80: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
-	36,  // 81: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	39,  // 82: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	41,  // 83: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	42,  // 84: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	47,  // 85: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
-	49,  // 86: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	50,  // 87: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	27,  // 88: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	45,  // 89: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	43,  // 90: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
-	38,  // 91: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	18,  // 92: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
-	19,  // 93: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
-	53,  // 94: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	56,  // 95: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
-	58,  // 96: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	60,  // 97: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	60,  // 98: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
-	11,  // 99: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
-	13,  // 100: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
-	16,  // 101: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
-	63,  // 102: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	65,  // 103: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	66,  // 104: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	21,  // 105: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	25,  // 106: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	26,  // 107: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	21,  // 108: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	25,  // 109: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	21,  // 110: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	21,  // 111: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	30,  // 112: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	35,  // 113: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	35,  // 114: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	40,  // 115: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	5,   // 116: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
-	5,   // 117: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	48,  // 118: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
-	8,   // 119: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	5,   // 120: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	46,  // 121: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
-	46,  // 122: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
-	44,  // 123: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
-	5,   // 124: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
-	20,  // 125: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
-	20,  // 126: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
-	55,  // 127: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	57,  // 128: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	59,  // 129: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
-	61,  // 130: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	61,  // 131: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
-	12,  // 132: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
-	14,  // 133: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	5,   // 134: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
-	64,  // 135: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	5,   // 136: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	5,   // 137: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	105, // [105:138] is the sub-list for method output_type
-	72,  // [72:105] is the sub-list for method input_type
-	72,  // [72:72] is the sub-list for extension type_name
-	72,  // [72:72] is the sub-list for extension extendee
-	0,   // [0:72] is the sub-list for field type_name
+	43,  // 33: swarmbox.v1.Result.commands:type_name -> swarmbox.v1.CommandRecord
+	73,  // 34: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
+	34,  // 35: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
+	37,  // 36: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
+	74,  // 37: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	75,  // 38: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
+	37,  // 39: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
+	37,  // 40: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
+	37,  // 41: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
+	34,  // 42: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
+	37,  // 43: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
+	74,  // 44: swarmbox.v1.CommandRecord.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	37,  // 45: swarmbox.v1.SetNetworkRequest.call:type_name -> swarmbox.v1.CallID
+	37,  // 46: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
+	76,  // 47: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
+	45,  // 48: swarmbox.v1.Details.network:type_name -> swarmbox.v1.Network
+	33,  // 49: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
+	77,  // 50: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
+	8,   // 51: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
+	37,  // 52: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
+	52,  // 53: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	55,  // 54: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
+	53,  // 55: swarmbox.v1.ListRunsResponse.missing:type_name -> swarmbox.v1.Missing
+	0,   // 56: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	21,  // 57: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	53,  // 58: swarmbox.v1.ListResponse.missing:type_name -> swarmbox.v1.Missing
+	53,  // 59: swarmbox.v1.KillRunResponse.missing:type_name -> swarmbox.v1.Missing
+	30,  // 60: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
+	53,  // 61: swarmbox.v1.ReadFeedResponse.missing:type_name -> swarmbox.v1.Missing
+	79,  // 62: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
+	78,  // 63: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
+	1,   // 64: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
+	31,  // 65: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
+	35,  // 66: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
+	7,   // 67: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
+	63,  // 68: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
+	63,  // 69: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
+	2,   // 70: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
+	63,  // 71: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
+	63,  // 72: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
+	52,  // 73: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
+	9,   // 74: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
+	22,  // 75: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
+	22,  // 76: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
+	27,  // 77: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
+	28,  // 78: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
+	29,  // 79: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
+	27,  // 80: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
+	29,  // 81: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
+	33,  // 82: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
+	36,  // 83: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	39,  // 84: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	41,  // 85: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	42,  // 86: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	48,  // 87: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
+	50,  // 88: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	51,  // 89: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	27,  // 90: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	46,  // 91: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	44,  // 92: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
+	38,  // 93: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	18,  // 94: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	19,  // 95: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
+	54,  // 96: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	57,  // 97: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
+	59,  // 98: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
+	61,  // 99: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
+	61,  // 100: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	11,  // 101: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
+	13,  // 102: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
+	16,  // 103: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
+	64,  // 104: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	66,  // 105: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	67,  // 106: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	21,  // 107: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	25,  // 108: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	26,  // 109: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	21,  // 110: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	25,  // 111: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	21,  // 112: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	21,  // 113: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	30,  // 114: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	35,  // 115: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	35,  // 116: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	40,  // 117: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	5,   // 118: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
+	5,   // 119: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	49,  // 120: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
+	8,   // 121: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	5,   // 122: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	47,  // 123: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
+	47,  // 124: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
+	45,  // 125: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
+	5,   // 126: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
+	20,  // 127: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
+	20,  // 128: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
+	56,  // 129: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	58,  // 130: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	60,  // 131: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
+	62,  // 132: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	62,  // 133: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	12,  // 134: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
+	14,  // 135: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	5,   // 136: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
+	65,  // 137: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	5,   // 138: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	5,   // 139: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	107, // [107:140] is the sub-list for method output_type
+	74,  // [74:107] is the sub-list for method input_type
+	74,  // [74:74] is the sub-list for extension type_name
+	74,  // [74:74] is the sub-list for extension extendee
+	0,   // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_api_proto_init() }
@@ -6435,20 +6557,20 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[20].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[49].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[50].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[52].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[54].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[56].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[72].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[51].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[53].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[55].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[57].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[73].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_api_proto_rawDesc), len(file_api_v1_api_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   74,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,8 @@ def test_a_shell_keeps_its_state_through_failures(client: swarmbox.Client) -> No
         done = client.attach(box.id).shell("agent").run(show, stdin="in")
         assert (done.stdout, done.stderr) == (b"/work/a b y 346 none f8 1 in\n", b"")
         assert box.shell().run("echo $PWD $C").stdout == b"/work\n"
+    last = box.result().commands[-1]
+    assert (last.number, last.command[-1], last.last_output) == (8, "echo $PWD $C", b"/work\n")
 
 
 def test_a_directory_goes_in_and_out(client: swarmbox.Client, tmp_path: Path) -> None:

@@ -23,6 +23,7 @@ from ._run import AsyncRun
 from ._sandbox import AsyncSandbox
 from ._shell import AsyncShell
 from ._types import (
+    CommandRecord,
     ExecResult,
     Exit,
     Job,
@@ -47,6 +48,7 @@ __all__ = [
     "BadRequest",
     "Client",
     "Command",
+    "CommandRecord",
     "Conflict",
     "ExecResult",
     "Exit",

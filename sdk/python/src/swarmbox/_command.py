@@ -11,7 +11,7 @@ from ._errors import SwarmboxError, Unavailable
 from ._inside import Inside
 from ._proto import api_pb2 as pb
 from ._scheduler import Manner, Scheduler, Stream
-from ._types import REASONS, ExecResult, Exit, Output, from_usage, to_bytes
+from ._types import REASONS, ExecResult, Exit, Output, from_exit, from_usage, to_bytes
 
 MAX_OUTPUT_BYTES = 16 << 20
 FOLLOWING = Manner(wait_s=math.inf, grace_s=1, output=True)
@@ -107,12 +107,7 @@ async def as_output(
             if event.stdout or event.stderr:
                 yield Output(event.stdout, event.stderr)
             if event.HasField("exit"):
-                yield Exit(
-                    event.exit.exit_code,
-                    REASONS[event.exit.reason],
-                    usage=from_usage(event.exit.usage),
-                    memory_kills=event.exit.memory_kills,
-                )
+                yield from_exit(event.exit)
 
 
 class AsyncCommand:

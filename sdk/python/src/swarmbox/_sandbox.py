@@ -255,6 +255,7 @@ class AsyncSandbox(Block):
         async with self._inside.calling(self.id):
             how = reading(_FILE_WAIT_S)
             return await self._transport.call("CreateSnapshot", request, pb.Snapshot, how)
+
     async def upload(self, source: LocalPath, target: str, *, user: str = "") -> None:
         """Copy the contents of a local directory into one inside, which is made if need be."""
         await upload(self, source, target, user)

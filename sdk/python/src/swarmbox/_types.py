@@ -165,6 +165,19 @@ class ExecResult(Exit):
 
 
 @dataclass(slots=True)
+class CommandRecord:
+    """What a result keeps of one of its sandbox's commands."""
+
+    number: int
+    """Counted from 1, so a gap shows the commands that are left out."""
+    command: list[str]
+    """Long arguments are cut."""
+    exit: Exit | None
+    """None if it was running when its sandbox ended."""
+    last_output: bytes
+
+
+@dataclass(slots=True)
 class Result(ExecResult):
     """What a sandbox's program did, well or badly. This is the thing to score."""
 
@@ -181,6 +194,9 @@ class Result(ExecResult):
     """The image that has its last files, if the job had `snapshot_at_exit`."""
     refused_destinations: tuple[str, ...] = ()
     """The first destinations that `allow_network` kept it from."""
+    worker: str = ""
+    commands: Sequence[CommandRecord] = ()
+    """Up to 32: the last 16, and earlier ones, with failures preferred."""
 
 
 LossCause = Literal[
@@ -254,6 +270,20 @@ def from_status(sandbox: pb.Sandbox) -> Status:
     return Status(sandbox.id, State(pb.State.Name(sandbox.state)), sandbox.worker, labels)
 
 
+def from_exit(ending: pb.ExecEvent.Exit) -> Exit:
+    return Exit(
+        ending.exit_code,
+        REASONS[ending.reason],
+        usage=from_usage(ending.usage),
+        memory_kills=ending.memory_kills,
+    )
+
+
+def _from_record(record: pb.CommandRecord) -> CommandRecord:
+    ending = from_exit(record.exit) if record.HasField("exit") else None
+    return CommandRecord(record.number, list(record.command), ending, record.last_output)
+
+
 def from_result(result: pb.Result, key: str) -> Result:
     labels, files, started_us = result.labels, result.files, result.started_us
     unread = result.unread_files
@@ -272,5 +302,7 @@ def from_result(result: pb.Result, key: str) -> Result:
         {file.path: file.error for file in unread} if unread else {},
         result.snapshot,
         refused_destinations=tuple(result.refused_destinations),
+        worker=result.worker,
+        commands=tuple(map(_from_record, result.commands)),
         usage=from_usage(result.usage),
     )

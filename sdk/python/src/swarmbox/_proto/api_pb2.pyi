@@ -454,7 +454,7 @@ class WaitRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., wait_s: _Optional[float] = ...) -> None: ...
 
 class Result(_message.Message):
-    __slots__ = ("id", "exit_code", "reason", "stdout", "stderr", "files", "truncated", "run", "key", "labels", "accepted_us", "started_us", "ended_us", "unread_files", "tag", "image_digest", "snapshot", "usage", "refused_destinations")
+    __slots__ = ("id", "exit_code", "reason", "stdout", "stderr", "files", "truncated", "run", "key", "labels", "accepted_us", "started_us", "ended_us", "unread_files", "tag", "image_digest", "snapshot", "usage", "refused_destinations", "worker", "commands")
     class LabelsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -481,6 +481,8 @@ class Result(_message.Message):
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     USAGE_FIELD_NUMBER: _ClassVar[int]
     REFUSED_DESTINATIONS_FIELD_NUMBER: _ClassVar[int]
+    WORKER_FIELD_NUMBER: _ClassVar[int]
+    COMMANDS_FIELD_NUMBER: _ClassVar[int]
     id: str
     exit_code: int
     reason: Reason
@@ -500,7 +502,9 @@ class Result(_message.Message):
     snapshot: str
     usage: Usage
     refused_destinations: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, id: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., truncated: bool = ..., run: _Optional[str] = ..., key: _Optional[str] = ..., labels: _Optional[_Mapping[str, str]] = ..., accepted_us: _Optional[int] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., unread_files: _Optional[_Iterable[_Union[UnreadFile, _Mapping]]] = ..., tag: _Optional[bytes] = ..., image_digest: _Optional[str] = ..., snapshot: _Optional[str] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ..., refused_destinations: _Optional[_Iterable[str]] = ...) -> None: ...
+    worker: str
+    commands: _containers.RepeatedCompositeFieldContainer[CommandRecord]
+    def __init__(self, id: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., truncated: bool = ..., run: _Optional[str] = ..., key: _Optional[str] = ..., labels: _Optional[_Mapping[str, str]] = ..., accepted_us: _Optional[int] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., unread_files: _Optional[_Iterable[_Union[UnreadFile, _Mapping]]] = ..., tag: _Optional[bytes] = ..., image_digest: _Optional[str] = ..., snapshot: _Optional[str] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ..., refused_destinations: _Optional[_Iterable[str]] = ..., worker: _Optional[str] = ..., commands: _Optional[_Iterable[_Union[CommandRecord, _Mapping]]] = ...) -> None: ...
 
 class Usage(_message.Message):
     __slots__ = ("cpu_s", "peak_memory_mib", "stalled_s", "frozen_s", "starved")
@@ -678,6 +682,22 @@ class ResizeTerminalRequest(_message.Message):
     terminal: Terminal
     call: CallID
     def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
+
+class CommandRecord(_message.Message):
+    __slots__ = ("number", "command", "started_us", "ended_us", "exit", "last_output")
+    NUMBER_FIELD_NUMBER: _ClassVar[int]
+    COMMAND_FIELD_NUMBER: _ClassVar[int]
+    STARTED_US_FIELD_NUMBER: _ClassVar[int]
+    ENDED_US_FIELD_NUMBER: _ClassVar[int]
+    EXIT_FIELD_NUMBER: _ClassVar[int]
+    LAST_OUTPUT_FIELD_NUMBER: _ClassVar[int]
+    number: int
+    command: _containers.RepeatedScalarFieldContainer[str]
+    started_us: int
+    ended_us: int
+    exit: ExecEvent.Exit
+    last_output: bytes
+    def __init__(self, number: _Optional[int] = ..., command: _Optional[_Iterable[str]] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., exit: _Optional[_Union[ExecEvent.Exit, _Mapping]] = ..., last_output: _Optional[bytes] = ...) -> None: ...
 
 class SetNetworkRequest(_message.Message):
     __slots__ = ("id", "allow_network", "call", "if_version")
