@@ -40,6 +40,12 @@ func TestAnAgentsSandboxInAnImage(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, exit.ExitCode, shown.String())
 
+	_, err = l.SetNetwork(t.Context(), sb.Id, []string{"mirror.example:443"})
+	require.NoError(t, err)
+	snapshot, err := l.Snapshot(t.Context(), sb.Id, "closed", 0)
+	require.NoError(t, err)
+	require.Equal(t, []string{"mirror.example:443"}, snapshot.Fork.AllowNetwork, "a fork has its parent's present network")
+
 	// By now the init has a thread to reap its visitors, and must read the output file all the same.
 	_, err = l.Kill(t.Context(), sb.Id)
 	require.NoError(t, err)
