@@ -69,12 +69,13 @@ async def download(
 def _unpack(archive: IO[bytes], target: LocalPath, max_bytes: int) -> list[str]:
     """The sandbox's tar is untrusted code, and Python has no filter for that before 3.11.4."""
     root = Path(target).resolve()
+    made: set[Path] = set()
     archive.seek(0)
     try:
         with tarfile.open(fileobj=archive, mode="r:") as tar:
             _check_size(sum(abs(member.size) for member in tar), max_bytes)  # some may be sparse
             members = sorted(tar, key=tarfile.TarInfo.issym)
-            skipped = [member for member in members if not _extract(tar, member, root)]
+            skipped = [member for member in members if not _extract(tar, member, root, made)]
     except tarfile.TarError as error:
         raise OSError(f"the sandbox sent no sound archive: {error}") from error
     # Where a link leads can depend on all the others.
@@ -85,15 +86,17 @@ def _unpack(archive: IO[bytes], target: LocalPath, max_bytes: int) -> list[str]:
     return sorted(os.path.normpath(member.name) for member in skipped)
 
 
-def _extract(tar: tarfile.TarFile, member: tarfile.TarInfo, root: Path) -> bool:
+def _extract(tar: tarfile.TarFile, member: tarfile.TarInfo, root: Path, made: set[Path]) -> bool:
     """Nothing is written through a link."""
     path, original = root / member.name, root / member.linkname
     directory = path if member.isdir() else path.parent
-    if member.isdev() or not _is_plain(directory, root):
+    if member.isdev() or (member.islnk() and not _is_plain(original, root)):
         return False
-    if member.islnk() and not _is_plain(original, root):
-        return False
-    directory.mkdir(parents=True, exist_ok=True)
+    if directory not in made:  # which no later member can replace
+        if not _is_plain(directory, root):
+            return False
+        directory.mkdir(parents=True, exist_ok=True)
+        made.add(directory)
     if member.isdir():
         return True
     path.unlink(missing_ok=True)
