@@ -13,7 +13,7 @@ Each start forked an init, copied 10 to 21 mounts, made five more and took them 
 | | offered | started a second | ms of CPU | p99 to running, s | other rules broken |
 |---|---|---|---|---|---|
 | everything is destroyed | 7,000 | 790, 1,498, 1,850 | 15.7, 10.6, 9.3 | 3.0 to 4.8 | three |
-| the init stays, with its seal, and cgroups' files stay open | 7,000 | 2,819, 3,949, 4,751 | 6.6, 4.2, 4.0 | 1.1 to 2.0 | none |
+| the init stays, with its seal, and cgroups' files stay open | 7,000 | 2,819, 3,949, 4,751 | 6.6, 4.2, 4.0 | 1.1 to 2.0 | three in the first run |
 | and its thread stays in three cgroups, and it skips the gate | 10,000 | 5,854, 6,280, 6,446 | 4.3, 3.9, 3.9 | 1.3 to 1.5 | none |
 
 The first two were run in turns, on a machine whose hypervisor kept its CPUs waiting, most of all in the first turn. **The first row is unfair to its design**: those workers had only 5 s to make their spares, and the others 14 s or more.
