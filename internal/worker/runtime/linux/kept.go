@@ -194,6 +194,7 @@ func (e *enclosure) sweepInits() {
 	for ctxtime.Sleep(e.broken, initSweepEvery) {
 		for _, kept := range e.berths.takeInits(func(b *berth) bool { return b.kept.key.run != "" && time.Since(b.freedAt) >= initIdleFor }) {
 			e.dismiss(kept)
+			e.noteDrawn() // its berth needs a network namespace again, and that one may not have come back
 		}
 		e.sweepIfAsked()
 		for e.host.Idle(time.Now()) && e.addSpareInit() {
