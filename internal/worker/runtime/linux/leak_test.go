@@ -45,6 +45,7 @@ func TestLeaksNothing(t *testing.T) {
 	s.Kill()
 	s.Wait()
 
+	fillScratchPool(h)
 	churn(t, h, 1000)
 	time.Sleep(7 * time.Second) // for the pools to be restocked, and idle inits and views to go
 	warm, warmKB := steadyCensus(cgroups), memoryKB()
@@ -56,6 +57,17 @@ func TestLeaksNothing(t *testing.T) {
 	require.NoError(t, h.Close())
 	require.NoError(t, r.Close())
 	requireCensus(t, pristine, "")
+}
+
+// fillScratchPool uses as many disks at once as churn ever can, since the pool keeps them.
+func fillScratchPool(h *runtimetest.Harness) {
+	for range leakSlots {
+		spec := runtimetest.Command("sleep", "1000")
+		spec.WritableRoot, spec.MemoryMib = true, 64
+		s := h.Begin(spec)
+		defer s.Wait()
+		defer s.Kill()
+	}
 }
 
 // churn ends sandboxes in every way there is.
