@@ -38,6 +38,21 @@ The name is a hash of the key beside the sandbox's ID, so a retry needs no witne
 
 - An expired snapshot gave a create `expired`, which clients take to be about the key. It gives 400, as a missing image does.
 - The independent check's first plan killed only workers that were not witnesses, and lost no snapshot in 1,425 calls, since forks keep to their parents' workers. It and the fault scenario now kill them all.
+- The test of one instant passed with the freeze taken out, since its writer was too slow to be caught. It now fails.
+- A snapshot whose layer the store had lost read `stored`. Collectors now look for each of its layers. A flipped bit is still found only by a fork's read.
+
+## Times and checks
+
+| from the call to a fork's first command | on its worker (median, worst) | and to all of 8, some on other workers of the machine |
+|---|---|---|
+| 140 KB in 10 files, 10 times | 0.064 s, 0.081 s | 0.23 s, 0.30 s |
+| 100 MB in 10,000 files, 3 times | 0.43 s, 0.55 s | 0.77 s, 0.87 s |
+| forks of forks: the first ten, and the ten up to 100 deep | 0.069 s, 0.078 s; 0.064 s, 0.076 s | |
+
+With the machine's load near 100, ten trainers that each forked 40 times beside a stream of commands waited up to 2.1 s, and 45% of their forks took over 0.2 s. Every one was right.
+
+The plan *snapshots* held with seed 1. With seed 2 the rules for snapshots held, and `creates-without-store` broke: in one second, 3 of 19 sandboxes with no image started late, by up to 0.35 s.
+The machine's load was then over 100, and starts took 0.5 to 0.9 s before any fault too. The cause was not shown, and it has not been run again.
 
 ## Left out
 
