@@ -19,6 +19,15 @@ Now the store drops an object from the page cache once it is synced, and a resul
 
 The two were not timed apart. In the profiles, writes to files fell from 11.8% to 2.5%, which is the first. Appending to the log fell from 4.7% to under 0.4%, and marking the heap from 6.1% to 2.4%, which are mostly the second.
 
+**That first pair overstates the gain.** Later, when the machine's memory had probably all been used once, the old and the new build ran in turn for 6 s each:
+
+| | worker, µs | collector | all five | p99 to accepted, ms |
+|---|---|---|---|---|
+| before | 466, 466, 429 | 63, 71, 67 | 888, 889, 839 | 77, **105**, 56 |
+| after | 326, 303, 328 | 69, 68, 77 | 744, 698, 769 | 39, 50, 54 |
+
+So the gain to count on is the worker's, a sixth of the whole. Dropping the cache gained a collector nothing there, and may have cost it 4 µs.
+
 ## What did not help
 
 The rest is flat: Go's scheduler has 13%, sockets 11% and syncs 3%. Six settings were tried, on the branch `tried/control-pacing`.
