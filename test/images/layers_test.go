@@ -126,6 +126,25 @@ func TestAnOutageOfTheStoreIsAStallAndNoTimeout(t *testing.T) {
 	require.Equal(t, "ran\n", l.output(t, &apiv1.CreateRequest{Image: image, Command: []string{"program"}}))
 }
 
+func TestAReadThatWaitsForAPausedWorkerIsNoTimeout(t *testing.T) {
+	l := start(t, workers(1, 2))
+	large, _ := randomLayer("large", 8)
+	req := shell(l.push(t, "paused:v1", v1.Config{}, busybox(t), large), "sleep 1; sha256sum < /large")
+	req.TimeoutS = 3
+	sb, err := l.Create(t.Context(), req)
+	require.NoError(t, err)
+	session{l, t, sb.Id}.sh("true")
+	worker := l.cluster.Role(cluster.Worker)[0].PID()
+	require.NoError(t, syscall.Kill(worker, syscall.SIGSTOP))
+	time.Sleep(3500 * time.Millisecond)
+	require.NoError(t, syscall.Kill(worker, syscall.SIGCONT))
+	if result, err := l.WaitResult(t.Context(), sb.Id); err != nil {
+		require.ErrorIs(t, err, client.ErrLost)
+	} else {
+		require.Equal(t, apiv1.Reason_completed, result.Reason, result.Usage)
+	}
+}
+
 func TestTheFenceKillsASandboxWhoseReadHangs(t *testing.T) {
 	l := start(t, workers(1, 1))
 	name := rand.Text()

@@ -21,10 +21,11 @@ import (
 type order struct {
 	Manifest []byte
 	Layers   []int // the worker's descriptors
+	Waits    int   // likewise
 }
 
-func writeOrder(source *Source) error {
-	o := order{Manifest: source.Image.Manifest}
+func writeOrder(source *Source, waits *os.File) error {
+	o := order{Manifest: source.Image.Manifest, Waits: int(waits.Fd())}
 	for _, layer := range source.Layers {
 		o.Layers = append(o.Layers, int(layer.Fd()))
 	}
@@ -54,6 +55,13 @@ func (f *file) compose(tablesFD int, sum []byte) error {
 	manifest, err := images.ManifestOf(&nodev1.ImageFile{Sha256: sum, Manifest: o.Manifest})
 	if err != nil || len(manifest.Layers) != len(o.Layers) {
 		return images.ErrDamaged
+	}
+	memory, err := f.openWorkers(o.Waits, os.O_RDWR)
+	if err == nil {
+		f.waits, err = openWaits(memory)
+	}
+	if err != nil {
+		return err
 	}
 	tree := convert.New()
 	err = tree.Compose(manifest, func(i int) ([]byte, images.Blob, error) {
@@ -100,6 +108,8 @@ func (f *file) fetch(layer, first, end int) error {
 	for chunk := first; chunk < end; chunk++ {
 		need.Chunks = append(need.Chunks, uint32(chunk))
 	}
+	f.waits.count(+1)
+	defer f.waits.count(-1)
 	return f.directory.worker.ask(need)
 }
 

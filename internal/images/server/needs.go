@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
@@ -91,36 +90,5 @@ func (p *process) meet(need *nodev1.ChunksNeeded) error {
 		file.source.NoteReads(int(need.Layer), need.Chunks)
 		return nil
 	}
-	file.count(+1)
-	defer file.count(-1)
 	return file.source.Fetch(int(need.Layer), need.Chunks)
-}
-
-// Waits is a clock that runs while any read of a disk waits for a fetch.
-type Waits struct {
-	mu      sync.Mutex
-	waiting int
-	began   time.Time // when waiting was last 0
-	earlier time.Duration
-}
-
-func (w *Waits) count(change int) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.waiting == 0 {
-		w.began = time.Now()
-	}
-	if w.waiting += change; w.waiting == 0 {
-		w.earlier += time.Since(w.began)
-	}
-}
-
-// Waited returns the clock's time, and for how long it has now been running without a break.
-func (w *Waits) Waited() (total, unbroken time.Duration) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.waiting > 0 {
-		unbroken = time.Since(w.began)
-	}
-	return w.earlier + unbroken, unbroken
 }

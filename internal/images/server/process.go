@@ -140,6 +140,7 @@ type file struct {
 	indexes   []*images.Index
 	disk      *images.Disk
 	startup   startup
+	waits     *Waits
 	walks     walks
 	reported  sync.Once
 }

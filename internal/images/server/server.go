@@ -72,7 +72,7 @@ type Mount struct {
 // A File is an image's disk.
 type File struct {
 	*os.File
-	Waits
+	*Waits
 	device  atomic.Pointer[string]
 	source  *Source
 	process *process
@@ -80,7 +80,12 @@ type File struct {
 
 // Open returns an image's disk. The caller may close it as soon as a loop device has it.
 func (s *Server) Open(source *Source) (*File, error) {
-	if err := writeOrder(source); err != nil {
+	waits, memory, err := newWaits()
+	defer memory.Close()
+	if err != nil {
+		return nil, err
+	}
+	if err := writeOrder(source, memory); err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
@@ -88,7 +93,6 @@ func (s *Server) Open(source *Source) (*File, error) {
 		s.current.stop()
 		s.current = nil
 	}
-	var err error
 	if s.current == nil {
 		s.current, err = start()
 	}
@@ -106,7 +110,7 @@ func (s *Server) Open(source *Source) (*File, error) {
 		defer p.forget(name)
 		return nil, fmt.Errorf("open an image's disk: %w", errors.Join(err, p.failure(name)))
 	}
-	file := &File{File: os.NewFile(uintptr(fd), name), source: source, process: p}
+	file := &File{File: os.NewFile(uintptr(fd), name), Waits: waits, source: source, process: p}
 	p.files.Store(name, file)
 	return file, nil
 }

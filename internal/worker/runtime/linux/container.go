@@ -110,7 +110,7 @@ func (r *linuxRuntime) MountImage(source *server.Source) (*server.Mount, error) 
 		file.Forget()
 		return nil, err
 	}
-	volume.fetches = &file.Waits
+	volume.fetches = file.Waits
 	file.IsOn(volume.device)
 	mounted := &mountedImage{volume, file}
 	c.images.Store(sum, mounted)

@@ -4,18 +4,20 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/images/server"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
 // Sandboxes share an image's pages, so the kernel does not say whose read is waiting for a fetch. A wait is counted for each
-// sandbox of the image that may have been behind it: one that has a thread waiting for I/O, or that ran between short waits.
+// sandbox of the image that may have been behind it: one that has or had a thread waiting for I/O, or that has run while a wait began.
 
-// longImageWait is far more than a fetch takes from a source that is well.
-const longImageWait = 250 * time.Millisecond
+// imageLookGap is the most between looks while a wait goes on, so that no sandbox joins it and gives up unseen.
+const imageLookGap = 250 * time.Millisecond
 
 // An imageWait measures the stalls of one sandbox's image. It is nil for a sandbox that has none.
 type imageWait struct {
-	clock       *server.Waits
-	seen, stall time.Duration // at the last look
+	clock           *server.Waits
+	seen, stall     time.Duration // at the last look
+	wentOn, wasInIt bool          // likewise
 }
 
 func (c *container) newImageWait() *imageWait {
@@ -23,7 +25,7 @@ func (c *container) newImageWait() *imageWait {
 		return nil
 	}
 	seen, _ := c.image.disk.Waited()
-	return &imageWait{clock: &c.image.disk.Waits, seen: seen}
+	return &imageWait{clock: c.image.disk.Waits, seen: seen}
 }
 
 // imageStall counts from the last call. No bound applies to it, so that an outage of the store loses no sandbox.
@@ -33,14 +35,23 @@ func (m *stallMeter) imageStall(hasRun bool) time.Duration {
 		return 0
 	}
 	total, unbroken := w.clock.Waited()
-	w.stall, w.seen = total-w.seen, total
-	if w.stall > 0 && !(hasRun && unbroken < longImageWait) && !m.cgroups.hasThreadIn("D") {
+	w.stall, w.seen, w.wentOn = max(total-w.seen, 0), total, unbroken > 0
+	isInIt := w.wentOn && m.cgroups.hasThreadIn("D")
+	if !isInIt && !w.wasInIt && !(hasRun && unbroken <= w.stall) {
 		w.stall = 0
 	}
+	w.wasInIt = isInIt
 	for _, t := range m.timeouts {
 		t.forImage += w.stall
 	}
 	return w.stall
+}
+
+func (w *imageWait) longestGap() time.Duration {
+	if w != nil && w.wentOn {
+		return imageLookGap
+	}
+	return sandbox.MaxTimeout
 }
 
 // catchUp measures between looks if the image has kept anybody waiting, since a brief command can spend most of its time so.

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -236,7 +235,7 @@ func (m *stallMeter) cutShort(t *timeout, at time.Time) bool {
 }
 
 func (m *stallMeter) nextGap(now time.Time) time.Duration {
-	gap := sandbox.MaxTimeout
+	gap := m.image.longestGap()
 	for _, t := range m.timeouts {
 		age := now.Sub(t.began)
 		left := t.length + t.extended - age
