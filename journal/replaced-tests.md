@@ -740,3 +740,4 @@ A damaged copy used to lose its reader. Now the read is mended, so these tests i
 | The checker's `kill`, and the independent check's `killrun-kills` | They skip the cells that a partial kill names as missing. No earlier workload or plan makes such a kill. The new rules `partial`, `partial-true` and `killrun-kept` judge those cells. | Yet to be checked. |
 | Both judges' rules of capacity, and of needless losses and kills | They count `memory_request_mib`, and also the memory that their observer measures. A loss is excused if it saw that sandbox above its request on a worker that was short. | The same for earlier workloads, which have no such measures. Not yet checked by a non-author. |
 | The independent check's `recorded` | It took a program to have finished once `ms` had passed, although one with `hold_mib` first takes its memory. So the first run of *evictions* broke `result-in-60s`, for a sandbox that was evicted as it grew. That record was judged again. | The same for other programs. Not yet checked by a non-author. |
+Added with them: the scenario `images-read-on-demand`, for which the payload got an option to read and check a file of its image, and the independent plan `large-images`. Other scenarios and plans use neither.

@@ -5,6 +5,8 @@ It needs a Python that has the SDK. Like the other clients it only records, and 
 import asyncio, contextlib, os, re, sys
 from load import Client
 from record import EXEC_CODE, GREETER_PORT, HUB, JOB_SCRIPT, digest, job_input, now
+from record import EXEC_CODE, JOB_SCRIPT, digest, job_input, now
+from registry import DATA_FILES
 
 for variable in [name for name in os.environ if name.lower().endswith("_proxy")]:
     del os.environ[variable]
@@ -18,6 +20,7 @@ COMMAND_SCRIPT = f'sleep 1; seq -f "$1 %.0f" $2; exit {EXEC_CODE}'
 # It leaves behind a process that holds a lock for as long as its connection lasts.
 PROBE_SCRIPT = f"$0 || flock -w 20 held true || echo held; exec 3<>/dev/tcp/{HUB}/{GREETER_PORT} && read -u 3 && echo reached && {{ flock -s 4; cat <&3 & }} 4>held &>/dev/null"
 UNPACK_SCRIPT = "/opt/tar -xzf /tree.tar.gz && cat /version"
+READ_SCRIPT = 'cd /data/%d && test "$(cat * | busybox sha256sum)" = "$(echo *)  -" && cat /version'
 
 
 class BadLink:
@@ -202,7 +205,8 @@ class Agent(Client):
     async def use_image(self, unpack=False):
         """Names a tag, or a digest that a pull has given. The program prints its image's version."""
         name = self.random.choice(self.control["images"] + self.pulled[-2:])
-        job = swarmbox.Job(["sh", "-c", UNPACK_SCRIPT if unpack else "cat /version"], image=name, cpu_millis=1000, memory_mib=64, disk_mib=256)
+        script = UNPACK_SCRIPT if unpack else READ_SCRIPT % self.random.randrange(DATA_FILES) if "/large" in name else "cat /version"
+        job = swarmbox.Job(["sh", "-c", script], image=name, cpu_millis=1000, memory_mib=64, disk_mib=256)
         t0 = now()
         answer, box = await self.attempt("start_image", self.sdk.start(job, run="images", progress=False), image=name)
         t1 = now()

@@ -1,8 +1,9 @@
 """A small OCI registry, whose answers can be delayed or replaced. Its images have busybox, GNU tar, an archive to unpack, and a file /version."""
-import functools, gzip, hashlib, http.server, io, json, platform, re, shutil, subprocess, tarfile, threading, time
+import functools, gzip, hashlib, http.server, io, json, os, platform, re, shutil, subprocess, tarfile, threading, time
 
 MANIFEST = "application/vnd.oci.image.manifest.v1+json"
 DIRECTORY = object()
+DATA_FILES = 400
 
 
 def pack(entries):
@@ -35,6 +36,13 @@ def base_layer():
     copies = {"bin/busybox": busybox, "opt/tar": tar} | {path[1:]: path for path in libraries}
     return pack([(path, open(source, "rb").read()) for path, source in copies.items()]
                 + [(f"bin/{name}", "busybox") for name in ("sh", "cat", "gzip")] + [("tree.tar.gz", pack(tree)[0])])
+
+
+@functools.cache
+def data_layer():
+    """Too large for a worker to fetch before a start. Each file is named by its SHA-256, in a directory with a number."""
+    files = [os.urandom(128 << 10) for _ in range(DATA_FILES)]
+    return pack([(f"data/{n}/{hashlib.sha256(data).hexdigest()}", data) for n, data in enumerate(files)])
 
 
 class Registry:
@@ -77,7 +85,7 @@ class Registry:
 
     def push(self, repository, version):
         """Points REPOSITORY:latest at a new image, and returns its digest."""
-        layers = [base_layer(), pack([("version", f"{repository} {version}".encode())])]
+        layers = [base_layer(), *([data_layer()] if repository.startswith("large") else []), pack([("version", f"{repository} {version}".encode())])]
         config = {"os": "linux", "architecture": {"x86_64": "amd64", "aarch64": "arm64"}[platform.machine()], "config": {},
                   "rootfs": {"type": "layers", "diff_ids": [unzipped for _, unzipped in layers]}}
         manifest = {"schemaVersion": 2, "mediaType": MANIFEST, "config": self.add(json.dumps(config).encode(), "application/vnd.oci.image.config.v1+json"),

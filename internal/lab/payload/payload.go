@@ -36,6 +36,7 @@ const (
 	optionDescendant = 1
 	optionSpin       = 2
 	holdMiBShift     = 8
+	optionRead       = 4
 )
 
 //go:generate go run generate.go
@@ -87,6 +88,17 @@ type Spec struct {
 	Spin bool
 	// HoldMiB is memory that it takes before its lifetime begins, at 100 MiB a second. A Twin ignores it.
 	HoldMiB int
+	// Read has it read some of CheckedFile before it writes, and fail if that is wrong. A Twin ignores it.
+	Read bool
+}
+
+// CheckedFile returns the path and the content of the file that Spec.Read needs.
+func CheckedFile() (path string, content []byte) {
+	const words = 4 << 20
+	for i := range uint64(words) {
+		content = binary.NativeEndian.AppendUint64(content, i*0x9e3779b97f4a7c15)
+	}
+	return "/checked", content
 }
 
 // Command returns the command line of a sandbox that runs in Root.
@@ -94,6 +106,9 @@ func (s Spec) Command() []string {
 	options := s.HoldMiB << holdMiBShift
 	if s.Descendant {
 		options |= optionDescendant
+	}
+	if s.Read {
+		options |= optionRead
 	}
 	if s.Spin {
 		options |= optionSpin
@@ -120,7 +135,7 @@ func Parse(command []string) (Spec, error) {
 	return Spec{
 		Key: command[1], Lifetime: time.Duration(n[0]) * time.Microsecond, ResultBytes: n[1],
 		Compressible: float64(n[2]) / blockWords, ExitCode: n[3],
-		Descendant: n[4]&optionDescendant != 0, HoldMiB: n[4] >> holdMiBShift, Spin: n[4]&optionSpin != 0,
+		Descendant: n[4]&optionDescendant != 0, HoldMiB: n[4] >> holdMiBShift, Spin: n[4]&optionSpin != 0, Read: n[4]&optionRead != 0,
 	}, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"time"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
@@ -32,6 +33,7 @@ type Registry struct {
 	server   *imagetest.Registry
 	workload *workload.Workload
 	notes    report.Images
+	base     []v1.Layer
 }
 
 // Serve listens on an address, and returns once it has the images, whose bytes are new in every run and are generated as they are read.
@@ -44,6 +46,15 @@ func Serve(ctx context.Context, address string, w *workload.Workload) (*Registry
 		return nil, err
 	}
 	r := &Registry{server: server, workload: w}
+	if w.Images.ReadBase {
+		path, content := payload.CheckedFile()
+		base, err := server.Generate(slices.Values([]imagetest.Entry{imagetest.File(path, 0o644, string(content))}))
+		if err != nil {
+			r.Close()
+			return nil, err
+		}
+		r.base = []v1.Layer{base}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.NumCPU())
 	for i := range w.Images.Count {
@@ -78,7 +89,7 @@ func (r *Registry) push(ctx context.Context, i, bytes int) error {
 	image, err := mutate.AppendLayers(imagetest.Image(v1.Config{}, imagetest.Layer(
 		imagetest.Symlink(workload.ImageDir(i)+payload.Path, "/mnt"+payload.Path),
 		imagetest.Symlink(payload.ReportsFile, "mnt/"+payload.ReportsFile),
-		imagetest.Symlink(payload.AliveFile, "mnt/"+payload.AliveFile))), data)
+		imagetest.Symlink(payload.AliveFile, "mnt/"+payload.AliveFile))), slices.Concat(r.base, []v1.Layer{data})...)
 	if err != nil {
 		return err
 	}

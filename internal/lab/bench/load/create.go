@@ -83,6 +83,7 @@ func (g *Generator) job(d *dice, seq int) job {
 	if w.Images != nil {
 		i := workload.Zipf(d.Rand, w.Images.Zipf, w.Images.Count)
 		j.image, j.imageDir = workload.ImageName(g.Registry, i), workload.ImageDir(i)
+		j.spec.Read = w.Images.ReadBase
 	}
 	return j
 }

@@ -14,6 +14,8 @@ type Images struct {
 	Zipf  float64 `json:"zipf"`
 	// MiB is the size of each, unpacked.
 	MiB Distribution `json:"mib,omitzero"`
+	// ReadBase puts them all on one base of 32 MiB, some of which each sandbox reads and checks before it ends.
+	ReadBase bool `json:"read_base,omitempty"`
 	// PullFirst has the cluster convert them all before the load begins, though no worker gets any.
 	// RegistryDown then stops the registry.
 	PullFirst    bool `json:"pull_first,omitempty"`

@@ -7,7 +7,7 @@ typedef unsigned int u32;
 
 #if defined(__x86_64__)
 enum { WRITE = 1, BRK = 12, NANOSLEEP = 35, GETPID = 39, CLONE = 56, FCNTL = 72, SETSID = 112,
-       CLOCK_GETTIME = 228, EXIT_GROUP = 231, OPENAT = 257 };
+       CLOCK_GETTIME = 228, EXIT_GROUP = 231, OPENAT = 257, READ = 0, LSEEK = 8 };
 __asm__(".text\n.globl _start\n_start: mov %rsp, %rdi\ncall run");
 static long sys(long n, long a, long b, long c) {
 	__asm__ volatile("syscall" : "+a"(n) : "D"(a), "S"(b), "d"(c) : "rcx", "r11", "memory");
@@ -15,7 +15,7 @@ static long sys(long n, long a, long b, long c) {
 }
 #elif defined(__aarch64__)
 enum { WRITE = 64, BRK = 214, NANOSLEEP = 101, GETPID = 172, CLONE = 220, FCNTL = 25, SETSID = 157,
-       CLOCK_GETTIME = 113, EXIT_GROUP = 94, OPENAT = 56 };
+       CLOCK_GETTIME = 113, EXIT_GROUP = 94, OPENAT = 56, READ = 63, LSEEK = 62 };
 __asm__(".text\n.globl _start\n_start: mov x0, sp\nbl run");
 static long sys(long n, long a, long b, long c) {
 	register long x8 __asm__("x8") = n, x0 __asm__("x0") = a, x1 __asm__("x1") = b, x2 __asm__("x2") = c;
@@ -29,7 +29,8 @@ static long sys(long n, long a, long b, long c) {
 enum { AT_FDCWD = -100, AT_RANDOM = 25, O_RDWR = 2, O_NONBLOCK = 04000, F_OFD_SETLK = 37,
        CLOCK_MONOTONIC = 1, SIGCHLD = 17, EINTR = 4 };
 enum { STARTED = 1, FINISHED = 2 };
-enum { OPTION_DESCENDANT = 1, OPTION_SPIN = 2, HOLD_MIB_SHIFT = 8 };
+enum { OPTION_DESCENDANT = 1, OPTION_SPIN = 2, OPTION_READ = 4, HOLD_MIB_SHIFT = 8 };
+enum { CHECKED_WORDS = 4 << 20, READ_WORDS = 4096, READS = 4 };
 enum { BLOCK_WORDS = 32, BUFFER_WORDS = 4096, TEXT_BYTES = 48, BROKEN = 125 };
 
 struct timespec { long s, ns; };
@@ -119,6 +120,19 @@ __attribute__((noinline)) static void emit(const char *key, u64 nonce, u64 bytes
 	}
 }
 
+// read_checked reads some random parts of the file that CheckedFile of ../payload.go describes.
+__attribute__((noinline)) static void read_checked(u64 random) {
+	u64 buffer[READ_WORDS];
+	long file = sys(OPENAT, AT_FDCWD, (long)"/checked", 0);
+	for (int n = 0; n < READS; n++, random >>= 10) {
+		u64 first = random % (CHECKED_WORDS - READ_WORDS);
+		sys(LSEEK, file, first * 8, 0);
+		if (sys(READ, file, (long)buffer, sizeof buffer) != sizeof buffer) quit(BROKEN);
+		for (u64 i = 0; i < READ_WORDS; i++)
+			if (buffer[i] != (first + i) * 0x9e3779b97f4a7c15) quit(BROKEN);
+	}
+}
+
 void run(long *stack) {
 	char **argv = (char **)stack + 1, **env = argv + stack[0] + 1;
 	if (stack[0] != 7) quit(BROKEN);
@@ -150,6 +164,7 @@ void run(long *stack) {
 	}
 	take_memory(options >> HOLD_MIB_SHIFT);
 	(options & OPTION_SPIN ? spin_us : sleep_us)(lifetime_us);
+	if (options & OPTION_READ) read_checked(r.nonce);
 	emit(argv[1], r.nonce, number(argv[3]), number(argv[4]));
 	send(pipe, &r, FINISHED);
 	quit(number(argv[5]));
