@@ -34,3 +34,22 @@ about 320 µs an offer in that model, and sampling about 90, with the model's ow
 
 **What is left.** When many schedulers meet on one cold image, rule 2 overshoots: in the model, 100 of them spread an image that fills 286 workers to all 1,000, in three rounds
 of fetching. One scheduler takes eight rounds, and makes 432 copies. A rare image's workers are seldom in its keys' home cell, so they dial more witnesses. Neither has been run at full width.
+
+## Images of one base
+
+With shared layers, a worker that has the base has most of the image. So the base's collector gives each few images one point on the ring, when they are converted. It is in their records, so schedulers agree, and a snapshot inherits it.
+In the model of `ring_test.go`, with a median of 3 sandboxes an image, these are the copies of images / of bases:
+
+| workers, bases, images | 1 image a point | 2 | **4** | 8 | all of a base |
+|---|---|---|---|---|---|
+| 44, 56, 512 | 2,558 / 1,604 | 2,746 / 1,373 | 2,840 / 1,178 | 3,096 / 982 | 3,241 / 826 |
+| 1,000, 56, 512 | 1,010 / 1,000 | 1,010 / 555 | 1,010 / 335 | 1,015 / 228 | 1,033 / 125 |
+| 1,000, 500, 8,000 | 26,774 / 25,879 | 27,066 / 16,710 | 28,631 / 11,489 | 32,477 / 8,506 | 41,461 / 7,545 |
+| 1,000, 1, 8,000 | 27,819 / 995 | 28,556 / 987 | 30,456 / 973 | 32,995 / 946 | 760,418 / 747, in 11 rounds and not 2 |
+
+One arc for each base is the herd. Four cost at most 11% more copies of images.
+
+## A late host
+
+On one machine at 3,000 a second, all 32 workers fetched all 50 images: a refusal for late starts widened the arc, and the fetches made the host later. Now a late worker that is not much busier than most
+sends its images to other hosts only. This has a test in the model, and **its gain has not been measured**.

@@ -5,7 +5,6 @@ It needs a Python that has the SDK. Like the other clients it only records, and 
 import asyncio, contextlib, os, re, sys
 from load import Client
 from record import EXEC_CODE, GREETER_PORT, HUB, JOB_SCRIPT, digest, job_input, now
-from record import EXEC_CODE, JOB_SCRIPT, digest, job_input, now
 from registry import DATA_FILES
 
 for variable in [name for name in os.environ if name.lower().endswith("_proxy")]:

@@ -231,7 +231,7 @@ func (m *stallMeter) cutShort(t *timeout, at time.Time) bool {
 		return false
 	}
 	had := at.Sub(t.began) - m.during(t, at)
-	return t.extended >= t.stallAllowed() || m.during(t, at) > t.extended && had < t.length-max(negligibleStall, t.length/10)
+	return t.extended >= t.stallAllowed() || (m.during(t, at) > t.extended || t.forImage > 0) && had < t.length-max(negligibleStall, t.length/10)
 }
 
 func (m *stallMeter) nextGap(now time.Time) time.Duration {
