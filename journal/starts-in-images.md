@@ -30,6 +30,8 @@ These are single runs in overload, at 3,000 offered a second, so only large diff
 | and the gate at 8, 16 or 32 passes of 100 ms | 510, 557, 685 | 28, 27, 25 |
 | bases, spare disks and spread loop devices, with shared layers | 612, 917 | 25, 18 |
 
+In the last row, refused creates were retried for 2 s and not 10. The owner of spare networks, the gate as it now is, and the mend of placement came later, and **their gains have not been measured**.
+
 Emptying a scratch disk by name, and not mounting it for each start on Linux 6.15 or later, were not timed alone. In a profile before them, the two steps took 0.6 and 0.1 ms.
 
 ## Beside crun and runc
