@@ -7,3 +7,9 @@ func CPUCgroupOf(r runtime.Runtime) string { return r.(*linuxRuntime).berths.cgr
 
 // CgroupsOf returns the same in every hierarchy.
 func CgroupsOf(r runtime.Runtime) []string { return r.(*linuxRuntime).berths.cgroups.dirs }
+
+// LendableConnections is how many a runtime's sandboxes can borrow descriptors for.
+func LendableConnections(opened any) int {
+	r := opened.(*linuxRuntime)
+	return int(r.spareFiles.connections(r.berths.slots) / 2)
+}

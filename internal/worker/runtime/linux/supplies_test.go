@@ -89,8 +89,13 @@ while True: kept.append(listener.accept()[0]), kept[-1].send(b"hi")`)
 	h := runtimetest.Enclose(t, r, runtimetest.Patience*10)
 	spec := &sandbox.Spec{Idle: true, AllowNetwork: []string{listener.Addr().String()}}
 	require.GreaterOrEqual(t, r.Supplies().Descriptors/r.Needs(spec).Descriptors, int64(5), "a network must leave no slot unused")
-	// Each wants 128 connections, and the later ones get fewer.
-	for _, served := range []string{"128", "64", "32", "16"} {
+	// Each wants 128 connections, and gets its own two and half of those that are left.
+	left := linux.LendableConnections(r)
+	require.Greater(t, left, 200)
+	for range 4 {
+		borrowed := min((left+1)/2, 126)
+		left -= borrowed
+		served := fmt.Sprint(2 + borrowed)
 		converse(t, h.Begin(spec), &apiv1.ExecRequest{Command: []string{"python3", "-c", fmt.Sprintf(`
 import socket, time
 kept = [socket.create_connection(("127.0.0.1", %d)) for _ in range(128)]
