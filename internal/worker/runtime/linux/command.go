@@ -195,7 +195,9 @@ func (c *command) forwardOutput(emit func(*apiv1.ExecEvent) error) (*apiv1.ExecE
 	if err != nil {
 		return nil, err
 	}
-	c.keepVisitor()
+	if c.cpuBudget == nil { // whose kill could reach the next command
+		c.keepVisitor()
+	}
 	return c.parseExit(f)
 }
 
