@@ -146,6 +146,9 @@ func (s *State) Tail(req *nodev1.TailRequest) *nodev1.FeedResponse {
 	if resp.Foreign || resp.Expired {
 		return resp
 	}
+	for _, name := range req.EndsOf {
+		resp.Ends, resp.Start = append(resp.Ends, s.endOf(name)), s.head.FeedExpired
+	}
 	resp.Position = req.After
 	for resp.Position < min(s.head.FeedHead, req.After+maxTailItems) {
 		items := s.itemsAt(resp.Position + 1)
@@ -158,6 +161,17 @@ func (s *State) Tail(req *nodev1.TailRequest) *nodev1.FeedResponse {
 	}
 	resp.More = resp.Position < s.head.FeedHead
 	return resp
+}
+
+func (s *State) endOf(name string) uint64 {
+	end := s.head.FeedExpired
+	if s.mayHaveLostARun() || s.hasDroppedRuns() { // a run that was dropped has all its entries in index files
+		end = max(end, s.filed())
+	}
+	if run := s.runs[name]; run != nil {
+		end = max(end, run.Last)
+	}
+	return end
 }
 
 // DueForFiling returns the stretch of the tail that should become an index file, once that is large or

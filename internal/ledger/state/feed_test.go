@@ -249,3 +249,10 @@ func TestOneEntryExpiresOnlySoMuchOfAFeedThatWasNeverFiled(t *testing.T) {
 	}
 	require.Empty(t, c.tail)
 }
+
+func TestATailSaysWhereRunsEnd(t *testing.T) {
+	c, w := joinWith(change(1, apiv1.State_exited), change(2, apiv1.State_exited))
+	w.ship(7, 1, 2)
+	req := &nodev1.TailRequest{EndsOf: []string{"run", "new"}, Origin: c.Tail(&nodev1.TailRequest{}).Origin}
+	require.Equal(t, []uint64{2, 0}, c.Tail(req).Ends)
+}

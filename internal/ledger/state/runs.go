@@ -111,9 +111,13 @@ func (s *State) mayHaveDropped(name string) bool {
 
 func (s *State) noteRunLost() { s.head.RunLostMs = new(s.steadyMs()) }
 
+func (s *State) mayHaveLostARun() bool {
+	return s.head.RunLostMs != nil && s.age(*s.head.RunLostMs) <= s.ResultRetention()
+}
+
 // keysKept is for how long no sandbox of a run that has a result in the feed will have expired.
 func (s *State) keysKept(name string) time.Duration {
-	if s.head.RunLostMs != nil && s.age(*s.head.RunLostMs) <= s.ResultRetention() {
+	if s.mayHaveLostARun() {
 		return 0
 	}
 	if r := s.runs[name]; r != nil {

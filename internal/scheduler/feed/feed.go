@@ -38,6 +38,7 @@ type Reader struct {
 	smallPages  *rate.Limiter
 	emptyPages  *rate.Limiter
 	health      []health
+	reads       atomic.Int32 // of shards, under way
 	longStreams *semaphore.Weighted
 	seldom      rate.Sometimes
 }

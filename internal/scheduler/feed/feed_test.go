@@ -163,6 +163,15 @@ func (c *cell) Tail(ctx context.Context, req *nodev1.TailRequest) (*nodev1.FeedR
 	if !resp.Foreign && slices.Contains(req.Runs, feedindex.Fingerprint("run")) {
 		resp.Entries = c.entries[req.After:]
 	}
+	for _, run := range req.EndsOf {
+		end := len(c.entries)
+		for end > 0 && c.entries[end-1].Run != run {
+			end--
+		}
+		if !resp.Foreign {
+			resp.Ends = append(resp.Ends, uint64(end))
+		}
+	}
 	return resp, nil
 }
 

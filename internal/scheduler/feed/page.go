@@ -20,6 +20,8 @@ const (
 	// gets longer.
 	cellPatience = 2 * time.Second
 	retryAfter   = 200 * time.Millisecond
+	// With over so many reads of shards under way, a page waits up to pollPatience for a poll that could spare it one.
+	crowdedReads, pollPatience = 512, 3 * time.Second
 	// retryGapAfter is longer, since a cursor can have many gaps, and the store is ailing.
 	retryGapAfter = 2 * time.Second
 	// A page costs far more than a small result. So once a scheduler is returning over smallPagesPerS small pages, it
@@ -53,6 +55,9 @@ type page struct {
 	watch    *watch // nil for a page that does not wait
 	sights   []sight
 	shards   []shardState
+	// deferring says that some shard is waiting for a poll, and deferredAt when that began.
+	deferring  bool
+	deferredAt time.Time
 	// newGaps are for the next page to read, and gapErr says why there is one.
 	newGaps []shard
 	gapErr  error
@@ -88,8 +93,11 @@ func (p *page) gather(ctx context.Context, wait time.Duration) (*apiv1.ReadFeedR
 		var news <-chan struct{}
 		if isEmpty(resp) {
 			news = p.startReads(ctx, over)
+			if p.deferring {
+				retry = time.After(retryAfter)
+			}
 		}
-		if len(p.reports) == 0 && !slices.ContainsFunc(p.shards, func(l shardState) bool { return l.awaited || isEmpty(resp) && (l.reading || !over) }) {
+		if len(p.reports) == 0 && !slices.ContainsFunc(p.shards, func(l shardState) bool { return l.awaited || isEmpty(resp) && (l.reading || !over || p.deferring) }) {
 			return p.finish(resp)
 		}
 		select {
@@ -169,6 +177,11 @@ func (p *page) startReads(ctx context.Context, over bool) (news <-chan struct{})
 	if p.watch != nil {
 		news = p.reader.tails.look(p.watch, p.at.shards, p.sights)
 	}
+	if !p.deferring {
+		p.deferredAt = time.Now()
+	}
+	p.deferring = false
+	patient := p.watch != nil && time.Since(p.deferredAt) < pollPatience
 	for i, seen := range p.sights {
 		l, at := &p.shards[i], &p.at.shards[i]
 		if l.reading || at.isFilled() || l.err != nil && (over || time.Now().Before(l.retryAt)) {
@@ -198,6 +211,11 @@ func (p *page) startReads(ctx context.Context, over bool) (news <-chan struct{})
 				}
 			}
 		}
+		if patient && listing == nil && l.err == nil && !at.isGap() && (seen.pending || !seen.behind) && p.reader.reads.Load() > crowdedReads {
+			p.deferring = true
+			continue
+		}
+		p.reader.reads.Add(1)
 		*l = shardState{tried: true, reading: true, awaited: !p.healthOf(*at).suspect.Load(), sawHead: seen.head}
 		go p.read(ctx, i, *at, listing)
 	}

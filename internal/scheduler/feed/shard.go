@@ -45,6 +45,7 @@ type report struct {
 // read reads a shard once, and records its cell's health. If listing is nil, it gets one from the ledger. It sends at most
 // two reports.
 func (p *page) read(pageCtx context.Context, index int, l shard, listing *nodev1.FeedResponse) {
+	defer p.reader.reads.Add(-1)
 	ctx, h := pageCtx, p.healthOf(l)
 	if h.suspect.Load() && h.probing.CompareAndSwap(false, true) {
 		defer h.probing.Store(false)

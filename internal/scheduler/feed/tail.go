@@ -15,6 +15,10 @@ const (
 	// tailWait bounds one poll. A page may say that a cell has no entries only on the word of a poll that began after the
 	// page did. Without one, it must ask the ledger itself.
 	tailWait = 200 * time.Millisecond
+	// A poll names every watched run. So it waits longer, up to maxTailWait, to keep a scheduler within polledRunsPerS.
+	polledRunsPerS, maxTailWait = 500_000, time.Second
+	// maxEnds is how many new runs' ends one poll asks for.
+	maxEnds = 2048
 	// After a poll that returns busyItems or more, the next one waits. The pause grows with the number of cells, to keep a
 	// scheduler within busyPollsPerS.
 	busyItems, busyPollsPerS   = 4, 60
@@ -24,7 +28,8 @@ const (
 )
 
 // tails polls the end of each cell's feed, once for all the runs that have readers on this scheduler. So a reader that
-// keeps up adds no calls to the ledgers.
+// keeps up adds no calls to the ledgers. Nor does a new one in the cells where its run has no entries, since a poll also asks
+// where each new run ends.
 type tails struct {
 	ledgers ledgerclient.Cells
 
@@ -52,11 +57,13 @@ type watch struct {
 
 // recent is all of a run's entries in one cell, after one position and through the tail's head.
 type recent struct {
-	wanted  bool
-	polled  bool // the poll that is under way asks for this run
-	after   uint64
-	entries []*nodev1.FeedEntry
-	heardAt []time.Time
+	wanted   bool
+	polled   bool // the poll that is under way asks for this run
+	endKnown bool // a poll has moved after as far back as it can go
+	whole    bool // the run has no entries but these
+	after    uint64
+	entries  []*nodev1.FeedEntry
+	heardAt  []time.Time
 }
 
 // watch starts to follow a run in the cells of some shards, until the function is called.
@@ -88,21 +95,30 @@ func (t *tails) watch(run string, shards []shard) (*watch, func()) {
 // A sight is what the polls have found for one shard.
 type sight struct {
 	behind  bool // the polls do not cover the shard's position or origin, so its ledger must be asked
+	pending bool // the next polls may cover it
 	entries []*nodev1.FeedEntry
 	tail
 }
 
-// look fills in a sight for each shard, and returns a channel that is closed when one has changed.
+// look fills in a sight for each shard, and returns a channel that is closed when one has changed. It gives a shard that
+// has no place yet its first, if the polls have all of its entries.
 func (t *tails) look(w *watch, shards []shard, sights []sight) <-chan struct{} {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for i, l := range shards {
+	for i := range shards {
+		l := &shards[i]
 		r, cell := &w.cells[l.cell], t.cells[l.cell]
+		if r.whole && l.origin == 0 && l.position == 0 && l.unreadSinceMs == 0 && !l.isGap() {
+			l.origin, l.position = cell.origin, cell.head
+			if len(r.entries) > 0 {
+				l.position = positionBefore(r.entries[0])
+			}
+		}
 		from := len(r.entries)
 		for from > 0 && r.entries[from-1].Position > l.position {
 			from--
 		}
-		sights[i] = sight{cell.origin == 0 || l.origin != cell.origin || l.position < r.after, r.entries[from:], cell}
+		sights[i] = sight{cell.origin == 0 || l.origin != cell.origin || l.position < r.after, !r.endKnown, r.entries[from:], cell}
 	}
 	return w.news
 }
@@ -118,15 +134,16 @@ func (t *tails) gaveOut(cell uint32, position uint64) {
 func (t *tails) follow(cell uint32) {
 	pause := min(max(time.Duration(len(t.cells))*time.Second/busyPollsPerS, minBusyPause), maxBusyPause)
 	for req := t.request(cell); req != nil; req = t.request(cell) {
-		began := time.Now()
-		ctx, cancel := context.WithTimeout(context.Background(), tailWait+ledgerTimeout)
-		resp, err := ledgerclient.Hedge(ctx, t.ledgers[cell], tailWait+ledgerclient.Patience, nodev1.LedgerClient.Tail, req)
+		slices.Sort(req.Runs)
+		began, wait := time.Now(), time.Duration(req.WaitMs)*time.Millisecond
+		ctx, cancel := context.WithTimeout(context.Background(), wait+ledgerTimeout)
+		resp, err := ledgerclient.Hedge(ctx, t.ledgers[cell], wait+ledgerclient.Patience, nodev1.LedgerClient.Tail, req)
 		cancel()
 		if err != nil {
 			time.Sleep(retryAfter)
 			continue
 		}
-		t.hear(cell, resp, began)
+		t.hear(cell, req, resp, began)
 		if !resp.More && !resp.Foreign && resp.Position >= req.After+busyItems {
 			time.Sleep(pause - time.Since(began))
 		}
@@ -146,6 +163,10 @@ func (t *tails) request(cell uint32) *nodev1.TailRequest {
 		case r.wanted:
 			for len(r.entries) > 0 && r.heardAt[0].Before(old) {
 				r.after, r.entries, r.heardAt = r.entries[0].Position, r.entries[1:], r.heardAt[1:]
+				r.whole = false
+			}
+			if !r.endKnown && len(req.EndsOf) < maxEnds {
+				req.EndsOf = append(req.EndsOf, run)
 			}
 			r.polled, req.Runs = true, append(req.Runs, w.fingerprint)
 		}
@@ -154,11 +175,14 @@ func (t *tails) request(cell uint32) *nodev1.TailRequest {
 		t.cells[cell] = tail{}
 		return nil
 	}
-	slices.Sort(req.Runs)
+	if len(req.EndsOf) == 0 {
+		wait := time.Duration(len(req.Runs)*len(t.cells)) * time.Second / polledRunsPerS
+		req.WaitMs = uint32(min(max(wait, tailWait), maxTailWait).Milliseconds())
+	}
 	return req
 }
 
-func (t *tails) hear(cell uint32, resp *nodev1.FeedResponse, asOf time.Time) {
+func (t *tails) hear(cell uint32, req *nodev1.TailRequest, resp *nodev1.FeedResponse, asOf time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now, jumped, moved := time.Now(), resp.Foreign || resp.Expired, resp.Position != t.cells[cell].head
@@ -176,6 +200,15 @@ func (t *tails) hear(cell uint32, resp *nodev1.FeedResponse, asOf time.Time) {
 			r.entries, r.heardAt = append(r.entries, entry), append(r.heardAt, now)
 			w.wake()
 		}
+	}
+	for i, end := range resp.Ends[:min(len(resp.Ends), len(req.EndsOf))] {
+		if w := t.watches[req.EndsOf[i]]; w != nil && w.cells[cell].polled {
+			r := &w.cells[cell]
+			r.endKnown, r.whole, r.after = true, end <= min(resp.Start, r.after), min(r.after, end)
+		}
+	}
+	if !jumped && !moved {
+		return
 	}
 	for _, w := range t.watches {
 		if r := &w.cells[cell]; r.wanted && (jumped || moved && !r.polled) {

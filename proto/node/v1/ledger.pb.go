@@ -2975,7 +2975,9 @@ type TailRequest struct {
 	// The fingerprints of the runs, in order. None means all.
 	Runs []uint32 `protobuf:"fixed32,3,rep,packed,name=runs,proto3" json:"runs,omitempty"`
 	// How long to wait for the feed to grow.
-	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// The names of runs whose ends are wanted.
+	EndsOf        []string `protobuf:"bytes,640,rep,name=ends_of,json=endsOf,proto3" json:"ends_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3036,6 +3038,13 @@ func (x *TailRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *TailRequest) GetEndsOf() []string {
+	if x != nil {
+		return x.EndsOf
+	}
+	return nil
 }
 
 // FeedEntry has one of results, lost and result_lost.
@@ -3117,8 +3126,12 @@ func (x *FeedEntry) GetRun() string {
 }
 
 type FeedResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Entries []*FeedEntry           `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each of a TailRequest's ends_of: a position that has not expired, and after which the run has no entry.
+	Ends []uint64 `protobuf:"varint,640,rep,packed,name=ends,proto3" json:"ends,omitempty"`
+	// With those: the position from which a reader with no cursor begins.
+	Start   uint64       `protobuf:"varint,641,opt,name=start,proto3" json:"start,omitempty"`
+	Entries []*FeedEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The position to read after next, once all of these entries are delivered.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// Entries after the requested position have passed their retention, or for Tail have been filed.
@@ -3166,6 +3179,20 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
 	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *FeedResponse) GetEnds() []uint64 {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+func (x *FeedResponse) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
 }
 
 func (x *FeedResponse) GetEntries() []*FeedEntry {
@@ -3862,20 +3889,23 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x05parts\x18\x04 \x01(\rR\x05parts\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12\"\n" +
 	"\flinearizable\x18\b \x01(\bR\flinearizable\x12\x1b\n" +
-	"\tunread_ms\x18F \x01(\x03R\bunreadMsJ\x04\b\x06\x10\a\"h\n" +
+	"\tunread_ms\x18F \x01(\x03R\bunreadMsJ\x04\b\x06\x10\a\"\x82\x01\n" +
 	"\vTailRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04runs\x18\x03 \x03(\aR\x04runs\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xce\x01\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x18\n" +
+	"\aends_of\x18\x80\x05 \x03(\tR\x06endsOf\"\xce\x01\n" +
 	"\tFeedEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x122\n" +
 	"\aresults\x18\x02 \x01(\v2\x18.swarmbox.node.v1.ExtentR\aresults\x12(\n" +
 	"\x04lost\x18\x03 \x03(\v2\x14.swarmbox.node.v1.IDR\x04lost\x125\n" +
 	"\vresult_lost\x18\x04 \x03(\v2\x14.swarmbox.node.v1.IDR\n" +
 	"resultLost\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\tR\x03run\"\xec\x02\n" +
-	"\fFeedResponse\x125\n" +
+	"\x03run\x18\x05 \x01(\tR\x03run\"\x98\x03\n" +
+	"\fFeedResponse\x12\x13\n" +
+	"\x04ends\x18\x80\x05 \x03(\x04R\x04ends\x12\x15\n" +
+	"\x05start\x18\x81\x05 \x01(\x04R\x05start\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.swarmbox.node.v1.FeedEntryR\aentries\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
 	"\aexpired\x18\x03 \x01(\bR\aexpired\x12\x18\n" +
