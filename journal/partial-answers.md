@@ -40,6 +40,24 @@ Sandboxes that it recorded later cannot be placed, so such a kill always says th
 - Placement looked beside the point. In the SDK's first test, 20 of 60 jobs went to the workers of the paused cell, which had seconds of lease left. They finished there, and their results waited for the ledger. A silent cell now comes after the others.
 - The SDK was to leave its block with a warning after any incomplete kill. But a block that is left with no error must leave nothing running. It now does so only once all of its own sandboxes read as ended.
 
+## Reads that cost runs times cells
+
+`List` asked cells one after another, and took 3.6 s with 100 cells on a crowded machine. It now asks all at once for their shares of a page, and took 60 to 104 ms for an empty run on a quiet one.
+
+Each new reader asked every ledger, and so did one whose wait ended before the next shared poll. A poll now also asks where each newly watched run ends, and a crowded scheduler's pages wait for that.
+Batching the calls would have kept a goroutine for each run and cell, so that was not built.
+
+5,000 runs were opened within about 6 s, on one scheduler with 100 cells of one replica, at 1,000 simulated creates a second on 32 cores. Both versions had the new `List`, and each ran three times in turn.
+
+| | before | after |
+|---|---|---|
+| results' p99 in the first 14 s | 11.5, 8.4 and 7.5 s | 4.4, 4.1 and 6.4 s |
+| creates' p99 meanwhile | 1,203, 786 and 914 ms | 100, 71 and 142 ms |
+| the scheduler's messages a second meanwhile | 90,600, 31,200 and 30,800 | 13,900, 13,600 and 14,100 |
+| results' p99 once settled | 1.3 to 1.5 s | 1.2 s |
+
+The first row includes the wait for a run's reader to start. The host took CPU away in the worst run of each. A page and a poll still do a little for each run and cell, which is 1.6 cores and 11 MB/s here.
+
 ## Not done
 
 A job that had finished in the missing cell waits for it, though its worker has the result and could hand it over. Placement by image does not yet avoid a silent cell.
