@@ -20,6 +20,19 @@ The first two were run in turns, on a machine whose hypervisor kept its CPUs wai
 The third was run later, on a steadier machine, and has others' changes to the control plane. So the rows show a direction, and not what each change gains alone.
 `go test ./internal/worker/runtime/linux -run - -bench Start` times the runtime by itself, for each kind of start.
 
+## The runtime alone
+
+The two designs in turns, on 12 cores of a machine that others were using, so trust the ratios. Each figure is ms of CPU, with the program's, over 3,000 starts that include the first, cold ones. The root has `/sys`, as the default one does.
+
+| | everything is destroyed | helpers stay |
+|---|---|---|
+| the program writes no file | 4.9, 4.7, 4.3 | **1.7, 1.5, 1.0** |
+| the create has a file, so the tmpfs is replaced | 3.1, 3.9, 4.3 | 1.8, 2.4, 5.6 |
+| each sandbox has a run of its own | 2.9, 3.5, 4.8 | 3.5, 4.1, 5.0 |
+| a command in a live sandbox | 2.2, 2.8, 3.7 | 1.8, 2.2, 2.5 |
+
+The third row lost, since each init stayed for nothing. So a run's first init on a worker no longer stays. That was not timed again.
+
 ## What each change saves
 
 From profiles before and after, in µs for each start.

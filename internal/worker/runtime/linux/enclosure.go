@@ -46,6 +46,7 @@ type enclosure struct {
 	drawn   chan struct{}  // a start has taken from the pools
 	users   sync.WaitGroup // starts in flight, and calls of done that are still owed
 
+	recentRuns  recentRuns
 	occupancy   occupancy
 	connections atomic.Int64 // into and out of its sandboxes
 

@@ -2,11 +2,13 @@ package linux
 
 import (
 	"errors"
+	"hash/crc32"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -48,6 +50,15 @@ func (e *enclosure) mayKeepInit(spec *sandbox.Spec, root *root, c *container) bo
 
 func (e *enclosure) keepsInits(root *root) bool {
 	return e.lastPID != nil && root.view != nil && !e.lean
+}
+
+// recentRuns has the hashes of runs that have needed a new init.
+type recentRuns [256]atomic.Uint32
+
+// isWorthStaying is false at a run's first new init, since one that stays for nothing costs a fifth more than one that exits.
+func (r *recentRuns) isWorthStaying(key initKey) bool {
+	hash := crc32.ChecksumIEEE([]byte(key.run))
+	return key.root != nil && (key.run == "" || r[hash%uint32(len(r))].Swap(hash) == hash)
 }
 
 // openLastPID opens the setting by which an init has its pids begin again. It acts on the namespace of whoever

@@ -26,6 +26,7 @@ func TestAnInitStaysOnlyWithinARunAndNotForEver(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	h := enclose(t, linux.Config{Slots: 1})
+	initOf(h, "a") // a run's first does not stay
 	ofA := initOf(h, "a")
 	require.NotEqual(t, ofA, initOf(h, "b"))
 	uses := map[string]int{}
@@ -84,6 +85,7 @@ func TestAnInitThatHasStayedShowsNothingOfItsLastSandbox(t *testing.T) {
 func TestCallsForTheLastSandboxDoNotReachTheNext(t *testing.T) {
 	t.Parallel()
 	h := enclose(t, linux.Config{Slots: 1})
+	h.Run(runtimetest.Command("true"))
 	last := h.Begin(runtimetest.Command("true"))
 	last.Wait()
 	next := h.Begin(runtimetest.Command("sleep", "0.3"))
@@ -91,8 +93,9 @@ func TestCallsForTheLastSandboxDoNotReachTheNext(t *testing.T) {
 	require.Error(t, last.SetTimeout(time.Millisecond))
 	runtimetest.RequireEnding(t, next.Wait(), apiv1.Reason_completed, 0)
 
+	h.Output(runtimetest.Command("python3", "-c", "sum(range(10**7))"))
 	visited := h.Begin(runtimetest.Command("sleep", "1000"))
-	require.Equal(t, "hello\n", visited.Output("echo hello"))
+	require.Positive(t, visited.Do(shell("python3 -c pass")).Usage.CpuS)
 	visited.Kill()
 	runtimetest.RequireEnding(t, visited.Wait(), apiv1.Reason_killed, 137)
 }
@@ -109,6 +112,7 @@ func TestAnIdleInitIsDismissedAndItsDeathLosesNothing(t *testing.T) {
 		runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_timeout, 137)
 		return pid
 	}
+	leaveInit() // a run's first does not stay
 	require.NoError(t, unix.Kill(leaveInit(), unix.SIGKILL))
 	idle := leaveInit()
 	require.Eventually(t, func() bool {

@@ -299,7 +299,7 @@ func (p *process) describeNamespaces(q *request, spec *sandbox.Spec, uid int64) 
 	if err := q.container(p.container); err != nil {
 		return err
 	}
-	q.flag(p.initKey != initKey{})
+	q.flag(p.enclosure.recentRuns.isWorthStaying(p.initKey))
 	return nil
 }
 
