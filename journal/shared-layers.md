@@ -12,20 +12,21 @@ Times are of the whole command line. **The machine was shared, and its load ran 
 
 | each run | before (`02700c34`) | now | Podman 4.3.1, with runc |
 |---|---|---|---|
-| the base is converted, once for a cluster | 22.4 s | 5.8, 5.8 s | |
-| Python on a cold worker | 12.4 s | **0.54, 0.58 s** | 16.4 s |
-| the same, with no start-up set | 13.8 s | 0.68, 0.62 s | |
+| the base is converted, once for a cluster | 22.4 s | 5.8, 5.8, 4.6 s | |
+| Python on a cold worker | 12.4 s | **0.54, 0.58, 0.52 s** | 16.4, 14.4 s |
+| the same, with no start-up set | 13.8 s | 0.68, 0.62, 0.63 s | |
 | bytes moved for that | 1,156 MB | 11 MB | 335 MB |
 | the worker's disk then; once it has all | 1,099 MiB | 11; 333 MiB | 1,096 MiB |
-| 5 MiB on that base, from the registry to Python's answer | 29.5 s | **0.63, 0.54 s** | 0.53 s |
+| 5 MiB on that base, from the registry to Python's answer | 29.5 s | **0.63, 0.54, 0.52 s** | 0.53, 0.47 s |
 | what that adds to the worker; to the store | 1,104; 290 MiB | 5.0; 5.1 MiB | 5.0 MiB |
-| a first read of 438 MB that are on the worker | 0.91 s | 0.75, 0.80 s | 0.44 s |
-| a second | 0.11 s | 0.09, 0.11 s | 0.49 s |
-| a first listing of all | 8.5 s | 2.0 s | 0.88 s |
-| Python in each of 50 new images, in turn | | 27.5, 27.8 s | 22.5 s |
+| a first read of 438 MB that are on the worker | 0.91 s | 0.75, 0.80, 0.72 s | 0.44, 0.28 s |
+| a second | 0.11 s | 0.09, 0.11, 0.12 s | 0.49, 0.36 s |
+| a first listing of all | 8.5 s | 2.0, 2.9 s | 0.88, 0.67 s |
+| Python in each of 50 new images, in turn | | 27.5, 27.8, 23.2 s | 22.5, 22.5 s |
 
 Small chunks compress worse: the base takes 333 MiB in the store, where it took 285. Podman's default runtime, crun, refused this machine's hybrid cgroups.
 
+Python that hashed 54 MiB in 2,000 random source files left 29 MiB on a cold worker, with itself and the indexes. Those files compress better than 2.5 times.
 Composing 30,000 files takes 64 ms with one layer on top, and 61 ms with 100 (`BenchmarkCompose30000Files`).
 Pinning a digest takes 8.2 to 8.5 µs among 100 names, and 9.0 to 9.3 among 100,000 (`BenchmarkPin`). A whole cluster has not been run with so many.
 
