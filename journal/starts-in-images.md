@@ -30,7 +30,16 @@ These are single runs in overload, at 3,000 offered a second, so only large diff
 | and the gate at 8, 16 or 32 passes of 100 ms | 510, 557, 685 | 28, 27, 25 |
 | bases, spare disks and spread loop devices, with shared layers | 612, 917 | 25, 18 |
 
-In the last row, refused creates were retried for 2 s and not 10. The owner of spare networks, the gate as it now is, and the mend of placement came later, and **their gains have not been measured**.
+In the last row, refused creates were retried for 2 s and not 10. The owner of spare networks, the gate as it now is, and the mend of placement came later, and were not timed one by one.
+With them all, at `1550612`, in one run each and not in turn with an older commit:
+
+| offered a second | started | ms of CPU | p99 to accepted | broken, beside the limits on latency |
+|---|---|---|---|---|
+| 1,000 | 1,004 | 14.1 | 3.9 s | `P12.batched`, `P12.no-stall` |
+| 1,500 | 1,064 | 12.7 | 8.4 s | `P12.no-stall` |
+| 3,000 | 838 | 16.1 | 10.2 s | `P12.no-stall`, `P5.not-queued`, `P5.room` |
+
+None was lost. Over half of the cores were idle, and what the starts then waited for was not traced. The gate's 16 passes are a guess, and may be too few.
 
 Emptying a scratch disk by name, and not mounting it for each start on Linux 6.15 or later, were not timed alone. In a profile before them, the two steps took 0.6 and 0.1 ms.
 
