@@ -19,7 +19,7 @@ const (
 	MaxRefused = 16
 	// Public is the host of a rule for the whole internet.
 	Public = "public"
-	// publicOnly ends a rule whose names may resolve only to public addresses.
+	// publicOnly ends a rule that reaches only what public does.
 	publicOnly = "@" + Public
 )
 
@@ -28,7 +28,7 @@ type NetworkRule struct {
 	// Name is in lower case. One that begins with a dot stands for every name that ends with it.
 	Name      string
 	Addresses netip.Prefix
-	// Public alone stands for every public address and every name. With a Name, it narrows what that may resolve to.
+	// Public alone stands for every public address and every name. With a Name or Addresses, it narrows those to that.
 	Public              bool
 	FirstPort, LastPort uint16
 }
@@ -55,19 +55,19 @@ func ParseNetworkRule(text string) (r NetworkRule, _ error) {
 	if !isRange {
 		last = first
 	}
-	r.FirstPort, r.LastPort = parsePort(first), parsePort(last)
+	r.FirstPort, r.LastPort, r.Public = parsePort(first), parsePort(last), narrowed
 	switch {
 	case host == Public:
 		r.Public = true
 	case IsHostName(strings.TrimPrefix(host, "*.")):
-		r.Name, r.Public = strings.TrimPrefix(host, "*"), narrowed
-	case !narrowed && strings.Contains(host, "/"):
+		r.Name = strings.TrimPrefix(host, "*")
+	case strings.Contains(host, "/"):
 		r.Addresses, _ = netip.ParsePrefix(host)
-	case !narrowed:
+	default:
 		r.Addresses, _ = netip.ParsePrefix(host + "/32")
 	}
 	r.Addresses = r.Addresses.Masked()
-	if r.FirstPort == 0 || r.LastPort < r.FirstPort || !r.Public && r.Name == "" && !r.Addresses.Addr().Is4() {
+	if r.FirstPort == 0 || r.LastPort < r.FirstPort || host != Public && r.Name == "" && !r.Addresses.Addr().Is4() {
 		return NetworkRule{}, BadRequest("the destination %.64q must be %s", text, NetworkRuleForms)
 	}
 	return r, nil
@@ -87,7 +87,7 @@ func (r NetworkRule) String() string {
 	if r.LastPort != r.FirstPort {
 		ports += fmt.Sprint("-", r.LastPort)
 	}
-	if r.Public && r.Name != "" {
+	if r.Public && !r.IsInternet() {
 		ports += publicOnly
 	}
 	switch {
@@ -102,7 +102,7 @@ func (r NetworkRule) String() string {
 }
 
 // IsInternet reports whether its host is public.
-func (r NetworkRule) IsInternet() bool { return r.Public && r.Name == "" }
+func (r NetworkRule) IsInternet() bool { return r.Public && r.Name == "" && !r.Addresses.IsValid() }
 
 // IsWildcard reports whether its host is *.DOMAIN.
 func (r NetworkRule) IsWildcard() bool { return strings.HasPrefix(r.Name, ".") }
@@ -196,7 +196,7 @@ func (p NetworkPolicy) String() string { return strings.Join(p.Texts(), ",") }
 func (NetworkPolicy) Type() string { return "destinations" }
 
 // Permit is for an operator's policy. It fails unless one rule covers each of a request's.
-// A name that only public covers is narrowed in place, so that its worker lets it resolve to nothing private.
+// One that only public covers is narrowed in place, so that its worker lets it reach nothing private, and no node's machine.
 func (p NetworkPolicy) Permit(rules []string) error {
 	asked, err := ParseNetworkPolicy(rules)
 	if err != nil {
@@ -208,7 +208,7 @@ func (p NetworkPolicy) Permit(rules []string) error {
 			continue
 		}
 		rule.Public = true
-		if rule.Name == "" || rule.Name == "localhost" || !slices.ContainsFunc(p, covered) {
+		if rule.Name == "localhost" || !slices.ContainsFunc(p, covered) {
 			return apiv1.Errorf(apiv1.Error_forbidden, "sandboxes may not reach %s: see the schedulers' --permit-network", rules[i])
 		}
 		rules[i] = rule.String()
@@ -220,12 +220,12 @@ func (r NetworkRule) covers(asked NetworkRule) bool {
 	switch first := asked.Addresses.Addr(); {
 	case asked.FirstPort < r.FirstPort || asked.LastPort > r.LastPort:
 		return false
-	case asked.Public:
-		return r.IsInternet() || r.Names(asked.Name)
-	case asked.Name != "":
-		return !r.Public && r.Names(asked.Name)
+	case r.Public && !asked.Public:
+		return false
 	case r.IsInternet():
 		return !slices.ContainsFunc(NotPublic, asked.Addresses.Overlaps)
+	case asked.Name != "":
+		return r.Names(asked.Name)
 	default:
 		return r.Addresses.Contains(first) && r.Addresses.Bits() <= asked.Addresses.Bits() && (!asked.Addresses.IsSingleIP() || asked.reaches(first))
 	}

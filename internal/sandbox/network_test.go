@@ -22,7 +22,7 @@ func TestNetworkPolicy(t *testing.T) {
 			"model.lab:8001", "x.model.lab:8000", "mirror.org:443", "evilmirror.org:443", "10.2.0.1:80", "192.0.2.8:22", "any.name:81",
 			"169.254.169.254:81", "*.org:443", "10.0.0.0/8:80", "model.lab:8000-8001", "public:81", "100.100.100.200:81", "0.0.0.0:81", "224.0.0.1:81",
 		},
-		apiv1.Error_bad_request: {"model.lab", "model.lab:0", "model.lab:70000", "model.lab:9-8", "public:", "10.0.0.1:80@public", "[::1]:80", "2852039166:81", "a b:80", ":80"},
+		apiv1.Error_bad_request: {"model.lab", "model.lab:0", "model.lab:70000", "model.lab:9-8", "public:", "10.0.0:80@public", ":80@public", "[::1]:80", "2852039166:81", "a b:80", ":80"},
 	} {
 		for _, destination := range destinations {
 			require.Equal(t, code, apiv1.ErrorOf(policy.Permit([]string{destination})).GetCode(), destination)
@@ -36,7 +36,7 @@ func TestWhatPublicPermits(t *testing.T) {
 	require.NoError(t, policy.Set("public:80-443,model.lab:443"))
 	asked := []string{"public:80", "203.0.113.0/24:443", "Model.lab:443", "*.Example.com:80-81"}
 	require.NoError(t, policy.Permit(asked))
-	require.Equal(t, []string{"public:80", "203.0.113.0/24:443", "Model.lab:443", "*.example.com:80-81@public"}, asked)
+	require.Equal(t, []string{"public:80", "203.0.113.0/24:443@public", "Model.lab:443", "*.example.com:80-81@public"}, asked)
 	require.NoError(t, policy.Permit(asked))
 	for _, rule := range []string{"public", "public:22", "0.0.0.0/0:80", "8.0.0.0/6:80", "10.0.0.1:80", "localhost:80", "127.0.0.1:80", "168.63.129.16:80"} {
 		require.Equal(t, apiv1.Error_forbidden, apiv1.ErrorOf(policy.Permit([]string{rule})).GetCode(), rule)

@@ -108,6 +108,13 @@ print(socket.create_connection(("site.open.test", 8000)).recv(2).decode())`), "a
 	b.gets(reset, alias+":8000", "site.open.test:8000", "loop.open.test:8000", "node.open.test:8000")
 	_, err = c.SetNetwork(t.Context(), b.id, []string{"10.0.0.5:8000"})
 	require.ErrorIs(t, err, client.ErrForbidden)
+
+	// Nor does asking for a node's machine by its address make that public.
+	b.allow(hostAddress+":8000", "198.51.100.0/24:8000")
+	b.gets(reset, hostAddress+":8000")
+	b.gets(reached, resolverAddress+":8000")
+	b.gets(refused, "203.0.113.5:8000")
+	b.gets(unknown, "site.open.test:8000")
 }
 
 func TestRules(t *testing.T) {
