@@ -15,9 +15,11 @@ type Socket struct {
 	stream End
 	tcp    *net.TCPConn
 	ended  atomic.Bool
+	taken  atomic.Uint64 // bytes that have been read or spliced
 
-	writing  sync.Mutex // held during a write, and guards wasReset
-	wasReset bool
+	writing     sync.Mutex // held during a write, and guards the rest
+	wasReset    bool
+	confirmsEnd func() bool // set once a write has failed in a way that may hide a reset
 }
 
 // NewSocket returns the End that reads and writes through stream, which is tcp itself or a layer such as TLS above it.
@@ -28,11 +30,12 @@ func NewSocket(stream End, tcp *net.TCPConn) *Socket {
 
 func (s *Socket) Read(p []byte) (int, error) {
 	n, err := s.stream.Read(p)
+	s.taken.Add(uint64(n))
 	// The kernel reports a reset once. If a write has had that error, a read sees a clean end.
 	if err == io.EOF && s.disconnected() {
 		s.writing.Lock() // no write blocks on a socket that is disconnected
 		defer s.writing.Unlock()
-		if s.wasReset {
+		if s.wasReset || s.confirmsEnd != nil && !s.confirmsEnd() {
 			return n, syscall.ECONNRESET
 		}
 	}

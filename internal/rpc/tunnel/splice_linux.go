@@ -32,6 +32,7 @@ func (s *Socket) SpliceTo(pipe, n int) (moved int, err error) {
 	if err == unix.EAGAIN {
 		return 0, nil
 	}
+	s.taken.Add(uint64(moved))
 	return moved, cmp.Or(closed, err)
 }
 
@@ -53,8 +54,23 @@ func (s *Socket) SpliceFrom(pipe, n int, inTurn func(step func())) error {
 		})
 		return err != unix.EAGAIN
 	})
+	// A splice that meets a reset after moving some bytes drops that error, and the next gets EPIPE.
+	if err != nil {
+		s.confirmsEnd = s.receivedFIN
+	}
 	s.noteWrite(err)
 	return cmp.Or(closed, err)
+}
+
+// receivedFIN is for a socket with nothing left to read. The kernel counts a FIN as one byte.
+func (s *Socket) receivedFIN() (has bool) {
+	if raw, err := s.tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			has = err == nil && info.Bytes_received == s.taken.Load()+1
+		})
+	}
+	return has
 }
 
 func splice(from, to, n int) (int, error) {
