@@ -35,6 +35,21 @@ def test_a_shell_keeps_its_state_through_failures(client: swarmbox.Client) -> No
     assert (last.number, last.command[-1], last.last_output) == (8, "echo $PWD $C", b"/work\n")
 
 
+def test_a_shell_survives_odd_commands(client: swarmbox.Client) -> None:
+    with client.start() as box:
+        shell = box.shell()
+        assert shell.run("").ok
+        assert shell.run("shopt -s extglob\nf() { case $1 in @(a|b)) echo yes;; esac; }").ok
+        assert shell.run("shopt -s nocasematch; A=1 uid=2 IFS=A; mkdir d; cd d; rmdir ../d").ok
+        done = shell.run('f a; echo "$A$uid $PWD"; stat -c %a /tmp/.swarmbox-shell-*')
+        assert done.stdout == b"yes\n12 /work\n600\n"
+        assert done.stderr == b"bash: cannot return to /work/d\n"
+        assert shell.run("wc -c <<<" + "x" * 200_000).stdout == b"200001\n"
+        box.exec(["sh", "-c", "echo 'echo planted' >p; ln -sf /work/p /tmp/.swarmbox-shell-*"])
+        refused = shell.run("true")
+        assert (refused.exit_code, refused.stdout) == (126, b"")
+
+
 def test_a_directory_goes_in_and_out(client: swarmbox.Client, tmp_path: Path) -> None:
     sent, back, large = tmp_path / "sent", tmp_path / "back", os.urandom(9 << 20)
     (sent / "a/empty").mkdir(parents=True)
@@ -90,3 +105,25 @@ def test_no_archive_writes_outside_its_directory(tmp_path: Path) -> None:
             tar.addfile(member)
     assert set(_unpack(archive, tmp_path / "into", 100)) == set(members) - {"here"}
     assert (os.listdir(tmp_path / "into"), secret.read_text()) == (["here"], "kept")
+
+
+@pytest.mark.parametrize(
+    "last", [{"name": "directory", "type": tarfile.SYMTYPE}, {"mtime": 1 << 80}, {"size": -512}]
+)
+def test_a_bad_archive_is_an_error_and_leaves_no_link_out(
+    tmp_path: Path, last: dict[str, object]
+) -> None:
+    archive = io.BytesIO()
+    members: list[dict[str, object]] = [
+        {"name": "directory", "type": tarfile.DIRTYPE},
+        {"name": "out", "type": tarfile.SYMTYPE, "linkname": ".."},
+        last,
+    ]
+    for fields in members:
+        member = tarfile.TarInfo("file")
+        for field, value in fields.items():
+            setattr(member, field, value)
+        archive.write(member.tobuf(tarfile.GNU_FORMAT))
+    with pytest.raises(OSError, match=r"no sound archive|Is a directory"):
+        _unpack(archive, tmp_path, 1 << 30)
+    assert "out" not in os.listdir(tmp_path)

@@ -7,6 +7,7 @@ import re
 import shutil
 import tarfile
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from typing import IO, TYPE_CHECKING
 
@@ -70,20 +71,33 @@ def _unpack(archive: IO[bytes], target: LocalPath, max_bytes: int) -> list[str]:
     """The sandbox's tar is untrusted code, and Python has no filter for that before 3.11.4."""
     root = Path(target).resolve()
     made: set[Path] = set()
+    members: list[tarfile.TarInfo] = []
+    kept: set[tarfile.TarInfo] = set()
     archive.seek(0)
     try:
         with tarfile.open(fileobj=archive, mode="r:") as tar:
-            _check_size(sum(abs(member.size) for member in tar), max_bytes)  # some may be sparse
-            members = sorted(tar, key=tarfile.TarInfo.issym)
-            skipped = [member for member in members if not _extract(tar, member, root, made)]
-    except tarfile.TarError as error:
+            members = sorted(_members(tar, max_bytes), key=tarfile.TarInfo.issym)
+            for member in members:
+                if _extract(tar, member, root, made):
+                    kept.add(member)
+    except (tarfile.TarError, ValueError, OverflowError, RecursionError) as error:
         raise OSError(f"the sandbox sent no sound archive: {error}") from error
-    # Where a link leads can depend on all the others.
-    links = {member for member in members if member.issym()} - set(skipped)
-    for link in [link for link in links if not _real(root / link.name).is_relative_to(root)]:
-        (root / link.name).unlink(missing_ok=True)
-        skipped.append(link)
-    return sorted(os.path.normpath(member.name) for member in skipped)
+    finally:  # where a link leads can depend on all the others
+        links = filter(tarfile.TarInfo.issym, kept)
+        for link in [link for link in links if not _leads_inside(root / link.name, root)]:
+            (root / link.name).unlink(missing_ok=True)
+            kept.remove(link)
+    return sorted(os.path.normpath(member.name) for member in members if member not in kept)
+
+
+def _members(tar: tarfile.TarFile, max_bytes: int) -> Iterator[tarfile.TarInfo]:
+    size, offset = 0, -1
+    for member in tar:
+        if member.offset <= offset:  # tarfile would follow a negative size backwards for ever
+            raise tarfile.ReadError("its members overlap")
+        size, offset = size + abs(member.size), member.offset
+        _check_size(size, max_bytes)  # some may be sparse
+        yield member
 
 
 def _extract(tar: tarfile.TarFile, member: tarfile.TarInfo, root: Path, made: set[Path]) -> bool:
@@ -114,6 +128,13 @@ def _extract(tar: tarfile.TarFile, member: tarfile.TarInfo, root: Path, made: se
 
 def _real(path: Path) -> Path:
     return Path(os.path.realpath(path))
+
+
+def _leads_inside(link: Path, root: Path) -> bool:
+    try:
+        return _real(link).is_relative_to(root)
+    except RecursionError:  # from a long chain of links
+        return False
 
 
 def _is_plain(path: Path, root: Path) -> bool:

@@ -16,18 +16,22 @@ if TYPE_CHECKING:
 
 # It is one line, so that bash's messages count lines from the command's first.
 _SCRIPT = """
-__state=$1 __command=$2; set --; shopt -s expand_aliases;
-if [ -s "$__state" ]; then unset -v $(compgen -e); . "$__state"; fi 2>/dev/null;
+__state=$1-$EUID; printf -v __command %s "${@:2}"; set --; shopt -s expand_aliases;
+if [[ -L $__state || -e $__state && ! -O $__state ]];
+then echo "bash: $__state belongs to another user" >&2; exit 126; fi;
+if [ -s "$__state" ]; then shopt -s extglob; unset -v $(compgen -e); . "$__state"; fi 2>/dev/null;
+[[ $PWD -ef . ]] || { echo "bash: cannot return to $PWD" >&2; builtin cd .; };
 __save() {
-    local __status=$? __name; set +aeux +C;
+    local __status=$? __name; set +aeux +C; shopt -u nocasematch;
+    [[ -e $__state ]] || (umask 077; : >"$__state");
     {
         builtin printf 'builtin cd -- %q\\n' "$PWD";
-        while builtin read -r __name; do case $__name in
+        while IFS= builtin read -r __name; do case $__name in
             __state|__command|__status|__name|_|BASH|BASHOPTS|BASHPID|BASH_[!E]*|BASH_EX*|EPOCH*);;
             FUNCNAME|GROUPS|LINENO|PIPESTATUS|RANDOM|SRANDOM|SECONDS|SHELLOPTS|EUID|PPID|UID);;
             *) builtin declare -p "$__name";;
         esac; done <<<"$(compgen -v)";
-        builtin declare -f; builtin umask -p; builtin alias -p;
+        builtin declare -f; builtin umask -p; builtin alias -p; builtin shopt -p extglob;
     } >"$__state";
     return $__status;
 } 2>/dev/null;
@@ -35,6 +39,7 @@ trap '{ __save; } 2>/dev/null' EXIT; eval "$__command";
 { __status=$?; [[ $(trap -p EXIT) == *__save* ]] || __save || :; set +x; } 2>/dev/null;
 exit $__status
 """.replace("\n", " ")
+_PIECE_CHARS = 32_000  # Linux allows an argument 128 KiB
 
 
 class AsyncShell:
@@ -56,9 +61,10 @@ class AsyncShell:
         max_output_bytes: int = MAX_OUTPUT_BYTES,
     ) -> ExecResult:
         """Run a line or a script of bash. One that is killed leaves the shell as it was before."""
+        pieces = [command[i : i + _PIECE_CHARS] for i in range(0, len(command), _PIECE_CHARS)]
         async with self._turn:
             return await self._sandbox.exec(
-                ["bash", "-c", _SCRIPT, "bash", self._state_file, command],
+                ["bash", "-c", _SCRIPT, "bash", self._state_file, *pieces],
                 timeout_s=timeout_s,
                 stdin=stdin,
                 user=self._user,
