@@ -22,3 +22,15 @@ and `lost` would be a free way out of any hard case. So one workload has every c
 ## Each gate can fail
 
 `TestEachFlawFailsItsGateAndNoOther` spoils a flawless record in 32 ways, which cover all 25 gates.
+
+Three builds that were wrong on purpose then ran `testdata/small.json`, with seed 5. They are on the branch `tried/wrong-builds`. The machine was overloaded.
+
+| build | gates that failed |
+|---|---|
+| sound | `density.slowdown` (5.6) and `commands.added` (146 ms), for want of CPU |
+| fetches whole images, stops 2.5 s for a snapshot, and delays commands by 0.3 s | `images.fetched-over-read` (5.2, against 0.7), `forks.stop`, `forks.same-worker`, `commands.added` |
+| ignores keys, empties the feed's pages, and leaves a file out of snapshots | `faults.keys-changed`, `faults.results-changed`, `verdicts.wrong`, and three on time |
+| evicts a third of rollouts, loses a third, and kills a third | `cold.answered`, `commands.errors`, `faults.lost-on-live-machines`, `verdicts.missing`, all three on evictions, and `images.fetched-over-read` |
+
+That is 14 gates. The other 11 have failed for a flaw only in a spoiled record: both on density, the store's size, forks on other workers, faults not done, and those on the pause and on tenants.
+The trainer's code for a pause has never run, since there is no pause to call.
