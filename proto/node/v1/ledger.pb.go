@@ -813,6 +813,8 @@ type PublishResponse struct {
 	Ended bool `protobuf:"varint,1,opt,name=ended,proto3" json:"ended,omitempty"`
 	// The publish that this answers.
 	Number uint64 `protobuf:"varint,12,opt,name=number,proto3" json:"number,omitempty"`
+	// The latest publish that the ledger has. If the worker has yet to make that one, a clone did, and it is as if ended were set.
+	Latest uint64 `protobuf:"varint,640,opt,name=latest,proto3" json:"latest,omitempty"`
 	// The lease runs again from when that was first sent.
 	Renewed bool `protobuf:"varint,2,opt,name=renewed,proto3" json:"renewed,omitempty"`
 	// If not, it still runs this long from then: its echo was late, but not too late.
@@ -899,6 +901,13 @@ func (x *PublishResponse) GetEnded() bool {
 func (x *PublishResponse) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *PublishResponse) GetLatest() uint64 {
+	if x != nil {
+		return x.Latest
 	}
 	return 0
 }
@@ -1451,11 +1460,13 @@ func (x *StatusResponse) GetNextIncarnation() uint32 {
 
 // KeptKill is for a run's sandboxes that a cell had recorded by some time of its steady clock, in one life.
 type KeptKill struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Run           string                 `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
-	Life          uint64                 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
-	SteadyMs      int64                  `protobuf:"varint,4,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Cell     uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Run      string                 `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	Life     uint64                 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
+	SteadyMs int64                  `protobuf:"varint,4,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
+	// As in CancelRunRequest. If another attempt of the call has reached the cell, this one is for nothing.
+	Nonce         uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1514,6 +1525,13 @@ func (x *KeptKill) GetLife() uint64 {
 func (x *KeptKill) GetSteadyMs() int64 {
 	if x != nil {
 		return x.SteadyMs
+	}
+	return 0
+}
+
+func (x *KeptKill) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
 	}
 	return 0
 }
@@ -3683,13 +3701,14 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wanted\x12/\n" +
 	"\bshort_of\x18\xd8\x04 \x01(\x0e2\x13.swarmbox.v1.SupplyR\ashortOf\x12!\n" +
 	"\fearlier_news\x18< \x01(\bR\vearlierNews\x12\x1f\n" +
-	"\vspool_age_s\x18\x80\x05 \x01(\rR\tspoolAgeSJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\x9f\x04\n" +
+	"\vspool_age_s\x18\x80\x05 \x01(\rR\tspoolAgeSJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\xb8\x04\n" +
 	"\x0fPublishResponse\x12$\n" +
 	"\rfeature_level\x18\xb8\x03 \x01(\rR\ffeatureLevel\x12\x1b\n" +
 	"\bsuspects\x18\xb9\x03 \x03(\rR\bsuspects\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x16\n" +
-	"\x06number\x18\f \x01(\x04R\x06number\x12\x18\n" +
+	"\x06number\x18\f \x01(\x04R\x06number\x12\x17\n" +
+	"\x06latest\x18\x80\x05 \x01(\x04R\x06latest\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x17\n" +
 	"\apart_ms\x18\r \x01(\rR\x06partMs\x12\x1d\n" +
 	"\n" +
@@ -3757,12 +3776,13 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\bstatuses\x18\x01 \x03(\v2\x18.swarmbox.node.v1.StatusR\bstatuses\x12!\n" +
 	"\fverdict_near\x18\x02 \x01(\bR\vverdictNear\x12\x13\n" +
 	"\x04life\x18\xb4\x01 \x01(\x06R\x04life\x12*\n" +
-	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\"a\n" +
+	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\"w\n" +
 	"\bKeptKill\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x12\n" +
 	"\x04life\x18\x03 \x01(\x06R\x04life\x12\x1b\n" +
-	"\tsteady_ms\x18\x04 \x01(\x03R\bsteadyMs\"=\n" +
+	"\tsteady_ms\x18\x04 \x01(\x03R\bsteadyMs\x12\x14\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\"=\n" +
 	"\tKeptKills\x120\n" +
 	"\x05kills\x18\x01 \x03(\v2\x1a.swarmbox.node.v1.KeptKillR\x05kills\"&\n" +
 	"\x10TakeKillsRequest\x12\x12\n" +
