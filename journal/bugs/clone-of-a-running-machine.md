@@ -26,3 +26,6 @@ A goodbye may be the first publish, so an ID that it does not account for reads 
 
 **What cannot be mended.** From the cloning until the second copy's fence, the programs run twice. Nothing of ours runs between the two, so nothing can prevent it. A result that either copy ships in that time is the whole of one true run, and only one counts.
 If the two runs end differently, the status can have one's exit code and the result the other's. Not counting such a result was tried, and dropped: its worker deletes what is acknowledged, so any other cause of a mismatch would lose data.
+
+**A non-author broke that with a clone that wakes late.** A publish has the times only back to the last that was taken, which is usually two. So a copy that was further behind contradicted nothing. It was answered as a repeat, with `renewed`, for as long as it stayed behind.
+Now such a publish renews nothing, and each answer has the number of the ledger's latest. A worker that has yet to reach that number fences.

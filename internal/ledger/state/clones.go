@@ -17,6 +17,12 @@ func forks(a, b *nodev1.PublishRequest) bool {
 	return back < uint64(len(a.SentNs)) && len(b.SentNs) > 0 && a.SentNs[back] != b.SentNs[0]
 }
 
+// tooOldToCompare reports whether the last publish no longer has the time of an earlier one, which may then be a clone's. It renews
+// nothing. The worker that made the last one has no need of that, since it has had an answer to a later one.
+func tooOldToCompare(req, last *nodev1.PublishRequest) bool {
+	return len(last.SentNs) > 0 && req.Number+uint64(len(last.SentNs)) <= last.Number
+}
+
 // cloneMayRun reports whether a sandbox that a goodbye did not account for may be running on a clone, whose lease has yet to run out.
 func (s *State) cloneMayRun(inc *incarnation, seq uint64) bool {
 	return inc.Last.Leaving && !inc.Retired && seq >= inc.Last.Settled && s.age(inc.EndedMs) < timing.FenceWithin

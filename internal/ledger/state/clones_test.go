@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/timing"
+	"github.com/swarmbox/swarmbox/internal/worker/lease"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -40,4 +42,29 @@ func TestAfterAGoodbyeAnUnpublishedSandboxIsNotLostBeforeTheFence(t *testing.T) 
 		c.apply()
 	}
 	require.Equal(t, apiv1.State_lost, w.status(1).Sandbox.State)
+}
+
+// A clone that wakes late is so far behind that the log no longer has the times that would contradict it.
+func TestACloneThatLagsIsFencedAndAPublishThatWasOnlyHeldUpFencesNobody(t *testing.T) {
+	c := newCell()
+	join := &nodev1.JoinRequest{Worker: &nodev1.WorkerInfo{Name: "a"}, Nonce: 1}
+	c.apply(&ledgerv1.Command{Join: join})
+	first, second := lease.New("a", c.Joined(join)), lease.New("a", c.Joined(join))
+	goesOn := func(l *lease.Lease, req *nodev1.PublishRequest) bool {
+		c.apply(c.Publish(req, c.now))
+		return l.Acknowledged(c.Published(req), c.now)
+	}
+	require.True(t, goesOn(first, first.Next(c.now)))
+	require.True(t, goesOn(second, second.Next(c.now)), "the same publish, from before the cloning")
+
+	heldUp := first.Next(c.now)
+	for range 5 {
+		c.now = c.now.Add(100 * time.Millisecond)
+		require.True(t, goesOn(first, first.Next(c.now)))
+	}
+	require.True(t, goesOn(first, heldUp))
+	lagging := second.Next(c.now)
+	require.False(t, goesOn(second, lagging))
+	require.False(t, c.Published(lagging).Renewed)
+	require.True(t, goesOn(first, first.Next(c.now)))
 }

@@ -279,7 +279,8 @@ func (s *State) Published(req *nodev1.PublishRequest) *nodev1.PublishResponse {
 		return resp
 	}
 	resp.LingerMs, resp.ChangesDeferred = s.lingerMs(), inc.ChangesTaken < req.Number
-	if inc.Renewed >= req.Number {
+	resp.Latest = inc.Last.Number
+	if inc.Renewed >= req.Number && !tooOldToCompare(req, inc.Last) {
 		resp.Renewed = inc.LateMs == 0
 		if !resp.Renewed {
 			resp.PartMs, resp.PartAfter = uint32(timing.Lease.Milliseconds())-inc.LateMs, inc.Echoed

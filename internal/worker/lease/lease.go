@@ -303,7 +303,7 @@ func (l *Lease) Describe(now time.Time) string {
 // Acknowledged takes the answers to publishes, in any order, and reports whether the incarnation goes
 // on. The caller must cancel the runs that this leaves in the answer before the next publish.
 func (l *Lease) Acknowledged(resp *nodev1.PublishResponse, now time.Time) bool {
-	if resp.Ended || !l.deadline.IsZero() && !now.Before(l.deadline) {
+	if resp.Ended || resp.Latest > l.number || !l.deadline.IsZero() && !now.Before(l.deadline) {
 		return false
 	}
 	asked, ok := l.find(resp.Number)
