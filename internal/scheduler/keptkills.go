@@ -26,11 +26,11 @@ const (
 	keptKillPage, keptKillsAtOnce = 256, 16
 )
 
-func (s *Scheduler) keepKill(ctx context.Context, run string, absent []uint32) error {
+func (s *Scheduler) keepKill(ctx context.Context, run string, nonce uint64, absent []uint32) error {
 	kept := &nodev1.KeptKills{}
 	for _, cell := range absent {
 		heard := s.view.LastHeard(cell)
-		kept.Kills = append(kept.Kills, &nodev1.KeptKill{Cell: cell, Run: run, Life: heard.Life, SteadyMs: heard.SteadyMs})
+		kept.Kills = append(kept.Kills, &nodev1.KeptKill{Cell: cell, Run: run, Nonce: nonce, Life: heard.Life, SteadyMs: heard.SteadyMs})
 	}
 	keepers := slices.DeleteFunc(rand.Perm(len(s.ledgers)), func(cell int) bool { return slices.Contains(absent, uint32(cell)) })
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

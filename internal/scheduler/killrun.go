@@ -38,17 +38,18 @@ func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 		call.Key = rand.Text()
 	}
 	hash := sandbox.KeyOf(call)
+	nonce := binary.BigEndian.Uint64(hash[:])
 	// A cell is left out only if it was sent no cancellation, which might otherwise take effect late.
 	failures := make([]error, len(s.ledgers))
 	missing, err := s.inEachCell(req.Partial, func(cell uint32) error {
 		began, err := s.dateKill(ctx, cell, req.Partial)
 		if err == nil {
-			failures[cell] = cancelRun(ctx, s.ledgers[cell], &nodev1.CancelRunRequest{Run: req.Run, Nonce: binary.BigEndian.Uint64(hash[:]), Began: began})
+			failures[cell] = cancelRun(ctx, s.ledgers[cell], &nodev1.CancelRunRequest{Run: req.Run, Nonce: nonce, Began: began})
 		}
 		return err
 	})
 	if err = cmp.Or(err, cmp.Or(failures...)); err == nil && missing != nil {
-		err = s.keepKill(ctx, req.Run, missing.Cells)
+		err = s.keepKill(ctx, req.Run, nonce, missing.Cells)
 	}
 	return &apiv1.KillRunResponse{Missing: missing}, err
 }

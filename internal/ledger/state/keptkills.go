@@ -23,7 +23,7 @@ func (s *State) keepKills(kills *nodev1.KeptKills) {
 func (s *State) dropKills(kills *nodev1.KeptKills) {
 	for _, done := range kills.Kills {
 		s.head.KeptKills = slices.DeleteFunc(s.head.KeptKills, func(k *nodev1.KeptKill) bool {
-			return k.Cell == done.Cell && k.Life == done.Life && k.SteadyMs <= done.SteadyMs && k.Run == done.Run
+			return k.Cell == done.Cell && k.Life == done.Life && k.Nonce == done.Nonce && k.SteadyMs <= done.SteadyMs && k.Run == done.Run
 		})
 	}
 }
@@ -43,5 +43,9 @@ func (s *State) cellsOfKeptKills() (cells []uint32) {
 }
 
 func (s *State) killIsFor(k *nodev1.KeptKill, r *record) bool {
+	// A copy of a call can be held up until after another has succeeded, and its time is then too late.
+	if s.cancelNumbers[cancelKey{k.Run, k.Nonce}] != 0 {
+		return false
+	}
 	return k.Life == s.Life() && r.state() < apiv1.State_exited && r.closedS != 0 && int64(r.closedS)*1000 <= k.SteadyMs
 }

@@ -31,6 +31,22 @@ func TestAKeptKillSparesWhatItsCellRecordedAfterItWasLastHeard(t *testing.T) {
 	require.Empty(t, victims(), "another life has another clock")
 }
 
+func TestALateCopyOfAKillThatHasSucceededIsKeptForNothing(t *testing.T) {
+	c, w := joinWith()
+	c.pass(time.Second)
+	c.apply(&ledgerv1.Command{CancelRun: &nodev1.CancelRunRequest{Run: "run", Nonce: 7, Began: c.Now(c.now)}})
+	w.publish(change(1, apiv1.State_running))
+	c.pass(2 * time.Second)
+	for _, nonce := range []uint64{8, 7} {
+		kill := &nodev1.KeptKill{Run: "run", Nonce: nonce, Life: c.Life(), SteadyMs: c.Digest().SteadyMs}
+		c.apply(&ledgerv1.Command{KeepKills: &nodev1.KeptKills{Kills: []*nodev1.KeptKill{kill}}})
+	}
+	kept := c.KillsKeptFor(0)
+	require.Len(t, kept, 2, "nor does it take another call's place")
+	require.Len(t, c.List(&nodev1.ListRequest{Run: "run", ForKill: kept[0]}, new(Walk), c.now), 1)
+	require.Empty(t, c.List(&nodev1.ListRequest{Run: "run", ForKill: kept[1]}, new(Walk), c.now))
+}
+
 func TestAKillIsKeptUntilItOrALaterOneHasBeenCarriedOut(t *testing.T) {
 	c := newCell()
 	at := func(ms int64) *nodev1.KeptKills {
