@@ -58,8 +58,36 @@ func newCell(t *testing.T) *cell {
 	t.Parallel()
 	c := &cell{dir: filepath.Join(t.TempDir(), "store")}
 	c.ledger = rpctest.Serve(t, &nodev1.Ledger_ServiceDesc, c)
-	c.objects, _ = store.Open(c.dir)
+	objects, _ := store.Open(c.dir)
+	ending := &endingStore{Store: objects}
+	c.objects = ending
+	t.Cleanup(ending.writes.Lock)
 	return c
+}
+
+// An endingStore stops all writes before its directory is removed, as the end of a process would. Run does not wait for
+// them, since a store may hang.
+type endingStore struct {
+	store.Store
+	writes sync.RWMutex
+}
+
+func (s *endingStore) MakeFolder(ctx context.Context, folder string) error {
+	s.writes.RLock()
+	defer s.writes.RUnlock()
+	return s.Store.MakeFolder(ctx, folder)
+}
+
+func (s *endingStore) Put(ctx context.Context, folder, name string, data []byte) error {
+	s.writes.RLock()
+	defer s.writes.RUnlock()
+	return s.Store.Put(ctx, folder, name, data)
+}
+
+func (s *endingStore) Mark(ctx context.Context, folder, mark, anchor string, marked []string) error {
+	s.writes.RLock()
+	defer s.writes.RUnlock()
+	return s.Store.Mark(ctx, folder, mark, anchor, marked)
 }
 
 func (c *cell) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1.AnnounceResponse, error) {
