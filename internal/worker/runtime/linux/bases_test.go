@@ -21,7 +21,8 @@ func TestAContainerFindsNothingOfTheLastAndItsNamedRootAsItIsNow(t *testing.T) {
 	r := open(t, linux.Config{Slots: 1, Roots: map[string]string{"tiny": dir}})
 	pinned := mountBusybox(t, r)
 	h := runtimetest.Enclose(t, r, time.Hour)
-	const litter = "; for f in /left /dev/left /dev/shm/left; do ! [ -e $f ] && echo > $f || exit 1; done"
+	const litter = "; for f in /left /dev/left /dev/shm/left; do ! [ -e $f ] && echo > $f || exit 1; done" +
+		"; ! grep 4242 /proc/self/projid_map || exit 1; echo 4242 0 1 > /proc/self/projid_map; true"
 	for i, root := range []string{"tiny", "tiny", "tiny", "", "", "tiny"} {
 		require.NoError(t, os.WriteFile(dir+"/etc/deep/new", fmt.Append(nil, i), 0o644))
 		require.NoError(t, os.Rename(dir+"/etc/deep/new", dir+"/etc/deep/file"))

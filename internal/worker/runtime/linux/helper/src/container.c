@@ -40,8 +40,10 @@ static void make_user_namespaces(pid_t makers[NAMESPACES]) {
 static int map_users(pid_t maker) {
     char path[64], map[64];
     snprintf(map, sizeof map, "0 %u %d", sandbox.uid, IDS_PER_CONTAINER);
-    for (const char *kind = "ug"; *kind; kind++) {
-        snprintf(path, sizeof path, "proc/%d/%cid_map", maker, *kind);
+    // Any process may write a map of projects that is still empty, and the berth's next container would read it.
+    const char *kinds[] = {"uid", "gid", "projid"};
+    for (size_t i = 0; i < COUNT(kinds); i++) {
+        snprintf(path, sizeof path, "proc/%d/%s_map", maker, kinds[i]);
         write_text(AT_FDCWD, path, map);
     }
     snprintf(path, sizeof path, "proc/%d/ns/user", maker);
