@@ -3,6 +3,7 @@ package linux_test
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -61,15 +62,20 @@ func TestAnInitThatHasStayedShowsNothingOfItsLastSandbox(t *testing.T) {
 	}
 	_, want := after("pass")
 	for program, stays := range map[string]bool{
-		"print('x' * 99999, flush=True); time.sleep(0.1)":                          true,
-		"open('out', 'w').write('x'); os.mkdir('/tmp/d'); os.mkfifo('/dev/shm/f')": true,
-		"os.symlink('x', '/tmp/l'); os.remove('/tmp/l')":                           true,
-		"os.open('/dev/shm', os.O_TMPFILE | os.O_RDWR)":                            true,
-		"os.chmod('.', 0)":                                                             true,
-		"os.utime('.', (1, 2))":                                                        true,
-		"c.setxattr(b'.', b'user.a', b'b', 1, 0)":                                      true,
-		"fcntl.ioctl(os.open('.', 0), 0x40086602, b'\\x40\\0\\0\\0')":                  true,
-		"fcntl.flock(os.open('.', 0), fcntl.LOCK_EX); os.fork() or time.sleep(100)":    true,
+		"print('x' * 99999, flush=True); time.sleep(0.1)":                             true,
+		"open('out', 'w').write('x'); os.mkdir('/tmp/d'); os.mkfifo('/dev/shm/f')":    true,
+		"os.symlink('x', '/tmp/l'); os.remove('/tmp/l')":                              true,
+		"os.open('/dev/shm', os.O_TMPFILE | os.O_RDWR)":                               true,
+		"os.open('/tmp', os.O_TMPFILE | os.O_ACCMODE)":                                true,
+		"fcntl.fcntl(0, fcntl.F_SETFL, os.O_NONBLOCK); fcntl.flock(0, fcntl.LOCK_EX)": true,
+		"os.chmod('.', 0)":                                                          true,
+		"os.utime('.', (1, 2))":                                                     true,
+		"c.setxattr(b'.', b'user.a', b'b', 1, 0)":                                   true,
+		"fcntl.ioctl(os.open('.', 0), 0x40086602, b'\\x40\\0\\0\\0')":               true,
+		"fcntl.flock(os.open('.', 0), fcntl.LOCK_EX); os.fork() or time.sleep(100)": true,
+		// Landlock refuses to open a file that has been made.
+		"c.syscall(446, c.syscall(444, b'\\6' + bytes(7), 8, 0), 0); c.open(b'/tmp', os.O_TMPFILE | os.O_RDWR, 0)": false,
+
 		"c.shmctl(c.shmget(0, 4096, 0o1600), 0, None)":                                 false,
 		"assert c.semget(1, 1, 0o1600) >= 0 and c.msgget(1, 0o1600) >= 0":              false,
 		"assert c.mq_open(b'/q', os.O_CREAT, 0o600, None) >= 0":                        false,
@@ -80,6 +86,19 @@ func TestAnInitThatHasStayedShowsNothingOfItsLastSandbox(t *testing.T) {
 		require.Equal(t, want, seen, program)
 		require.Equal(t, stays, stayed, program)
 	}
+}
+
+func TestAnInitDoesNotGrowWithItsSandboxes(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{Slots: 1})
+	var peaksMiB []float64
+	for range 100 {
+		spec := runtimetest.Command(append([]string{"true"}, make([]string, 20_000)...)...)
+		spec.MemoryMib = 8192
+		peaksMiB = append(peaksMiB, h.Run(spec).Usage.PeakMemoryMib)
+	}
+	require.Less(t, slices.Min(peaksMiB[90:]), slices.Max(peaksMiB[:10])+1)
 }
 
 func TestCallsForTheLastSandboxDoNotReachTheNext(t *testing.T) {

@@ -11,6 +11,10 @@ print(open("/proc/1/stat").read(), open("/proc/1/status").read(), os.listdir("/p
 for thread in range(32001, 32010):
     assert not os.path.exists(f"/proc/{thread}") or os.path.samefile(f"/proc/{thread}", "/proc/1")
 refused(time.clock_gettime, -14)
+print(fcntl.fcntl(0, fcntl.F_GETFL), fcntl.fcntl(0, fcntl.F_GETSIG))
+fcntl.flock(os.open("/dev/null", os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+# A file of /proc has the time at which it was first looked up.
+assert os.stat("/proc/self/comm").st_ctime_ns <= os.stat("/proc/version").st_ctime_ns
 for path in ("/work", "/tmp", "/dev/shm"):
     s = os.stat(path)
     assert all(began - 60 < t <= began for t in (s.st_atime, s.st_mtime, s.st_ctime)), s

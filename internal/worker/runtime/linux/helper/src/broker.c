@@ -43,7 +43,7 @@ static bool take_call(struct call *call) {
 static long carry_out(struct call *call) {
     if ((errno = call->error)) return -1;
     switch (call->kind) {
-    case MAKE_IPC: // only so that the init knows of it
+    case LEAVES_TRACE: // only so that the init knows of it
         call->goes_to_kernel = true;
         return 0;
     case ICMP_SOCKET:

@@ -16,7 +16,7 @@ struct filter_options {
 };
 
 // The calls that the seal sends to a broker.
-enum brokered { SENDFILE, SENDFILE_32, SPLICE, VMSPLICE, ICMP_SOCKET, SOCKETCALL, TRACE_EXITS, FLOCK, MAKE_IPC };
+enum brokered { SENDFILE, SENDFILE_32, SPLICE, VMSPLICE, ICMP_SOCKET, SOCKETCALL, TRACE_EXITS, FLOCK, LEAVES_TRACE };
 
 struct abi {
     unsigned architecture, pointer_bytes;

@@ -222,7 +222,9 @@ void build_templates(struct request *setup);
 void enter_template(int root);
 void close_templates(void);
 void build_root(struct request *recipe, bool writable);
+#define PROC_FLAGS (MS_RDONLY | MS_NOSUID | MS_NODEV | MS_NOEXEC)
 int mount_proc(void);
+void open_empty_stdin(void);
 void mount_private_directories(void);
 void enter_user_namespace(int self);
 void write_text(int directory, const char *path, const char *text);

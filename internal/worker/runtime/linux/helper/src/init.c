@@ -72,9 +72,7 @@ static void enter_root(struct request *request) {
     // Later the sandbox could have moved /dev, or no helper could mount anything.
     if (!sandbox.shares_root || rootless) mount_terminals();
     if (rootless) enter_user_namespace(self);
-    // The empty stdin of every program. This is the last moment at which its path can be trusted.
-    close(STDIN_FILENO);
-    must(open("/dev/null", O_RDONLY), "/dev/null");
+    open_empty_stdin(); // in a writable root, this is the last moment at which its path can be trusted
 }
 
 static void obey_for_sandbox(struct program *program, struct order order) {

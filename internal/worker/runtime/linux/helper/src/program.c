@@ -35,9 +35,12 @@ static void execute(struct request *request) {
     // As in Docker, the user needs no right to a container's working directory, which we are in already.
     const char *way = from_working_dir(directory);
     if (strcmp(way, ".")) must(chdir(way), directory);
-    char **command = take_strings(request);
+    static char **command, **variables; // in an init that has stayed, they are still the last program's
+    free(command);
+    command = take_strings(request);
     if (!command[0]) return; // an idle sandbox has only files
-    environ = take_strings(request);
+    free(variables);
+    environ = variables = take_strings(request);
     if (home) must(setenv("HOME", home, false), "set HOME");
     sigset_t none;
     sigemptyset(&none);

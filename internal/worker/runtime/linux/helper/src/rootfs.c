@@ -214,9 +214,14 @@ void build_templates(struct request *setup) {
 // helpers' too. Returns /proc, or -1 for a lean sandbox.
 int mount_proc(void) {
     if (lean) return -1;
-    long flags = MS_RDONLY | MS_NOSUID | MS_NODEV | MS_NOEXEC;
-    must(mount_on("/proc", "proc", "proc", flags, NULL), "mount /proc");
+    must(mount_on("/proc", "proc", "proc", PROC_FLAGS, NULL), "mount /proc");
     return must(open("/proc", O_PATH | O_CLOEXEC), "/proc");
+}
+
+// Every program that is given no input inherits this.
+void open_empty_stdin(void) {
+    close(STDIN_FILENO);
+    must(open("/dev/null", O_RDONLY), "/dev/null");
 }
 
 // One tmpfs holds all three writable directories, so they share one limit.

@@ -178,7 +178,8 @@ static size_t write_main_rules(struct filter_options options, struct sock_filter
              ALLOW_IF(options.in_container && !options.shares_inodes, EINVAL))
 
 // An ipc namespace remembers how many objects it has had, so an init does not stay after one: see has_had_no_broker.
-#define NOTE_IPC BPF_STMT(BPF_RET | BPF_K, options.init_may_stay ? SECCOMP_RET_USER_NOTIF : SECCOMP_RET_ALLOW)
+// Nor after Landlock, which can refuse to open a file that O_TMPFILE has made. That takes an inode's number, and shows in no event.
+#define TELL_INIT BPF_STMT(BPF_RET | BPF_K, options.init_may_stay ? SECCOMP_RET_USER_NOTIF : SECCOMP_RET_ALLOW)
 enum { IPC_CALL_MASK = 0xffff, IPC_SEMGET = 2, IPC_MSGGET = 13, IPC_SHMGET = 23 };
 
 static size_t write_seal_rules(struct filter_options options, struct sock_filter *into) {
@@ -203,11 +204,12 @@ static size_t write_seal_rules(struct filter_options options, struct sock_filter
         IF_EQUAL(__NR_ptrace,
             LOAD(args[0]), IF_NOT(PTRACE_SEIZE, IF_NOT(PTRACE_SETOPTIONS, IF_NOT(OLD_SETOPTIONS, ALLOW))),
             LOAD(args[3]), IF_ANY(PTRACE_O_TRACEEXIT, ASK_BROKER), ALLOW),
-        IF_EQUAL(__NR_shmget, NOTE_IPC), IF_EQUAL(__NR_semget, NOTE_IPC), IF_EQUAL(__NR_msgget, NOTE_IPC),
-        IF_EQUAL(__NR_mq_open, LOAD(args[1]), IF_ANY(O_CREAT, NOTE_IPC), ALLOW),
+        IF_EQUAL(__NR_shmget, TELL_INIT), IF_EQUAL(__NR_semget, TELL_INIT), IF_EQUAL(__NR_msgget, TELL_INIT),
+        IF_EQUAL(__NR_mq_open, LOAD(args[1]), IF_ANY(O_CREAT, TELL_INIT), ALLOW),
+        IF_EQUAL(__NR_landlock_restrict_self, TELL_INIT),
 #ifdef FOR_I386
         IF_EQUAL(__NR_ipc, LOAD(args[0]), BPF_STMT(BPF_ALU | BPF_AND | BPF_K, IPC_CALL_MASK),
-                 IF_NOT(IPC_SEMGET, IF_NOT(IPC_MSGGET, IF_NOT(IPC_SHMGET, ALLOW))), NOTE_IPC),
+                 IF_NOT(IPC_SEMGET, IF_NOT(IPC_MSGGET, IF_NOT(IPC_SHMGET, ALLOW))), TELL_INIT),
         OWN_NOTICES(fcntl64), BROKERED(sendfile64),
         IF_EQUAL(__NR_socketcall, LOAD(args[0]), IF_NOT(SYS_SOCKET, IF_NOT(SYS_SOCKETPAIR, IF_NOT(SYS_SETSOCKOPT, ALLOW))), ASK_BROKER),
 #else
@@ -237,7 +239,8 @@ static enum brokered name_call(int number) {
     case __NR_semget:
     case __NR_msgget:
     case __NR_mq_open:
-        return MAKE_IPC;
+    case __NR_landlock_restrict_self:
+        return LEAVES_TRACE;
     case __NR_splice:
         return SPLICE;
     case __NR_vmsplice:

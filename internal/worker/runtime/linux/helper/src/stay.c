@@ -2,10 +2,9 @@
 // none of the host's locks on those. It stays only if it can show that the last sandbox has left nothing in them, and
 // otherwise exits, which destroys them. ../../kept.go is the other side. See journal/kept-inits.md.
 #include "helper.h"
-#include <linux/fs.h>
+#include <linux/mount.h>
 #include <malloc.h>
 #include <sys/inotify.h>
-#include <sys/ioctl.h>
 #include <sys/xattr.h>
 
 // Parked threads have pids that few programs reach, and that the lowest usual kernel.pid_max allows.
@@ -18,10 +17,10 @@ static const char *const scratch_dirs[] = {WORK_DIR, "/dev/shm", "/tmp"};
 static int scratch_events; // an inotify instance
 static bool is_covered;
 
-// A file with no name, from O_TMPFILE, shows only when it is closed.
+// A file with no name, from O_TMPFILE, shows only when it is opened or closed. And a directory's flags and hints are set through a descriptor.
 static bool watch_scratch(void) {
     for (size_t i = 0; i < COUNT(scratch_dirs); i++)
-        if (inotify_add_watch(scratch_events, scratch_dirs[i], IN_CREATE | IN_CLOSE_WRITE | IN_ONESHOT) < 0) return false;
+        if (inotify_add_watch(scratch_events, scratch_dirs[i], IN_CREATE | IN_OPEN | IN_CLOSE | IN_ONESHOT) < 0) return false;
     return true;
 }
 
@@ -41,14 +40,7 @@ static bool take_scratch_events(void) {
 // The sandbox owns this directory, and only root can change the other two. Their times are set anew at each start.
 static bool work_dir_is_as_new(void) {
     struct stat status;
-    int flags = 0, dir = open(WORK_DIR, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-    uint64_t write_hint = 0;
-    ioctl(dir, FS_IOC_GETFLAGS, &flags); // a kernel that cannot read one of these cannot set it
-    fcntl(dir, F_GET_RW_HINT, &write_hint);
-    bool is_as_new = fstat(dir, &status) == 0 && status.st_mode == (S_IFDIR | 0755) && !flags && !write_hint &&
-                     flistxattr(dir, NULL, 0) == 0;
-    close(dir);
-    return is_as_new;
+    return stat(WORK_DIR, &status) == 0 && status.st_mode == (S_IFDIR | 0755) && listxattr(WORK_DIR, NULL, 0) == 0;
 }
 
 // Emptying it would leave its count of inodes, and take a walk whose length the sandbox decides.
@@ -64,8 +56,12 @@ static bool replace_scratch(void) {
     return watch_scratch();
 }
 
+// A file of /proc has the time of its first look-up, for as long as its name is cached. A remount drops those.
+static bool forget_proc_names(void) { return mount_on("/proc", NULL, NULL, MS_REMOUNT | PROC_FLAGS, NULL) == 0; }
+
 bool clear_for_next(void) {
-    return has_had_no_broker() && ((!take_scratch_events() && work_dir_is_as_new()) || replace_scratch());
+    open_empty_stdin(); // the old one has the flags and locks that the sandbox gave it
+    return has_had_no_broker() && forget_proc_names() && ((!take_scratch_events() && work_dir_is_as_new()) || replace_scratch());
 }
 
 static void set_last_pid(int setting, const char *pid) { must(pwrite(setting, pid, strlen(pid), 0), "set the next pid"); }
