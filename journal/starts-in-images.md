@@ -17,7 +17,7 @@ Each limit hid the next. They were found by sampling where tasks slept, and by t
 | A long queue for the mount lock moves slowly. | 2,000 a second held for two seconds, and then 55 starts slept there. A pass of the host's gate expired after 10 ms, so it bounded nothing. | Starts in images share a few passes, until their mounts are made. |
 | A host that falls behind is sent more copies of each image. | 1,000 to 1,470 of the 1,600 possible, where 100 served the first phase. Each needs a fetch, a loop device and a mount. | See [placement](image-placement.md). |
 
-No sandbox can change a base. It gets a copy of the mounts, and the filter and its capabilities keep it from all that a user namespace stores: keyrings, limits and mounts. So a base is used across runs, as its uids are.
+No sandbox can change a base. It gets a copy of the mounts, and the filter and its capabilities keep it from all that a user namespace stores: keyrings, limits and mounts. So a base was used across runs, as its uids are. That missed `projid_map`, and its user namespaces [now serve one run](attack-6-reuse.md).
 
 ## What each change gains
 

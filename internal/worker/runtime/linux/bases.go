@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
 // A base is the part of a container that does not depend on its image, and that no sandbox can change: two user namespaces,
@@ -35,6 +37,15 @@ func (b *base) close() {
 	for _, namespace := range b.namespaces {
 		namespace.Close()
 	}
+}
+
+// serve drops the user namespaces of any other run. Sandboxes have lived in those, but only in copies of the mount namespace.
+func (b *base) serve(run string) {
+	for i := 1; i < filesPerBase && b.berth.baseRun != run; i++ {
+		b.namespaces[i].Close()
+		b.namespaces[i] = nil
+	}
+	b.berth.baseRun = run
 }
 
 // A basePool has the bases of berths that have no container now.
@@ -102,14 +113,15 @@ func (p *basePool) close() {
 }
 
 // base writes what take_base reads, after a flag that says whether to call it.
-func (q *request) base(p *process, showsRoot bool) {
+func (q *request) base(p *process, spec *sandbox.Spec) {
 	c := p.container
 	q.flag(c != nil)
 	if c == nil {
 		return
 	}
 	c.base = c.bases.take(p.berth, basePurpose{p.enclosure, p.root.root, p.berth.processRlimit(p.maxProcesses)})
-	q.flag(showsRoot)
+	c.base.serve(spec.Run)
+	q.flag(spec.Root != "")
 	q.number(c.base.madeNs)
 	for _, namespace := range c.base.namespaces {
 		q.file(duplicate(namespace))

@@ -38,3 +38,31 @@ func TestAContainerFindsNothingOfTheLastAndItsNamedRootAsItIsNow(t *testing.T) {
 		<-s.Gone()
 	}
 }
+
+func TestUserNamespacesServeOnlyOneRun(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	r := open(t, linux.Config{Slots: 1})
+	pinned := mountBusybox(t, r)
+	h := runtimetest.Enclose(t, r, time.Hour)
+	usersOf := func(run string) os.FileInfo {
+		mark := marker()
+		spec := runtimetest.Command("sleep", mark)
+		spec.Image, spec.Run = "busybox", run
+		require.NoError(t, sandbox.Normalize(spec))
+		spec.PinnedImage = pinned
+		s, err := h.TryNormalized(spec)
+		require.NoError(t, err)
+		namespace, err := os.Open(fmt.Sprint("/proc/", awaitSleepers(t, mark, 1)[0], "/ns/user"))
+		require.NoError(t, err)
+		t.Cleanup(func() { namespace.Close() }) // until then no other gets its number
+		s.Kill()
+		<-s.Gone()
+		info, err := namespace.Stat()
+		require.NoError(t, err)
+		return info
+	}
+	ofA := usersOf("a")
+	require.True(t, os.SameFile(ofA, usersOf("a")))
+	require.False(t, os.SameFile(ofA, usersOf("b")))
+}

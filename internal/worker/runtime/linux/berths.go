@@ -21,6 +21,7 @@ type berth struct {
 	cgroups *cgroups
 	used    bool
 	kept    *keptInit // nil unless its last init has stayed
+	baseRun string    // the run of its last container
 	freedAt time.Time
 	alarms  memoryAlarms
 	peak    *os.File // under v2, which has no alarms: see resetPeak

@@ -101,11 +101,15 @@ func isSpare(b *berth) bool { return !b.used }
 
 // readiest prefers a berth whose init has served this run, and then one with a spare init. Among those with no init it takes the used one
 // that has rested longest, if that is long enough, or else a spare, if there is one. Only then does it take another run's.
+// A key with no root is a container's, which prefers a rested berth that has its run's user namespaces.
 func readiest(free []*berth, init initKey) int {
+	hasRested := func(b *berth) bool { return !b.hasInit() && b.used && time.Since(b.freedAt) >= restTime }
+	isContainer := init.root == nil && init.run != ""
 	for _, suits := range []func(*berth) bool{
 		func(b *berth) bool { return b.kept.suits(init) },
 		func(b *berth) bool { return b.kept.suits(initKey{root: init.root}) },
-		func(b *berth) bool { return !b.hasInit() && b.used && time.Since(b.freedAt) >= restTime },
+		func(b *berth) bool { return isContainer && b.baseRun == init.run && hasRested(b) },
+		hasRested,
 		func(b *berth) bool { return !b.hasInit() && isSpare(b) },
 		func(b *berth) bool { return !b.hasInit() },
 	} {

@@ -170,7 +170,11 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 	if !e.berths.hasInitFor(p.initKey) { // or else it will take few of the host's locks
 		pass = e.gate.enterFor(p.container)
 	}
-	p.berth, err = e.berths.take(limitsOf(spec, p.maxProcesses), p.initKey)
+	wanted := p.initKey
+	if p.container != nil {
+		wanted = initKey{run: spec.Run}
+	}
+	p.berth, err = e.berths.take(limitsOf(spec, p.maxProcesses), wanted)
 	if err == nil {
 		err = ctx.Err()
 	}
@@ -294,7 +298,7 @@ func (p *process) describeNamespaces(q *request, spec *sandbox.Spec, uid int64) 
 		q.number(int64(root.number))
 		q.text(p.berth.cgroups.berthName())
 		q.keptView(p, p.container == nil && root.view != nil)
-		q.base(p, spec.Root != "")
+		q.base(p, spec)
 	}
 	if err := q.container(p.container); err != nil {
 		return err
