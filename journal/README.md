@@ -134,6 +134,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [cost-of-right-answers.md](cost-of-right-answers.md) | Views are made ahead, and a load keeps to the berths that it has used |
 | [rollouts](rollouts.md) | The rollouts workload and its oracle |
 | [kept-inits.md](kept-inits.md) | An init stays for the next sandbox of its run |
+| [attack-6-reuse.md](attack-6-reuse.md) | Hunting for traces of the last sandbox: those that were closed, and those that remain |
 
 ## Bugs
 

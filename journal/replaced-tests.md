@@ -730,7 +730,7 @@ A damaged copy used to lose its reader. Now the read is mended, so these tests i
 
 | test | change | why it is as strict |
 |---|---|---|
-| `TestLeaksNothing` | It waits 7 s before its first census, and not 2, and fills the pool of scratch disks first. | It once failed by three descriptors, which is what one more pooled disk has. Idle inits and views have gone by then, so the last census must show none either. |
+| `TestLeaksNothing` | It waits 7 s before its first census, and not 2, and fills the pool of scratch disks first. | It once failed by three descriptors, which is what one more pooled disk has. Idle inits and views have gone by then, so the last census must show none either. A non-author found it as strict. |
 | The known issues `broker_at_max_processes` and `worker_with_many_cgroups_is_slow_to_stop` | They are now tests of the runtime's package. | The first is unchanged. The second checks that a worker leaves its cgroups, and no longer times a whole worker. |
 | `swarmbox bench` | Where it gives `--spare-slots`, it also gives `--spare-wait=50s`. | Workers used to make all those spares before they joined. |
 ## Partial kills
