@@ -24,6 +24,7 @@ type awakeClock struct {
 	awake    time.Duration
 	pauses   int64                     // long ones
 	lengths  [keptPauses]time.Duration // of the latest long pauses
+	brief    time.Duration             // the least that the other pauses have lasted in all
 }
 
 func (c *awakeClock) run(ctx context.Context, occupied *occupancy) {
@@ -36,9 +37,11 @@ func (c *awakeClock) now() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	if now.Sub(c.lookedAt) > longPause {
-		c.lengths[c.pauses%keptPauses] = now.Sub(c.lookedAt)
+	if gap := now.Sub(c.lookedAt); gap > longPause {
+		c.lengths[c.pauses%keptPauses] = gap
 		c.pauses++
+	} else if gap > lateTick {
+		c.brief += gap - awakeTick
 	}
 	c.awake += min(now.Sub(c.lookedAt), lateTick)
 	c.lookedAt = now
@@ -51,6 +54,13 @@ func (c *awakeClock) longPauses() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.pauses
+}
+
+func (c *awakeClock) briefPauses() time.Duration {
+	c.now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.brief
 }
 
 // longestPauseAfter looks at those since longPauses returned a count.

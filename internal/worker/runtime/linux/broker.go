@@ -23,8 +23,7 @@ var errVisitorVanished = errors.New("the visitor has gone")
 // provideBroker answers an init that has a program waiting on one of its listeners. Without a broker the program
 // would hang, and be blamed, so the sandbox is lost if the host has none.
 func (p *process) provideBroker(listener int64) {
-	p.wasDialled.Store(true) // it too waits for a worker that is paused
-	var granted int64        // which grows with each try, since a program that is forking can take the room
+	var granted int64 // which grows with each try, since a program that is forking can take the room
 	defer func() { p.allowBrokerThreads(-granted) }()
 	err := p.runBroker(listener, &granted)
 	for (errors.Is(err, unix.EAGAIN) || err == errVisitorVanished) && ctxtime.Sleep(p.live, brokerRetry) {

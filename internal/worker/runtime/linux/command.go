@@ -241,6 +241,7 @@ func (c *command) parseExit(ending frame) (*apiv1.ExecEvent_Exit, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.process.noteWaitForBroker(result.Usage, c.delaysBefore)
 	if kills > c.killsBefore && blameMemory(result.Reason, result.ExitCode) != result.Reason {
 		result.Reason = apiv1.Reason_out_of_memory
 	}

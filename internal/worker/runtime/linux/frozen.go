@@ -22,8 +22,11 @@ func (p *process) noteFreezesLocked(result *apiv1.Result, before delays) (stopsC
 	stopped := faults.AllStops - p.standing.ownStops - before.stopped
 	stoppedAlone := stopped - sandbox.Seconds(result.Usage.FrozenS)
 	longest := min(faults.LongestStop, stopped)
-	if p.wayOut.touched.Load() || p.wasDialled.Load() {
+	if p.wayOut.touched.Load() || p.needsWorker.Load() {
 		longest = max(longest, p.enclosure.awake.longestPauseAfter(before.pauses))
+		if result.Reason == apiv1.Reason_timeout {
+			longest = max(longest, p.briefPausesSince(before))
+		}
 	}
 	for _, hold := range p.standing.holds {
 		if hold.at > before.at {
@@ -32,6 +35,26 @@ func (p *process) noteFreezesLocked(result *apiv1.Result, before delays) (stopsC
 	}
 	result.Usage.FrozenS = max(result.Usage.FrozenS, longest.Round(time.Millisecond).Seconds())
 	return stoppedAlone > awakeTick && !hostFroze
+}
+
+// briefPausesSince adds up the worker's, if they have taken a tenth of the time. A timeout counts them all.
+func (p *process) briefPausesSince(before delays) time.Duration {
+	clock := &p.enclosure.awake
+	if sum := clock.briefPauses() - before.briefPauses; sum > (clock.now()-before.at)/10 {
+		return sum
+	}
+	return 0
+}
+
+// noteWaitForBroker completes a command's frozen_s. Its call for a broker comes by way of the init, and after a pause may still be unread.
+func (p *process) noteWaitForBroker(usage *apiv1.Usage, before delays) {
+	pause := p.enclosure.awake.longestPauseAfter(before.pauses).Round(time.Millisecond).Seconds()
+	if pause <= usage.FrozenS {
+		return
+	}
+	if p.awaitInit(); p.needsWorker.Load() {
+		usage.FrozenS = pause
+	}
 }
 
 // A hold is a freeze by the worker, or a long wait of one of a sandbox's connections for something that the host is short of.

@@ -42,7 +42,7 @@ func (p *process) Dial(ctx context.Context, port uint16) (tunnel.End, error) {
 		release()
 		return nil, err
 	}
-	p.wasDialled.Store(true)
+	p.needsWorker.Store(true)
 	flow := &outflow{}
 	connected, disconnect := p.connected(flow)
 	inside := p.endsOf(connected, flow)(conn)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	goruntime "runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -107,6 +108,52 @@ exit(1)`))
 	untouched := offline.Wait()
 	runtimetest.RequireEnding(t, untouched, apiv1.Reason_completed, 1)
 	require.Less(t, untouched.Usage.FrozenS, 1.5)
+}
+
+// The worker wakes to find each call for a broker and each ending at once, so there are many, for it to take in any order.
+func TestAnOutcomeWhileAPausedWorkerOwedABrokerCannotBeScored(t *testing.T) {
+	needRoot(t)
+	if !inOwnProcess(t) {
+		return
+	}
+	goruntime.GOMAXPROCS(1) // so that a goroutine which is started does not overtake its starter
+	const count = 8
+	h, mark := enclose(t, linux.Config{Slots: 2 * count}), marker()
+	script := "mkfifo go; sleep " + mark + " & read line < go; timeout 2 /bin/busybox cat /bin/sh > /dev/null; code=$?; rm go; exit $code" // which calls sendfile
+	outcomes := make(chan sandbox.Outcome)
+	for range count {
+		s, command := h.Begin(runtimetest.Shell(script)), execute(t, h.Begin(&sandbox.Spec{Idle: true}), script)
+		go func() { outcomes <- s.Wait() }()
+		go func() {
+			var exit *apiv1.ExecEvent_Exit
+			_ = command.Follow(func(event *apiv1.ExecEvent) error { exit = event.GetExit(); return nil })
+			outcomes <- exit
+		}()
+	}
+	const pause = `kill -STOP %d; timeout 30 sh -c 'for pid in %s; do echo > /proc/$pid/cwd/go; done
+		for pid in %[2]s; do while [ -e /proc/$pid/cwd/go ]; do sleep 0.1; done; done'; sleep 0.2; kill -CONT %[1]d`
+	pids := strings.Trim(fmt.Sprint(awaitSleepers(t, mark, 2*count)), "[]")
+	require.NoError(t, exec.Command("sh", "-c", fmt.Sprintf(pause, os.Getpid(), pids)).Run())
+	for range 2 * count {
+		outcome := <-outcomes
+		require.EqualValues(t, 124, outcome.GetExitCode(), outcome)
+		require.GreaterOrEqual(t, outcome.GetUsage().GetFrozenS(), 2.0, outcome)
+	}
+}
+
+func TestATimeoutAfterManyBriefPausesOfTheNetworkCannotBeScored(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
+	h, spec := enclose(t, linux.Config{}), runtimetest.Command("sleep", "1000")
+	spec.AllowNetwork = []string{"192.0.2.1:80"}
+	online, offline := h.Begin(spec), h.Begin(runtimetest.Command("sleep", "1000"))
+	script := fmt.Sprintf("for i in 1 2 3 4 5 6; do kill -STOP %d; sleep 0.5; kill -CONT %[1]d; sleep 0.05; done", os.Getpid())
+	require.NoError(t, exec.Command("sh", "-c", script).Run())
+	for s, scorable := range map[*runtimetest.Sandbox]bool{online: false, offline: true} {
+		require.NoError(t, s.SetTimeout(time.Millisecond))
+		require.Equal(t, scorable, sandbox.Scorable(s.Wait().GetUsage()))
+	}
 }
 
 func TestASlowStartIsNotATimeout(t *testing.T) {

@@ -63,7 +63,7 @@ type process struct {
 	startedUs      int64
 	visits         atomic.Int32
 	dialled        atomic.Int32
-	wasDialled     atomic.Bool
+	needsWorker    atomic.Bool // it has been dialled, or has called for a broker, so a pause of the worker can hold it up
 	standing       standing
 	root           rootWatch
 	suspension     suspension
@@ -527,6 +527,7 @@ func (p *process) readResult() (*apiv1.Result, error) {
 		case f.kind == frameUnreadFile && isIndex(f.value):
 			unread = append(unread, &apiv1.UnreadFile{Path: p.outputFiles[f.value], Error: describeFileError(unix.Errno(f.number()))})
 		case f.kind == frameWantsBroker:
+			p.needsWorker.Store(true) // before the next frame, which may be the ending
 			p.enclosure.users.Go(func() { p.provideBroker(f.value) })
 		case f.kind == frameOK && f.value == 0: // that of a start has its time
 			p.probe.noteAnswer()

@@ -116,6 +116,7 @@ func (p *process) examineLocked() {
 // delays count the times that the host has kept a sandbox waiting for long.
 type delays struct {
 	pauses      int64         // of the worker, through which all its traffic passes
+	briefPauses time.Duration // likewise
 	stalls      int64         // of its disks
 	overdue     time.Duration // of their requests
 	exhaustions exhaustions   // of the host's totals
@@ -142,7 +143,7 @@ func (p *process) hostFailedStart(failed *failure) bool {
 
 func (p *process) delays() (d delays) {
 	d.pauses, d.at = p.enclosure.awake.longPauses(), p.enclosure.awake.now()
-	d.exhaustions = p.enclosure.totals.exhaustions()
+	d.briefPauses, d.exhaustions = p.enclosure.awake.briefPauses(), p.enclosure.totals.exhaustions()
 	for _, v := range p.storage().volumes() {
 		d.stalls += v.stalls.Load()
 		d.overdue += time.Duration(v.overdue.Load())
