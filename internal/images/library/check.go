@@ -23,11 +23,9 @@ const (
 func (l *Library) check(n *name, after time.Duration) {
 	time.Sleep(after)
 	began := time.Now()
-	movedTo, rest, err := l.resolve(n)
-	// Before anybody hears that it is ready, so that the name outlives this collector and the registry.
-	select {
-	case <-l.record(n):
-	case <-time.After(storePatience):
+	movedTo, rest, err := l.resolveAndRecord(n)
+	if err == nil && !l.isUsable(l.latest(n)) { // recording it has shown that the store lacks a layer
+		movedTo, rest, err = l.resolveAndRecord(n)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -36,6 +34,16 @@ func (l *Library) check(n *name, after time.Duration) {
 	n.restUntil = n.checkEnded.Add(rest)
 	close(n.checked)
 	n.checked = nil
+}
+
+func (l *Library) resolveAndRecord(n *name) (movedTo string, rest time.Duration, err error) {
+	movedTo, rest, err = l.resolve(n)
+	// Before anybody hears that it is ready, so that the name outlives this collector and the registry.
+	select {
+	case <-l.record(n):
+	case <-time.After(storePatience):
+	}
+	return movedTo, rest, err
 }
 
 // resolve brings n.latest up to date. If it fails to convert an image, it returns that digest, and how long to leave it alone.
@@ -163,8 +171,14 @@ func (l *Library) tryToRecord(n *name) (done bool) {
 		records = append(records, listed{n.recordOfPinned(l, image.Digest), n.source.Repository() + "@" + image.Digest})
 	}
 	err := l.shelf.keep(l.ctx, image, records...)
+	missing, _ := err.(missingLayers)
+	isGone := len(missing) > 0 && l.verify(l.ctx, missing[0], nil) == errDamaged
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if isGone && image == n.latest { // a check is now due, and converts it again
+		n.recorded, n.recording, n.checkBegan = nil, false, time.Time{}
+		return true
+	}
 	if err == nil {
 		recorded = image
 	}

@@ -1,11 +1,14 @@
 package library
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -358,4 +361,52 @@ func TestAnyRefusalOfAPasswordWithdrawsItsImage(t *testing.T) {
 		return true
 	})
 	require.Contains(t, s.settle(l, req).Error.GetMessage(), "needs other credentials")
+}
+
+// A collector, or a scheduler that tells it, can remember an image for longer than the store keeps it.
+func TestAPullOfAnImageThatWasSweptStoresItAgain(t *testing.T) {
+	s := newSite(t)
+	s.push("any")
+	l := s.newLibrary()
+	s.pull(l)
+	objects, err := l.shelf.find(t.Context(), "")
+	require.NoError(t, err)
+	require.NoError(t, each(t.Context(), objects, l.shelf.remove))
+	require.NoError(t, l.shelf.checkEnd(t.Context(), layersOf(s.pull(l).Image.File)[0]))
+}
+
+func TestOnlyAPullThatNobodyAsksForIsGivenUpForAnother(t *testing.T) {
+	s := newSite(t)
+	l := s.newLibrary()
+	l.converting.count = 2
+	var hung atomic.Int32
+	for range l.converting.count {
+		slow, err := imagetest.Listen("127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(slow.Close)
+		layer := imagetest.Layer(imagetest.File("note", 0o644, slow.Host))
+		digest, _, _ := v1.SHA256(bytes.NewReader(layer))
+		image, err := slow.Push(t.Context(), "slow:v1", imagetest.Image(v1.Config{}, layer))
+		require.NoError(t, err)
+		slow.Tamper(func(_ http.ResponseWriter, r *http.Request) bool {
+			if strings.HasSuffix(r.URL.Path, digest.String()) {
+				hung.Add(1)
+				<-r.Context().Done()
+			}
+			return false
+		})
+		l.Prepare(&nodev1.PrepareImageRequest{Image: image})
+	}
+	require.Eventually(t, func() bool { return hung.Load() == 2 }, time.Minute, time.Millisecond)
+	l.mu.Lock()
+	pulls := slices.Collect(maps.Values(l.pulls))
+	l.mu.Unlock()
+
+	digest := s.push("any")
+	require.Never(t, func() bool { return l.Prepare(&nodev1.PrepareImageRequest{Image: s.tag}).Image != nil }, 4*progressEvery, progressEvery)
+	pulls[0].askedAt.Store(new(time.Now().Add(-giveUpUnwantedAfter)))
+	require.Equal(t, digest, s.pull(l).Image.GetDigest())
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	require.Contains(t, l.pulls, pulls[1].record)
 }

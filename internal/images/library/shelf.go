@@ -32,6 +32,10 @@ const (
 
 var errDamaged = errors.New("the store has damaged or lost a part of the image")
 
+type missingLayers []*nodev1.ImageLayer
+
+func (missingLayers) Error() string { return errDamaged.Error() }
+
 // A shelf is the images in a store.
 type shelf struct {
 	store   store.Store
@@ -178,10 +182,17 @@ type listed struct{ record, name string }
 func (s *shelf) keep(ctx context.Context, image *nodev1.Image, names ...listed) error {
 	for i, name := range names {
 		old, err := s.readRecord(ctx, name.record)
+		isKept := isSameImage(old.GetImage(), image) && age(old.UsedS) <= touchEvery
+		if err == nil && i == 0 && !isKept { // so a sweep may have taken its layers, or be about to
+			var missing []*nodev1.ImageLayer
+			if missing, err = s.adopt(ctx, layersOf(image.File)); len(missing) > 0 {
+				return missingLayers(missing)
+			}
+		}
 		hasTime := i > 0 || old.GetImage().GetConfirmedMs() >= image.ConfirmedMs
 		switch {
 		case err != nil:
-		case isSameImage(old.GetImage(), image) && age(old.UsedS) <= touchEvery && hasTime:
+		case isKept && hasTime:
 		case old.GetImage().GetConfirmedMs() > image.ConfirmedMs:
 			if isSameImage(old.Image, image) {
 				err = s.writeRecord(ctx, name.record, old)

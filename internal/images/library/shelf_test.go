@@ -204,3 +204,26 @@ func TestAStoreThatAsksToSlowDownFailsNoLayer(t *testing.T) {
 		written.Delete(partAt(layer.ImageLayer, 0))
 	}
 }
+
+func TestASweepNeverTakesTheLayersOfANameThatIsUsedAfterItsMarking(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects, layer := &sync.Map{}, newLayer(t, 100)
+		other := shelfOn(objects, sound)
+		use := func() error { return other.keep(t.Context(), imageOf(layer), listed{record: "name"}) }
+		require.NoError(t, errors.Join(layer.put(t, other), use()))
+		time.Sleep(keepFor + time.Second)
+		reads := 0
+		w := &sweeper{shelf: shelfOn(objects, func(_, name string) error {
+			if name == recordPrefix+"name" {
+				if reads++; reads == 3 { // each sweep has marked
+					return use()
+				}
+			}
+			return nil
+		})}
+		require.NoError(t, w.sweep(t.Context()))
+		time.Sleep(sweepGrace)
+		require.NoError(t, w.sweep(t.Context()))
+		require.NoError(t, layer.check(t, other))
+	})
+}
