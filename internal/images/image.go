@@ -76,8 +76,12 @@ func WithConfig(image *nodev1.Image, config *apiv1.ImageConfig) *nodev1.Image {
 
 func derive(parent *nodev1.Image, file *nodev1.ImageFile, config *apiv1.ImageConfig) *nodev1.Image {
 	both, _ := proto.MarshalOptions{Deterministic: true}.MarshalAppend(slices.Clone(file.Sha256), config) // text that is not UTF-8 is still encoded
+	puller := parent.Puller
+	if puller == nil && len(parent.Collectors) > 0 {
+		puller = &nodev1.Peer{Cell: parent.Cell, Address: parent.Collectors[0]}
+	}
 	return &nodev1.Image{
 		Digest: fmt.Sprintf("sha256:%x", sha256.Sum256(both)), Config: config, File: file,
-		Cell: parent.Cell, Collectors: parent.Collectors, HighNames: parent.HighNames, Point: parent.Point,
+		Cell: parent.Cell, Collectors: parent.Collectors, HighNames: parent.HighNames, Point: parent.Point, Puller: puller,
 	}
 }

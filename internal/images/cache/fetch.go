@@ -21,6 +21,9 @@ const (
 	firstPause, longestPause = 20 * time.Millisecond, time.Second
 	// diskPatience is how long a read waits for the worker's own disk to take its chunks, before it fails.
 	diskPatience = 10 * time.Second
+	// A read also fails once the store's copy has been found beyond repair so often, which gives other workers 10 s to send theirs.
+	// Its reader could not even be killed while it waited.
+	maxLostReports = 6
 	// flushEveryBytes keeps an image from piling up in memory, where it would hold up the fsync of a result.
 	flushEveryBytes = 8 << 20
 	// A layer follows maxStreams readers. Once one has read minStreamBytes in order, a third as much is fetched ahead of it.
@@ -65,6 +68,7 @@ func (l *layer) launch(wanted []uint32) (flights []*flight, rest []uint32) {
 
 func (l *layer) fly(f *flight) {
 	var diskFailedAt time.Time
+	lostBefore := l.lostReports.Load()
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		var isOurs bool
 		isOurs, f.err = l.try(f)
@@ -77,7 +81,9 @@ func (l *layer) fly(f *flight) {
 		} else if diskFailedAt.IsZero() {
 			diskFailedAt = time.Now()
 		}
-		if f.err == nil || isOurs && time.Since(diskFailedAt) > diskPatience || !ctxtime.Sleep(l.ctx, pause/2+rand.N(pause)) {
+		lost := l.lostReports.Load()
+		lostBefore = min(lostBefore, lost)
+		if f.err == nil || lost-lostBefore >= maxLostReports || isOurs && time.Since(diskFailedAt) > diskPatience || !ctxtime.Sleep(l.ctx, pause/2+rand.N(pause)) {
 			break
 		}
 	}

@@ -31,20 +31,20 @@ type layer struct {
 	// Guarded by the cache's mu. While it has pins, no chunk is evicted.
 	users, pins int
 
-	preparing                     sync.Mutex
+	preparing, reporting          sync.Mutex
 	isPrepared, isStored, fetched atomic.Bool
 	missing                       atomic.Int64 // chunks
+	lostReports                   atomic.Int64 // of damage, in a row, that no collector could mend
 	lacking                       images.Failures
 
-	mu                  sync.Mutex
-	chunks              images.Chunks // set once, with present
-	present             []bool
-	flights             map[uint32]*flight // by chunk
-	streams             [maxStreams]stream
-	unflushed           int
-	holders             []*nodev1.LayerHolder
-	foundAt, reportedAt time.Time
-	neededAt            time.Time
+	mu                sync.Mutex
+	chunks            images.Chunks // set once, with present
+	present           []bool
+	flights           map[uint32]*flight // by chunk
+	streams           [maxStreams]stream
+	unflushed         int
+	holders           []*nodev1.LayerHolder
+	foundAt, neededAt time.Time
 }
 
 func fileNameOf(layer *nodev1.ImageLayer) string { return hex.EncodeToString(layer.Sha256) + suffix }

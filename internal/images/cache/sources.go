@@ -252,15 +252,33 @@ func (l *layer) isInStore(ctx context.Context) bool {
 	return l.isStored.Load()
 }
 
+// reportDamage asks one collector after another, since only one that knows a name of the layer can have it converted again.
 func (l *layer) reportDamage(ranges []*nodev1.ByteRange) {
-	l.mu.Lock()
-	due := time.Since(l.reportedAt) > reportEvery
-	if due {
-		l.reportedAt = time.Now()
+	if !l.reporting.TryLock() {
+		return
 	}
-	l.mu.Unlock()
-	if image := l.image.Load(); due && !l.name.MadeHere {
-		req := &nodev1.UseImageRequest{File: image.File, Failed: &nodev1.ReadLayerRequest{Layer: l.name, Ranges: ranges}}
-		l.cache.useImage(l.cache.ctx, image, req)
+	defer l.reporting.Unlock()
+	defer ctxtime.Sleep(l.ctx, reportEvery)
+	if l.mayBeOnlyHere() && !l.isInStore(l.cache.ctx) {
+		return
+	}
+	c, image, isLost := l.cache, l.image.Load(), false
+	collectors := collectorsOf(image)
+	if image.GetPuller() != nil && !l.name.MadeHere {
+		collectors = joined(collectors, []*nodev1.Peer{image.Puller})
+	}
+	req := &nodev1.UseImageRequest{Failed: &nodev1.ReadLayerRequest{Layer: l.name, Ranges: ranges}}
+	for _, collector := range collectors {
+		ctx, cancel := context.WithTimeout(c.ctx, collectorTimeout)
+		_, err := c.Collector(collector).UseImage(ctx, req)
+		cancel()
+		if err == nil {
+			l.lostReports.Store(0)
+			return
+		}
+		isLost = isLost || codeOf(err) == apiv1.Error_lost
+	}
+	if isLost {
+		l.lostReports.Add(1)
 	}
 }

@@ -1,6 +1,7 @@
 package library
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -47,12 +48,16 @@ func (l *Library) ReadLayer(ctx context.Context, req *nodev1.ReadLayerRequest) (
 }
 
 // UseImage holds the layers of an image that a worker has mounted, or looks into a read of one that has failed.
+// The error is lost if the store has damaged what was read, and this collector cannot have that converted again.
 func (l *Library) UseImage(ctx context.Context, req *nodev1.UseImageRequest) (resp *nodev1.UseImageResponse, err error) {
 	if req.Failed == nil {
 		err = l.shelf.hold(ctx, layersOf(req.File))
-	} else if _, err = images.CheckRead(req.Failed); err == nil && !req.Failed.Layer.MadeHere {
-		if l.verify(ctx, req.Failed.Layer, req.Failed.Ranges) == errDamaged {
-			l.repair(req.File)
+	} else if _, err = images.CheckRead(req.Failed); err == nil && l.verify(ctx, req.Failed.Layer, req.Failed.Ranges) == errDamaged {
+		if req.Failed.Layer.MadeHere {
+			err = l.shelf.noteFailedRead(ctx, req.Failed)
+		}
+		if err == nil && !l.repair(req.Failed.Layer) {
+			return nil, sandbox.Lost("%v", errDamaged)
 		}
 	}
 	l.mu.Lock()
@@ -84,22 +89,25 @@ func (l *Library) verify(ctx context.Context, layer *nodev1.ImageLayer, ranges [
 	}
 	err := check()
 	if err == errDamaged && l.damage.note(layer) {
-		l.logger.Error("the store has damaged or lost a layer, which will be converted again", "layer", layerKey(layer))
+		l.logger.Error("the store has damaged or lost a layer", "layer", layerKey(layer))
 	}
 	return err
 }
 
-// repair checks a name of an image without waiting for a create, since sandboxes may be waiting to read it.
-func (l *Library) repair(file *nodev1.ImageFile) {
+// repair checks a name that has a layer, if it knows one. It waits for no create, since sandboxes may be waiting to read it.
+func (l *Library) repair(layer *nodev1.ImageLayer) (hasName bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, n := range l.names {
-		if n.checked == nil && n.latest.GetFile() != nil && slices.Equal(n.latest.File.Sha256, file.GetSha256()) {
-			n.checked = make(chan struct{})
-			go l.check(n, 0)
-			return
+		if (n.err == nil || n.err.Retryable) && bytes.Contains(n.latest.GetFile().GetManifest(), layer.Sha256) {
+			if n.checked == nil {
+				n.checked = make(chan struct{})
+				go l.check(n, 0)
+			}
+			return true
 		}
 	}
+	return false
 }
 
 // damage is the layers that the store is known to have damaged.

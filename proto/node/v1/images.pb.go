@@ -45,7 +45,9 @@ type Image struct {
 	// The worker that made its last layer, if one did. Others read from there until the store has it.
 	Maker *Peer `protobuf:"bytes,10,opt,name=maker,proto3" json:"maker,omitempty"`
 	// Where its arc begins on the ring of workers, which a few images of one base share. 0 leaves that to its name.
-	Point         uint64 `protobuf:"fixed64,15,opt,name=point,proto3" json:"point,omitempty"`
+	Point uint64 `protobuf:"fixed64,15,opt,name=point,proto3" json:"point,omitempty"`
+	// For a snapshot, the collector that knew the name of its first image, and so can have those layers converted again.
+	Puller        *Peer `protobuf:"bytes,560,opt,name=puller,proto3" json:"puller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +157,13 @@ func (x *Image) GetPoint() uint64 {
 		return x.Point
 	}
 	return 0
+}
+
+func (x *Image) GetPuller() *Peer {
+	if x != nil {
+		return x.Puller
+	}
+	return nil
 }
 
 // ImageFile is an image's filesystem.
@@ -1455,7 +1464,7 @@ var File_node_v1_images_proto protoreflect.FileDescriptor
 
 const file_node_v1_images_proto_rawDesc = "" +
 	"\n" +
-	"\x14node/v1/images.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x16node/v1/manifest.proto\"\xfe\x02\n" +
+	"\x14node/v1/images.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x16node/v1/manifest.proto\"\xaf\x03\n" +
 	"\x05Image\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.swarmbox.v1.ImageConfigR\x06config\x12/\n" +
@@ -1472,7 +1481,8 @@ const file_node_v1_images_proto_rawDesc = "" +
 	"high_names\x18\t \x03(\tR\thighNames\x12,\n" +
 	"\x05maker\x18\n" +
 	" \x01(\v2\x16.swarmbox.node.v1.PeerR\x05maker\x12\x14\n" +
-	"\x05point\x18\x0f \x01(\x06R\x05pointJ\x04\b\b\x10\t\"a\n" +
+	"\x05point\x18\x0f \x01(\x06R\x05point\x12/\n" +
+	"\x06puller\x18\xb0\x04 \x01(\v2\x16.swarmbox.node.v1.PeerR\x06pullerJ\x04\b\b\x10\t\"a\n" +
 	"\tImageFile\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1a\n" +
@@ -1608,34 +1618,35 @@ var file_node_v1_images_proto_depIdxs = []int32{
 	22, // 0: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
 	1,  // 1: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
 	4,  // 2: swarmbox.node.v1.Image.maker:type_name -> swarmbox.node.v1.Peer
-	23, // 3: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	0,  // 4: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
-	4,  // 5: swarmbox.node.v1.PrepareImageRequest.collectors:type_name -> swarmbox.node.v1.Peer
-	24, // 6: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
-	0,  // 7: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
-	25, // 8: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
-	23, // 9: swarmbox.node.v1.ConvertLayerRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	26, // 10: swarmbox.node.v1.ConvertLayerProgress.layer:type_name -> swarmbox.node.v1.ImageLayer
-	25, // 11: swarmbox.node.v1.ConvertLayerProgress.error:type_name -> swarmbox.v1.Error
-	9,  // 12: swarmbox.node.v1.FindLayerRequest.holder:type_name -> swarmbox.node.v1.LayerHolder
-	10, // 13: swarmbox.node.v1.FindLayerRequest.reads:type_name -> swarmbox.node.v1.StartupReads
-	9,  // 14: swarmbox.node.v1.FindLayerResponse.holders:type_name -> swarmbox.node.v1.LayerHolder
-	4,  // 15: swarmbox.node.v1.LayerHolder.worker:type_name -> swarmbox.node.v1.Peer
-	10, // 16: swarmbox.node.v1.StartupRecord.reports:type_name -> swarmbox.node.v1.StartupReads
-	26, // 17: swarmbox.node.v1.ReadLayerRequest.layer:type_name -> swarmbox.node.v1.ImageLayer
-	13, // 18: swarmbox.node.v1.ReadLayerRequest.ranges:type_name -> swarmbox.node.v1.ByteRange
-	1,  // 19: swarmbox.node.v1.UseImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
-	12, // 20: swarmbox.node.v1.UseImageRequest.failed:type_name -> swarmbox.node.v1.ReadLayerRequest
-	4,  // 21: swarmbox.node.v1.UseImageResponse.collectors:type_name -> swarmbox.node.v1.Peer
-	26, // 22: swarmbox.node.v1.StoreLayerRequest.layer:type_name -> swarmbox.node.v1.ImageLayer
-	0,  // 23: swarmbox.node.v1.KeepImageRequest.image:type_name -> swarmbox.node.v1.Image
-	26, // 24: swarmbox.node.v1.KeepImageResponse.missing:type_name -> swarmbox.node.v1.ImageLayer
-	0,  // 25: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	4,  // 3: swarmbox.node.v1.Image.puller:type_name -> swarmbox.node.v1.Peer
+	23, // 4: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	0,  // 5: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
+	4,  // 6: swarmbox.node.v1.PrepareImageRequest.collectors:type_name -> swarmbox.node.v1.Peer
+	24, // 7: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
+	0,  // 8: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
+	25, // 9: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
+	23, // 10: swarmbox.node.v1.ConvertLayerRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	26, // 11: swarmbox.node.v1.ConvertLayerProgress.layer:type_name -> swarmbox.node.v1.ImageLayer
+	25, // 12: swarmbox.node.v1.ConvertLayerProgress.error:type_name -> swarmbox.v1.Error
+	9,  // 13: swarmbox.node.v1.FindLayerRequest.holder:type_name -> swarmbox.node.v1.LayerHolder
+	10, // 14: swarmbox.node.v1.FindLayerRequest.reads:type_name -> swarmbox.node.v1.StartupReads
+	9,  // 15: swarmbox.node.v1.FindLayerResponse.holders:type_name -> swarmbox.node.v1.LayerHolder
+	4,  // 16: swarmbox.node.v1.LayerHolder.worker:type_name -> swarmbox.node.v1.Peer
+	10, // 17: swarmbox.node.v1.StartupRecord.reports:type_name -> swarmbox.node.v1.StartupReads
+	26, // 18: swarmbox.node.v1.ReadLayerRequest.layer:type_name -> swarmbox.node.v1.ImageLayer
+	13, // 19: swarmbox.node.v1.ReadLayerRequest.ranges:type_name -> swarmbox.node.v1.ByteRange
+	1,  // 20: swarmbox.node.v1.UseImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
+	12, // 21: swarmbox.node.v1.UseImageRequest.failed:type_name -> swarmbox.node.v1.ReadLayerRequest
+	4,  // 22: swarmbox.node.v1.UseImageResponse.collectors:type_name -> swarmbox.node.v1.Peer
+	26, // 23: swarmbox.node.v1.StoreLayerRequest.layer:type_name -> swarmbox.node.v1.ImageLayer
+	0,  // 24: swarmbox.node.v1.KeepImageRequest.image:type_name -> swarmbox.node.v1.Image
+	26, // 25: swarmbox.node.v1.KeepImageResponse.missing:type_name -> swarmbox.node.v1.ImageLayer
+	0,  // 26: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_images_proto_init() }

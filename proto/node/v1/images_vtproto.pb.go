@@ -35,6 +35,7 @@ func (m *Image) CloneVT() *Image {
 	r.ExpiresUs = m.ExpiresUs
 	r.Maker = m.Maker.CloneVT()
 	r.Point = m.Point
+	r.Puller = m.Puller.CloneVT()
 	if rhs := m.Config; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ImageConfig }); ok {
 			r.Config = vtpb.CloneVT()
@@ -607,6 +608,18 @@ func (m *Image) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x24
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Puller != nil {
+		size, err := m.Puller.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.Point != 0 {
 		i -= 8
@@ -2064,6 +2077,10 @@ func (m *Image) SizeVT() (n int) {
 	if m.Point != 0 {
 		n += 9
 	}
+	if m.Puller != nil {
+		l = m.Puller.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.ExpiresUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiresUs))
 	}
@@ -2873,6 +2890,42 @@ func (m *Image) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Point = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 560:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Puller", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Puller == nil {
+				m.Puller = &Peer{}
+			}
+			if err := m.Puller.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 580:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresUs", wireType)
@@ -6310,6 +6363,42 @@ func (m *Image) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Point = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 560:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Puller", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Puller == nil {
+				m.Puller = &Peer{}
+			}
+			if err := m.Puller.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 580:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresUs", wireType)
