@@ -126,6 +126,31 @@ func TestAnOutageOfTheStoreIsAStallAndNoTimeout(t *testing.T) {
 	require.Equal(t, "ran\n", l.output(t, &apiv1.CreateRequest{Image: image, Command: []string{"program"}}))
 }
 
+// A loop device takes 128 reads at once. A start that had to read a directory would wait behind those, past its deadline.
+func TestNoCreateIsAcceptedBehindADeviceFullOfHungReads(t *testing.T) {
+	l := start(t, workers(1, 3))
+	entries := []imagetest.Entry{imagetest.File("unread/until/now", 0o644, "")}
+	for i := range 200 {
+		content := make([]byte, 256<<10)
+		rand.Read(content)
+		entries = append(entries, imagetest.File(fmt.Sprint("many/", i), 0o644, string(content)))
+	}
+	image := l.push(t, "jammed:v1", v1.Config{}, busybox(t), imagetest.Layer(entries...))
+	reader := l.open(t, &apiv1.CreateRequest{Image: image})
+	bringBack := l.takeStoreAway(t)
+	// It first reads all that it will need itself.
+	reader.sh(`hung() { sleep 0.5; grep -ls ') D ' /proc/[0-9]*/stat | wc -l; }
+		cat /bin/sh >/dev/null; ls -l /bin /many; hung
+		for file in /many/*; do cat $file >/dev/null 2>&1 & done
+		until [ $(hung) -ge 200 ]; do :; done; sleep 2`)
+
+	req := &apiv1.CreateRequest{Image: image, Command: []string{"sleep", "3600"}, Files: []*apiv1.File{{Path: "unread/until/new", Content: []byte("ran")}}}
+	_, err := l.WithPatience(patience, -1).Create(t.Context(), req.CloneVT())
+	require.ErrorIs(t, err, client.ErrRefused)
+	bringBack()
+	require.Equal(t, "ran", l.open(t, req).sh("cat unread/until/new"))
+}
+
 func TestAReadThatWaitsForAPausedWorkerIsNoTimeout(t *testing.T) {
 	l := start(t, workers(1, 2))
 	large, _ := randomLayer("large", 8)

@@ -111,7 +111,7 @@ func (c *Cache) Use(spec *sandbox.Spec, image *nodev1.Image) (release func(), er
 		return nil, err
 	case e == nil:
 		return nil, sandbox.ImageOnItsWay(&apiv1.Image{Name: spec.Image, Digest: image.Digest, Step: "waiting for a worker that is fetching others"}, time.Second)
-	case e.busy == nil && c.prepare(e, spec):
+	case e.busy == nil && c.prepare(e, spec) && !e.Waits.IsJammed(): // or its start would miss its deadline
 		e.hasRun = true
 		return c.hold(e, spec.WholeImage), nil
 	case e.failure != nil:

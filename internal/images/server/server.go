@@ -63,8 +63,9 @@ type Source struct {
 
 // A Mount is a disk that a runtime has mounted.
 type Mount struct {
-	// Root is nil if the runtime only pretends.
+	// Root and Waits are nil if the runtime only pretends.
 	Root    *os.File
+	Waits   *Waits
 	Failure func() error
 	Unmount func()
 }

@@ -23,7 +23,12 @@ type Waits struct {
 type waitsState struct {
 	// While the clock runs, reading is its time less the monotonic clock's, and so negative. began is on the monotonic clock.
 	reading, began atomic.Int64
+	// fullSince is when the disk's loop device filled with reads that wait, if none has ended since. Otherwise it is 0.
+	fullSince atomic.Int64
 }
+
+// A loop device takes so many reads at once, and is jammed if they all wait for so long.
+const loopReads, jammedAfter = 128, 250 * time.Millisecond
 
 // newWaits also returns the memory, for the server to open. The caller closes that.
 func newWaits() (*Waits, *os.File, error) {
@@ -66,6 +71,20 @@ func (w *Waits) count(change int) {
 	if w.waiting += change; w.waiting == 0 {
 		w.shared.reading.Add(now)
 	}
+	if w.waiting < loopReads {
+		now = 0
+	}
+	w.shared.fullSince.Store(now)
+}
+
+// IsJammed reports whether even a read of what the worker has would now wait.
+func (w *Waits) IsJammed() bool {
+	if w == nil {
+		return false
+	}
+	defer runtime.KeepAlive(w)
+	since := w.shared.fullSince.Load()
+	return since != 0 && time.Duration(monotonicNs()-since) > jammedAfter
 }
 
 // Waited returns the clock's time, and for how long it has now been running without a break.

@@ -114,7 +114,7 @@ func (r *linuxRuntime) MountImage(source *server.Source) (*server.Mount, error) 
 	file.IsOn(volume.device)
 	mounted := &mountedImage{volume, file}
 	c.images.Store(sum, mounted)
-	return &server.Mount{Root: volume.root, Failure: file.Failure, Unmount: func() {
+	return &server.Mount{Root: volume.root, Waits: file.Waits, Failure: file.Failure, Unmount: func() {
 		c.images.CompareAndDelete(sum, mounted)
 		mounted.root.Close()
 		file.Forget()
