@@ -71,6 +71,22 @@ func TestSnapshots(t *testing.T) {
 		require.Equal(t, before, describe(parent))
 	})
 
+	t.Run("the root's owner and mode", func(t *testing.T) {
+		const describe = "stat -c '%a %u %g' /"
+		parent := l.open(t, &apiv1.CreateRequest{Image: l.push(t, "closed", v1.Config{}, busybox(t), imagetest.Layer(imagetest.Dir(".", 0o700)))})
+		require.Equal(t, "755 0 0\n", parent.sh(describe), "as in Docker, a layer has no say")
+		parent.sh("chmod 1770 /; chown 5:6 /")
+		require.Equal(t, "1770 5 6\n", parent.fork().fork().as("7:6", describe))
+	})
+
+	t.Run("with no working directory", func(t *testing.T) {
+		parent := l.open(t, &apiv1.CreateRequest{Image: l.push(t, "app", v1.Config{WorkingDir: "/app"}, busybox(t))})
+		parent.sh("rmdir /app")
+		exit, err := l.Exec(t.Context(), &apiv1.ExecRequest{Id: parent.fork().id, Cwd: "/", Command: []string{"test", "!", "-e", "/app"}}, io.Discard, io.Discard)
+		require.NoError(t, err)
+		require.Zero(t, exit.ExitCode)
+	})
+
 	t.Run("one instant", func(t *testing.T) {
 		parent := l.open(t, &apiv1.CreateRequest{Image: small})
 		parent.sh("mkdir /m; cd /m; seq 2000 | xargs touch /a z; while :; do echo >>/a; echo >>z; done >/dev/null 2>&1 &")

@@ -35,6 +35,7 @@ func (t *Tree) makeMountPoints() error {
 // finish adds what every container has. Doing that here means that no privileged process ever follows
 // a path of the image. It is called after the last layer from a registry.
 func (t *Tree) finish(workingDir string) error {
+	t.root.mode, t.root.uid, t.root.gid = unix.S_IFDIR|0o755, 0, 0 // as in Docker, whatever the layers say
 	if err := t.makeMountPoints(); err != nil {
 		return err
 	}

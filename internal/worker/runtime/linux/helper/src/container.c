@@ -104,7 +104,11 @@ static void mount_overlay(int image, int scratch, bool attaches_scratch, const c
     else
         close(scratch);
     must(chdir(directory), directory);
-    must(chown("upper", sandbox.uid, sandbox.uid), "give the root to the sandbox");
+    // An overlay's root is its upper directory. Only a snapshot's is not root's, or has another mode.
+    struct stat lower;
+    must(stat(IMAGE, &lower), "look at the image");
+    must(chown("upper", lower.st_uid, lower.st_gid), "give the root to the sandbox");
+    if ((lower.st_mode & 07777) != 0755) must(chmod("upper", lower.st_mode & 07777), "set the root's mode");
     // A directory keeps its inode number only with xino. Package convert spaces the image's numbers to suit it.
     const char *options = "upperdir=upper,workdir=work,volatile,redirect_dir=on,metacopy=off,index=off,xino=on,lowerdir=" IMAGE;
     must(mount_on("/", "overlay", "overlay", MS_NODEV, options), "mount an overlay");

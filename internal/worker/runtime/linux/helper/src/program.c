@@ -32,13 +32,13 @@ static void execute(struct request *request) {
     const char *home = become_program(take_string(request));
     for (int64_t files = take_number(request); files > 0; files--) write_file(request);
     const char *directory = take_string(request);
-    // As in Docker, the user needs no right to a container's working directory, which we are in already.
-    const char *way = from_working_dir(directory);
-    if (strcmp(way, ".")) must(chdir(way), directory);
     static char **command, **variables; // in an init that has stayed, they are still the last program's
     free(command);
     command = take_strings(request);
-    if (!command[0]) return; // an idle sandbox has only files
+    if (!command[0]) return; // an idle sandbox has only files, and a fork may have no working directory
+    // As in Docker, the user needs no right to a container's working directory, which we are in already.
+    const char *way = from_working_dir(directory);
+    if (strcmp(way, ".")) must(chdir(way), directory);
     free(variables);
     environ = variables = take_strings(request);
     if (home) must(setenv("HOME", home, false), "set HOME");
