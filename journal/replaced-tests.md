@@ -704,18 +704,18 @@ The check's runner, who wrote none of the system, made these changes. The 29 old
 | `TestAGuessedLossIsStillAGuessAfterASecondRepair`, `TestANewLifeCallsNothingLostUntilItHasAskedEveryone`, `TestANewLifeCallsNothingLostWhileItsWorkerStaysAway` | Their cells had one worker, whose late result read `exited`. That [could be wrong](bugs/repair-changes-statuses.md), and is now 503. So a second witness joins first. No assertion changed. | Yet to be checked. |
 ## Images are read on demand
 
-A damaged copy used to lose its reader. Now the read is mended, so these tests in `test/images` ask for the right bytes, where they asked for `lost`. No scenario, plan or rule has changed. Nobody but their author has checked these yet.
+A damaged copy used to lose its reader. Now the read is mended, so these tests in `test/images` ask for the right bytes, where they asked for `lost`. No scenario, plan or rule has changed.
 
-| test | change |
-|---|---|
-| `TestSilentDamageLosesItsReaderAndIsFetchedAgain`, `TestASandboxWhoseImageChangesUnderItIsLost` | Replaced by `TestSilentDamageIsMendedBeforeItsReaderSeesIt`, which also checks that the file is mended. |
-| `TestDeletingAnImageThatHasChangedHidesNothing` | The reader gets the right bytes. |
-| `TestDamagedCopiesAreNeverUsed` | It compared workers' files, which are now partial. Each sandbox now hashes the whole file. The damage is now done in place, under the mount. The repair takes 3 downloads and not 4, since only one layer is converted again. |
-| `TestTheCacheIsBoundedAndKeepsWhatIsInUse` | It counts blocks, since the files are sparse, and each sandbox reads all of its image. |
-| `TestBadImagesGetClearErrorsAndHarmNothing` | It counts images' records and not chunks, since a bad image's sound layers are stored until a sweep. The tampered layer is no longer in another image too, which would supply it. |
-| `library`: the sweep, the busy store, the slow registry | Rewritten for the new objects. `names` no longer checks that a tag and its digest have one cell. |
-| `test/independent/PROMISES.md` I2, I7 | Reworded. Neither has a rule. |
-| `test_what_is_not_served_says_so` | E2B's `create_snapshot` is now served, so the test asks for a named snapshot, which is not. | Not yet judged. |
+| test | change | a non-author's verdict |
+|---|---|---|
+| `TestSilentDamageLosesItsReaderAndIsFetchedAgain`, `TestASandboxWhoseImageChangesUnderItIsLost` | Replaced by `TestSilentDamageIsMendedBeforeItsReaderSeesIt`, which also checks that the file is mended. | As strict. No wrong byte is allowed, and now no loss either. |
+| `TestDeletingAnImageThatHasChangedHidesNothing` | The reader gets the right bytes. | It had dropped the second sandbox, which starts after the deletion. That is **back**. |
+| `TestDamagedCopiesAreNeverUsed` | It compared workers' files, which are now partial. Each sandbox now hashes the whole file. The damage is now done in place, under the mount. The repair takes 3 downloads and not 4, since only one layer is converted again. | As strict. Every byte that a program can read is compared, on all five workers. |
+| `TestTheCacheIsBoundedAndKeepsWhatIsInUse` | It counts blocks, since the files are sparse, and each sandbox reads all of its image. | As strict. |
+| `TestBadImagesGetClearErrorsAndHarmNothing` | It counts images' records and not chunks, since a bad image's sound layers are stored until a sweep. The tampered layer is no longer in another image too, which would supply it. | As strict about answers. It no longer shows that a bad image leaves nothing, which the sweep's test does. |
+| `library`: the sweep, the busy store, the slow registry | Rewritten for the new objects. `names` no longer checks that a tag and its digest have one cell. | The sweep's are stricter. The slow registry's was **looser**: nothing tested that an unwanted pull is given up, and a wanted one is not. `TestOnlyAPullThatNobodyAsksForIsGivenUpForAnother` now does. |
+| `test/independent/PROMISES.md` I2, I7 | Reworded. Neither has a rule. | I2 is weaker by design, and `whole_image` keeps the old promise. I7 still allows no wrong byte, but [allowed an endless wait](attack-6-images.md). That reader is `lost` again. |
+| `test_what_is_not_served_says_so` | E2B's `create_snapshot` is now served, so the test asks for a named snapshot, which is not. | As strict. `test_snapshots_and_forks_copy_files` checks what is now served. |
 
 ## The network
 
