@@ -21,9 +21,10 @@ The first mend of the third asked all the collectors that the worker knew. With 
 - Six chains of 20 forks, with 150 random changes before each: renames of directories, directories made again, links, holes, `fallocate`, modes, owners, attributes and times. No name, byte or attribute differed.
   Four link counts did: the parent still counts a name of its image that it has removed. The manual now says so.
 - In an outage of the store of 40 s, with and without 200 hung reads, a command's start, a copy-up under a timeout of 2 s and a file call all waited and then ended rightly.
+  So did `sendfile` and `output_files`, in one of 25 s.
 
 ## Open
 
 - A start that is already under way when the device fills still waits behind it.
 - A snapshot whose first image has a damaged layer reads `stored` even if no collector knows a name for that. Its readers are `lost` until the image is pulled again.
-- Not tried: a neighbour's wait counted as `starved`, layers' descriptors, cells with separate stores, and a collector that is short of disk. `later.go` and the rules for credentials were only read.
+- Not tried: a neighbour's wait counted as `starved`, layers' descriptors, cells with separate stores, and a collector that is short of disk. `later.go`, the rules for credentials and the deletion of 0.4.0's images were only read.

@@ -141,7 +141,7 @@ func TestNoCreateIsAcceptedBehindADeviceFullOfHungReads(t *testing.T) {
 	// It first reads all that it will need itself.
 	reader.sh(`hung() { sleep 0.5; grep -ls ') D ' /proc/[0-9]*/stat | wc -l; }
 		cat /bin/sh >/dev/null; ls -l /bin /many; hung
-		for file in /many/*; do cat $file >/dev/null 2>&1 & done
+		for file in /many/*; do sha256sum $file >/dev/null 2>&1 & done
 		until [ $(hung) -ge 200 ]; do :; done; sleep 2`)
 
 	req := &apiv1.CreateRequest{Image: image, Command: []string{"sleep", "3600"}, Files: []*apiv1.File{{Path: "unread/until/new", Content: []byte("ran")}}}

@@ -274,5 +274,6 @@ func TestDeletingAnImageThatHasChangedHidesNothing(t *testing.T) {
 	l.changeCachedImage(t, note)
 	require.NoError(t, os.Remove(path))
 	require.Equal(t, note, s.sh("cat /note"))
+	s.kill()
 	require.Equal(t, note, l.output(t, shell(image, "cat /note")))
 }
