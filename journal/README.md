@@ -136,6 +136,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [rollouts](rollouts.md) | The rollouts workload and its oracle |
 | [kept-inits.md](kept-inits.md) | An init stays for the next sandbox of its run |
 | [attack-6-reuse.md](attack-6-reuse.md) | Hunting for traces of the last sandbox: those that were closed, and those that remain |
+| [attack-6-verdicts.md](attack-6-verdicts.md) | A non-author tries pauses, evictions and `cpu_time_s` |
 
 ## Bugs
 

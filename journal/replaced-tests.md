@@ -738,6 +738,7 @@ A damaged copy used to lose its reader. Now the read is mended, so these tests i
 | test | change | a non-author's verdict |
 |---|---|---|
 | The checker's `kill`, and the independent check's `killrun-kills` | They skip the cells that a partial kill names as missing. No earlier workload or plan makes such a kill. The new rules `partial`, `partial-true` and `killrun-kept` judge those cells. | Yet to be checked. |
-| Both judges' rules of capacity, and of needless losses and kills | They count `memory_request_mib`, and also the memory that their observer measures. A loss is excused if it saw that sandbox above its request on a worker that was short. | The same for earlier workloads, which have no such measures. Not yet checked by a non-author. |
-| The independent check's `recorded` | It took a program to have finished once `ms` had passed, although one with `hold_mib` first takes its memory. So the first run of *evictions* broke `result-in-60s`, for a sandbox that was evicted as it grew. That record was judged again. | The same for other programs. Not yet checked by a non-author. |
+| Both judges' rules of capacity, and of needless losses and kills | They count `memory_request_mib`, and also the memory that their observer measures. A loss is excused if it saw that sandbox above its request on a worker that was short. | The same for earlier workloads, which have no such measures. **A non-author: as strict.** Without requests the sums are the old ones, and each condition of the excuse has a planted violation. A false `out_of_memory` is still caught by the rules of results. Neither judge checks that the status says `evicted`, or that the victim was the furthest above its request, and "short" has a twelfth of slack. |
+| The independent check's `recorded` | It took a program to have finished once `ms` had passed, although one with `hold_mib` first takes its memory. So the first run of *evictions* broke `result-in-60s`, for a sandbox that was evicted as it grew. That record was judged again. | The same for other programs. **A non-author: right**, since the program's sleep begins only once it has its memory. No planted violation showed that such a program's result is still required, and one now does. In *evictions* none can finish, so only that plant tests it. |
+| The scenario `worker-short-of-memory` | 8c8800af made its largest programs larger, and ended it with `cancel` in place of `wait`. | **A non-author: looser**, since a sandbox that was held back for ever would have passed. It waits again, and passed twice. The larger programs stay. |
 Added with them: the scenario `images-read-on-demand`, for which the payload got an option to read and check a file of its image, and the independent plan `large-images`. Other scenarios and plans use neither.
