@@ -721,9 +721,10 @@ A damaged copy used to lose its reader. Now the read is mended, so these tests i
 
 | test | change | how strict |
 |---|---|---|
-| `TestNoSandboxsConnectionsWaitForAnothers` | It required 128 connections to be reserved for each sandbox, which capped a worker at 36. Now `TestNoSandboxesCanTakeAllDescriptorsForConnections`: every slot fits, and each of four greedy sandboxes is still served. Its counts are worked out from what can be lent: fixed ones failed when images came to need more descriptors. | **Looser** on purpose: a connection can wait for another sandbox's, which shows in `frozen_s`. No non-author has checked it. |
-| `TestASandboxReachesOnlyTheDestinationsThatItNames` | It no longer binds an allowed address inside, which worked only because that was put on the loopback. | The same about what is reached. |
-| `TestEachDeadlineLeavesRoomForWhatMustComeBeforeIt` | The row that kept a slow death from a 504 is gone, since `/run_code` now waits and gives none. | The same. |
+| `TestNoSandboxsConnectionsWaitForAnothers` | It required 128 connections to be reserved for each sandbox, which capped a worker at 36. Now `TestNoSandboxesCanTakeAllDescriptorsForConnections`: every slot fits, and each of four greedy sandboxes is still served. Its counts are worked out from what can be lent: fixed ones failed when images came to need more descriptors. | **Looser** on purpose: a connection can wait for another sandbox's, which shows in `frozen_s`. A non-author agrees that it is looser, as the promise is. It did not check `frozen_s`, and now does. |
+| `TestASandboxReachesOnlyTheDestinationsThatItNames` | It no longer binds an allowed address inside, which worked only because that was put on the loopback. | The same about what is reached. A non-author agrees: `test/network` connects to such addresses. |
+| `TestEachDeadlineLeavesRoomForWhatMustComeBeforeIt` | The row that kept a slow death from a 504 is gone, since `/run_code` now waits and gives none. | The same. A non-author agrees: `TestNoFaultOfThePlatformIsScored` bounds the silence instead. |
+| `sdk_e2b_last_moment_cut_reads_as_timeout.py` | Its cut moved from 5.8 s of 6 to 5.88 s, with the narrower issue. | A non-author finds it sound: `TestOnlyACommandThatIsSeenToOverrunTimesOut` now has a cut at 5.84 s. |
 | The independent check's agents | Each rollout ends with four changes of its network, for the new rule `network-closes`. | Stricter. Their seeded choices shift. |
 
 ## Inits that stay

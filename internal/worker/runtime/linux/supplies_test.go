@@ -64,7 +64,6 @@ func TestTheMemoryThatCanBePromisedIsWithinTheCgroupsLimit(t *testing.T) {
 	require.EqualValues(t, 2048-256, linux.MemoryMiB())
 }
 
-// Each sandbox that the descriptors allow holds all the connections that it may, and all of them are served.
 func TestNoSandboxesCanTakeAllDescriptorsForConnections(t *testing.T) {
 	if !inOwnProcess(t) {
 		return
@@ -92,14 +91,17 @@ while True: kept.append(listener.accept()[0]), kept[-1].send(b"hi")`)
 	// Each wants 128 connections, and gets its own two and half of those that are left.
 	left := linux.LendableConnections(r)
 	require.Greater(t, left, 200)
+	var last *runtimetest.Sandbox
 	for range 4 {
+		last = h.Begin(spec)
 		borrowed := min((left+1)/2, 126)
 		left -= borrowed
 		served := fmt.Sprint(2 + borrowed)
-		converse(t, h.Begin(spec), &apiv1.ExecRequest{Command: []string{"python3", "-c", fmt.Sprintf(`
+		converse(t, last, &apiv1.ExecRequest{Command: []string{"python3", "-c", fmt.Sprintf(`
 import socket, time
 kept = [socket.create_connection(("127.0.0.1", %d)) for _ in range(128)]
 print(sum(c.recv(2) == b"hi" for c in kept[:%s]), flush=True), time.sleep(1000)`, listener.Addr().(*net.TCPAddr).Port, served)}}).hear(served)
 	}
+	require.False(t, sandbox.Scorable(usageOf(t, execute(t, last, "sleep 2"))), "its other connections have waited for the platform")
 	h.Output(runtimetest.Command("true"))
 }
