@@ -112,6 +112,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [attack-5-clients.md](attack-5-clients.md) | Breaking the proxy, the address of `up` and the adapters: what was mended, and three wrong answers that remain |
 | [attack-6-images.md](attack-6-images.md) | Breaking shared layers and snapshots: a pull that stored nothing, reads that waited for ever, and forks that differed |
 | [attack-5-verdicts.md](attack-5-verdicts.md) | Breaking timeouts, freezes and disk requests: stalls were miscounted both ways, and five wrong verdicts remain |
+| [attack-6-network.md](attack-6-network.md) | Breaking the network, shells and copies: a way to the worker under `public`, and resets that a splice hid |
 | [independent-check-5.md](independent-check-5.md) | The check that is kept in `test/independent`, before and after the mends of 0.4.0 |
 | [independent-check-6.md](independent-check-6.md) | The same with another seed, after the second round of mends |
 | [independent-check-7.md](independent-check-7.md) | The same after the third round of mends, on a busy machine |
