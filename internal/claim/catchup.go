@@ -123,8 +123,9 @@ func (c *catchUp) findBase(ctx context.Context, panel *nodev1.Panel) (*witness.M
 		return merge, nil
 	}
 	if c.keeper.env.Since(c.began) > publishedAfter && c.keeper.env.Since(c.publishedAt) > publishedRefresh {
+		askedAt := c.keeper.env.Now()
 		if published := witness.NewMerge(panel); c.readPublished(ctx, panel, published) == nil {
-			c.keeper.witness.AnswerFrom(published)
+			c.keeper.witness.AnswerFrom(published, askedAt)
 			c.publishedAt = c.keeper.env.Now()
 		}
 	}

@@ -50,7 +50,7 @@ func FuzzWitness(f *testing.F) {
 			case 1:
 				w.Install(merge)
 			case 2:
-				w.AnswerFrom(merge)
+				w.AnswerFrom(merge, at)
 			case 3:
 				_ = w.Settle(panel.Epoch, bindings) // most are overtaken
 			case 4:

@@ -3,8 +3,10 @@ package witness
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -21,6 +23,7 @@ type Merge struct {
 	held      map[sandbox.Key]entry
 	published map[sandbox.Key]entry
 	disputed  map[sandbox.ID]bool // held by one copy, for a key that another gives to another
+	expiring  []sandbox.Key       // of the published sandboxes that may have expired
 	live      bool
 	// whole is set if a disk has every vote of one of the base's witnesses.
 	whole bool
@@ -87,6 +90,9 @@ func (m *Merge) AddPublished(bindings []*nodev1.Binding) {
 		case b.MayHaveExpired && isHeld && held.id != id && !m.disputed[id]: // no copy has it
 		case !hasOther || held.id == id || held.id != other.id && !b.MayHaveExpired:
 			m.published[key] = entryOf(b, 0)
+			if b.MayHaveExpired {
+				m.expiring = append(m.expiring, key)
+			}
 		}
 	}
 }
@@ -168,10 +174,16 @@ func (w *Witness) HasMap() bool {
 }
 
 // AnswerFrom gives a witness that cannot vote the published bindings to answer from meanwhile.
-func (w *Witness) AnswerFrom(published *Merge) {
+//
+// Another seat may be voting, and may free a key and give it anew. So it leaves out those that may have expired, and
+// gives the rest only for as long as none can have been freed.
+func (w *Witness) AnswerFrom(published *Merge, askedAt time.Time) {
+	for _, key := range published.expiring {
+		delete(published.published, key)
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.published = published.published
+	w.published, w.publishedUntil = published.published, askedAt.Add(timing.KeyKept-timing.ClockDrift(timing.KeyKept))
 }
 
 // Install replaces the map with a complete Merge. From here on the witness votes.

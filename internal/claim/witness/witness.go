@@ -78,7 +78,8 @@ type Witness struct {
 	// retention is zero until an audit has told it.
 	retention time.Duration
 	// published has the keys of published sandboxes. The witness answers from it while it cannot find the base map.
-	published map[sandbox.Key]entry
+	published      map[sandbox.Key]entry
+	publishedUntil time.Time
 
 	logged int // bindings in the log, including those since dropped
 	audits audits
@@ -173,7 +174,7 @@ func (w *Witness) Claim(req *nodev1.ClaimRequest, now time.Time) *nodev1.ClaimRe
 	switch {
 	case w.has(req.Base):
 		resp.Standing = nodev1.ClaimResponse_VOTES
-	case w.published != nil:
+	case w.published != nil && now.Before(w.publishedUntil):
 		resp.Standing, from = nodev1.ClaimResponse_PUBLISHED_ONLY, w.published
 	default:
 		return resp
