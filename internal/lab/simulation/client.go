@@ -133,7 +133,9 @@ func (c *client) read(boxes []*box) {
 	resp := query(c.process, cell.number, nodev1.LedgerClient.Status, req)
 	c.require(resp != nil || cell.disturbed() || lackedWorkers, "P9", "a sound ledger did not answer a read of %s", boxes[0].id)
 	for i, status := range resp.GetStatuses() {
-		c.wasRead(boxes[i], sent[i], status)
+		if !lackedWorkers || status.Error.GetCode() != apiv1.Error_unavailable { // which is no worse than no answer
+			c.wasRead(boxes[i], sent[i], status)
+		}
 	}
 }
 
