@@ -109,6 +109,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [attack-5-data.md](attack-5-data.md) | Breaking images, private roots and stored results: four mends, and what held |
 | [attack-5-ledger.md](attack-5-ledger.md) | Breaking lease extensions, restarts, repairs, `init` and dated creates: two mends, and which known issues have none |
 | [attack-5-ledger.md](attack-5-ledger.md) | Breaking lease extensions, restarts, repairs, `init` and dated creates: three mends, and which known issues have none |
+| [attack-6-ledger.md](attack-6-ledger.md) | Breaking leases, clones, partial answers and the faster results: a stale witness, a clone that lags, and a late kill |
 | [attack-5-clients.md](attack-5-clients.md) | Breaking the proxy, the address of `up` and the adapters: what was mended, and three wrong answers that remain |
 | [attack-6-images.md](attack-6-images.md) | Breaking shared layers and snapshots: a pull that stored nothing, reads that waited for ever, and forks that differed |
 | [attack-5-verdicts.md](attack-5-verdicts.md) | Breaking timeouts, freezes and disk requests: stalls were miscounted both ways, and five wrong verdicts remain |

@@ -701,7 +701,7 @@ The check's runner, who wrote none of the system, made these changes. The 29 old
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `TestAGuessedLossIsStillAGuessAfterASecondRepair`, `TestANewLifeCallsNothingLostUntilItHasAskedEveryone`, `TestANewLifeCallsNothingLostWhileItsWorkerStaysAway` | Their cells had one worker, whose late result read `exited`. That [could be wrong](bugs/repair-changes-statuses.md), and is now 503. So a second witness joins first. No assertion changed. | Yet to be checked. |
+| `TestAGuessedLossIsStillAGuessAfterASecondRepair`, `TestANewLifeCallsNothingLostUntilItHasAskedEveryone`, `TestANewLifeCallsNothingLostWhileItsWorkerStaysAway` | Their cells had one worker, whose late result read `exited`. That [could be wrong](bugs/repair-changes-statuses.md), and is now 503. So a second witness joins first. No assertion changed. | As strict. The case of one worker now has a test of its own, which requires the 503 and the result. |
 ## Images are read on demand
 
 A damaged copy used to lose its reader. Now the read is mended, so these tests in `test/images` ask for the right bytes, where they asked for `lost`. No scenario, plan or rule has changed.
@@ -742,4 +742,10 @@ A damaged copy used to lose its reader. Now the read is mended, so these tests i
 | Both judges' rules of capacity, and of needless losses and kills | They count `memory_request_mib`, and also the memory that their observer measures. A loss is excused if it saw that sandbox above its request on a worker that was short. | The same for earlier workloads, which have no such measures. **A non-author: as strict.** Without requests the sums are the old ones, and each condition of the excuse has a planted violation. A false `out_of_memory` is still caught by the rules of results. Neither judge checks that the status says `evicted`, or that the victim was the furthest above its request, and "short" has a twelfth of slack. |
 | The independent check's `recorded` | It took a program to have finished once `ms` had passed, although one with `hold_mib` first takes its memory. So the first run of *evictions* broke `result-in-60s`, for a sandbox that was evicted as it grew. That record was judged again. | The same for other programs. **A non-author: right**, since the program's sleep begins only once it has its memory. No planted violation showed that such a program's result is still required, and one now does. In *evictions* none can finish, so only that plant tests it. |
 | The scenario `worker-short-of-memory` | 8c8800af made its largest programs larger, and ended it with `cancel` in place of `wait`. | **A non-author: looser**, since a sandbox that was held back for ever would have passed. It waits again, and passed twice. The larger programs stay. |
+| The checker's `kill`, and the independent check's `killrun-kills` | They skip the cells that a partial kill names as missing. No earlier workload or plan makes such a kill. The new rules `partial`, `partial-true` and `killrun-kept` judge those cells. | As strict for a kill that names no cell, and a cell that is named with no cause breaks a rule. Only the independent check judges that a kept kill is carried out. |
+| `TestIdleResultsDoNotWaitAndBusyOnesShareSegments` | It allows 32 segments beyond the steady rate, and not 4. | **Looser**, by 28 segments once after a calm, which is the new design. The steady rate and the longest wait are the same. |
+| The SDK's `test_missing.py` | It waits 10 s after it stops a ledger, until that cell's workers are fenced. | **Looser.** It no longer covers the seconds before the fence. A job that the other cells refuse then goes to the silent one, and waits for its ledger. Only a test of placement covers that choice. |
+| The simulation's rule P9 for reads | A read that was sent while a restarted ledger lacked its workers could already go unanswered. It may now also be answered with 503 for a sandbox. Seed 1 of the long runs had such a read answered 22 ms after the first worker restarted. | The same reads are excused as before. Not yet checked by a non-author. |
+| Both judges' rules of capacity, and of needless losses and kills | They count `memory_request_mib`, and also the memory that their observer measures. A loss is excused if it saw that sandbox above its request on a worker that was short. | The same for earlier workloads, which have no such measures. Not yet checked by a non-author. |
+| The independent check's `recorded` | It took a program to have finished once `ms` had passed, although one with `hold_mib` first takes its memory. So the first run of *evictions* broke `result-in-60s`, for a sandbox that was evicted as it grew. That record was judged again. | The same for other programs. Not yet checked by a non-author. |
 Added with them: the scenario `images-read-on-demand`, for which the payload got an option to read and check a file of its image, and the independent plan `large-images`. Other scenarios and plans use neither.
