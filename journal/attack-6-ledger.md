@@ -11,7 +11,7 @@ The machine's load average was between 100 and 370, so no time here is a measure
 | [A clone that lagged](bugs/clone-of-a-running-machine.md) was renewed for as long as it stayed behind. | Reading, and then a test | Mended. |
 | A late copy of a `KillRun` that had succeeded could be kept for an absent cell, and kill later sandboxes. | Reading. A paused scheduler does not show it, since it refuses what it finds on waking. | Mended. A kept kill names its call. |
 | A collector's sweep wrote its ballast while a test removed the directory. | 3 runs of 16 | Mended in the tests' store: none of 54. |
-| The SDK's `results()` waited 10 minutes with `patience_s=10`, and had not ended, while one cell of three was stopped. 56 of 60 jobs had run in the others. | A running cluster | **Open**, and its cause is not known. |
+| The SDK's `results()` waited 10 minutes with `patience_s=10`, and had not ended, while one cell of three was stopped. 56 of 60 jobs had run in the others. | A running cluster | Mended: nothing called `Absence.on_status`. The other four had gone to the silent cell before its fence, though the rest had free slots. That is **open**. |
 | Eight callers who wait by ID made 726 segments for 906 results in 10 s. With their marks that is 3.6 times what `P12.batched` allows. | A running cluster | **Open.** The limits allow it, so the rule and the design disagree. |
 
 ## What held

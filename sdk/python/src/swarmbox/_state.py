@@ -450,6 +450,7 @@ class RunState:
             job, sandbox = self.jobs.by_id.get(sandbox_id), answer.sandbox
             if not job:
                 continue
+            self.absence.on_status(sandbox_id, answer)
             if answer.error.retryable or sandbox.state == pb.accepted:
                 unsure.append(sandbox_id)
                 continue
