@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"sync"
 	"time"
@@ -22,6 +23,7 @@ const (
 	forSandbox = iota
 	forNetwork
 	forSpare
+	forView
 )
 
 // By default a worker of the usual size has all of its berths before it joins: on a host with thousands
@@ -83,6 +85,7 @@ func (r *linuxRuntime) stockUp(patience time.Duration) error {
 		ctx, cancel := context.WithTimeout(e.broken, patience)
 		defer cancel()
 		e.restock(ctx)
+		e.makeViews(ctx)
 		for ctx.Err() == nil && e.addSpareInit() {
 			r.stocked = e
 		}
@@ -182,4 +185,34 @@ func (e *enclosure) askInit(q *request) frame {
 	answer, err := init.call(q)
 	e.forks.excuse(err)
 	return answer
+}
+
+// makeViews makes a view for each of --spare-slots. The named roots, if any, share them equally, each in the berths that are taken first.
+// It lets one host launch 3,000 a second and not 2,000. It is off by default, since thousands of idle views make any worker that
+// stops hold up its neighbours' starts. Set that flag on a host that launches thousands at once. See journal/cost-of-right-answers.md.
+func (e *enclosure) makeViews(ctx context.Context) {
+	if e.roots[""].view == nil || e.lean || e.keepsInits(e.roots[""]) { // a spare init makes its own
+		return
+	}
+	roots := maps.Clone(e.roots)
+	if len(roots) > 1 { // an operator who names roots means to use them
+		delete(roots, "")
+	}
+	for number := range min(e.views.ahead/len(roots), e.berths.freeCount()) {
+		if ctx.Err() != nil {
+			return
+		}
+		for _, root := range roots {
+			key, q := viewKey{root, e.berths.cgroups.child(number).berthName()}, newRequest()
+			q.number(forView)
+			q.number(int64(root.number))
+			q.text(key.berth)
+			q.view(keptView{})
+			answer := e.askInit(q)
+			if answer.file == nil {
+				return
+			}
+			e.views.keep(key, keptView{namespace: answer.file, madeNs: answer.value})
+		}
+	}
 }

@@ -8,7 +8,7 @@
 
 enum { WRITABLE_ROOT = -1 };
 // The worker may only want a spare for one of its pools: see ../../spares.go.
-enum purpose { FOR_SANDBOX, FOR_NETWORK, FOR_SPARE };
+enum purpose { FOR_SANDBOX, FOR_NETWORK, FOR_SPARE, FOR_VIEW };
 // An init stays only after a request and a result that are smaller than this. Its heap would show their size to the next program.
 enum { MAX_BYTES_TO_STAY = 256 << 10 };
 // Most sandboxes die with their program's process group within this time, which saves looking for
@@ -211,6 +211,12 @@ void run_init(void) {
     signal(SIGCHLD, SIG_DFL);
     struct request request = receive_request();
     enum purpose purpose = take_number(&request);
+    if (purpose == FOR_VIEW) {
+        int root = take_number(&request);
+        const char *berth = take_string(&request);
+        take_view(root, berth, &request);
+        _exit(0);
+    }
     int network = take_fd(&request);
     prepare_for_brokers(); // whose sockets would keep the sandbox's network from being used again
     if (!lean) network = enter_network(network, purpose == FOR_NETWORK);
