@@ -3,7 +3,7 @@
 It needs a Python that has the SDK. Like the other clients it only records, and judges nothing.
 """
 import asyncio, contextlib, os, re, sys
-from load import Client
+from load import Client, usage_row
 from record import EXEC_CODE, GREETER_PORT, HUB, JOB_SCRIPT, digest, job_input, now
 from registry import DATA_FILES
 
@@ -168,14 +168,16 @@ class Agent(Client):
     async def batch(self):
         """Jobs with input and an output file. Now and then one that can never run is among them."""
         jobs, outcomes = [self.sdk_job(self.new_key(), self.random.choice([0.3, 1, 4])) for _ in range(8)], []
+        run, gave = self.sdk.run(), []
         bad = [swarmbox.Job(["true"] + ["x"] * 300_000, key="bad")] * (self.random.random() < 0.2)
 
         async def submit_and_read():
-            async with self.sdk.run() as run:
+            async with run:
                 await run.submit(jobs + bad)
                 while True:
                     try:
                         async for o in run.results(progress=False):
+                            gave.extend([o.id] * isinstance(o, swarmbox.Result))
                             outcomes.append([o.key, "lost"] if isinstance(o, swarmbox.Lost) else [o.key, "result", o.exit_code, o.reason, digest(o.stdout), digest(o.files.get("out", b""))])
                         return
                     except swarmbox.SwarmboxError as error:
@@ -185,6 +187,16 @@ class Agent(Client):
         t0 = now()
         answer, _ = await self.attempt("batch", submit_and_read())
         self.log("batch", t0=t0, t1=now(), answer=answer, jobs=[job.key for job in jobs + bad], outcomes=outcomes)
+        await self.read_tries(run.name, gave)
+
+    async def read_tries(self, run, gave):
+        """Reads a run's feed without the SDK, which hides the results of the tries that it has run again."""
+        cursor, page = "", {}
+        while not page.get("caught_up"):
+            _, page = await self.call(self.any(), "GET", f"/v1/runs/{run}/results?catch_up=true&cursor={cursor}")
+            self.log("tries", at=now(), gave=gave, results={r["id"]: [r["exit_code"], r["reason"], usage_row(r)] for r in page.get("results", [])})
+            cursor = page.get("cursor") or cursor
+            await asyncio.sleep(1)
 
     async def leave(self):
         """Cancels a run or a start, before or after its answer has come, and closes the client. Its program would run for 20 s."""
