@@ -1,6 +1,19 @@
 package linux
 
-import "github.com/swarmbox/swarmbox/internal/worker/runtime"
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+)
+
+// DivertEntrance makes a sandbox's commands join the cgroup of this tasks file, in place of their first.
+func DivertEntrance(p runtime.Process, tasks *os.File) error {
+	c := p.(*process).berth.cgroups
+	path, mode := c.entrance(c.dirs[0])
+	return c.cache().Use(path, mode, func(kept int) error { return unix.Dup3(int(tasks.Fd()), kept, unix.O_CLOEXEC) })
+}
 
 // CPUCgroupOf returns the cgroup that has all of a runtime's sandboxes.
 func CPUCgroupOf(r runtime.Runtime) string { return r.(*linuxRuntime).berths.cgroups.cpuDir() }

@@ -47,6 +47,33 @@ func TestAPauseOfTheHostIsNotATimeout(t *testing.T) {
 	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_timeout, runtime.KilledExitCode) // its clock goes on
 }
 
+// A frozen cgroup stands in for the host's lock on cgroups, since either blocks whoever joins.
+func TestAWaitToJoinItsCgroupsIsNotACommandsTimeout(t *testing.T) {
+	freezer, set := newFreezer(t)
+	s := liveSandbox(t)
+	t.Cleanup(func() { set("freezer.state", "THAWED") })
+	set("freezer.state", "FROZEN")
+	tasks, err := os.OpenFile(freezer+"/tasks", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer tasks.Close()
+	require.NoError(t, linux.DivertEntrance(s.Process, tasks))
+	begin := func(script string) runtime.Command {
+		req := shell(script)
+		req.TimeoutS = shortTimeout.Seconds()
+		command, err := s.Process.Exec(t.Context(), req)
+		require.NoError(t, err)
+		return command
+	}
+	quick, sleeper := begin("true"), begin("sleep 1000")
+	time.Sleep(longerPause)
+	blocked, err := os.ReadFile(tasks.Name())
+	require.NoError(t, err)
+	require.Len(t, strings.Fields(string(blocked)), 2)
+	set("freezer.state", "THAWED")
+	follow(t, quick).requireEnding(apiv1.Reason_completed, 0)
+	follow(t, sleeper).requireEnding(apiv1.Reason_timeout, runtime.KilledExitCode)
+}
+
 func TestAPauseOfTheWorkerIsNotACommandsTimeout(t *testing.T) {
 	if !inOwnProcess(t) {
 		return

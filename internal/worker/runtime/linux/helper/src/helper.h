@@ -360,6 +360,7 @@ void kill_every_process(void);
 enum reason { COMPLETED = 1, TIMEOUT = 2, KILLED = 4 };
 
 struct program {
+    int64_t joining_at_us; // when a command was last seen on its way into the sandbox, or 0
     struct children children;
     bool idle; // it only writes the sandbox's files, and its success ends nothing
     int stop;  // the program is to be killed once this is readable; -1 for none

@@ -126,6 +126,7 @@ static bool start_command(struct program *command, struct request *request) {
     if (stdin_fd >= 0) start_feeder(&input);
     pthread_mutex_lock(&sending); // no output may come before the pid
     start_program(command, FORKED, stdin_fd, request); // the sandbox could stop it before its exec
+    command->joining_at_us = now_us(CLOCK_MONOTONIC);
     pthread_mutex_unlock(&sending);
     if (stdin_fd >= 0) sem_post(&input.forked);
     return stdin_fd >= 0;
