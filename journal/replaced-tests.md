@@ -658,10 +658,10 @@ The check's runner, who wrote none of the system, made these changes. The 29 old
 
 | change | why | a non-author's verdict |
 |---|---|---|
-| `slowdisk.py` holds an fsync by ptrace, where it used a seccomp listener | No worker starts under a listener now, so *slow-disks* could not be carried out. The same two calls wait for the same times. A traced node's signals now pass through the tracer too. | |
-| `lost` may no longer become `exited` after a repair. Such a sandbox may get 503, if it read `lost` in the last 5 s before the repair or while no note could be stored. | The system now says that it does not know. These are some of the sandboxes that could change their end before. | |
-| A timeout in a worker's pause may no longer read `lost`. An object that gives errors no longer excuses `result_lost`. | The documents no longer allow either. | |
-| `timeout` leaves out a freeze, `cursor-holds` lets a reader `with_unreadable` catch up without what the page lists, and hung disks excuse late statuses and results | Only the new plans have such a fault or reader. | |
+| `slowdisk.py` holds an fsync by ptrace, where it used a seccomp listener | No worker starts under a listener now, so *slow-disks* could not be carried out. The same two calls wait for the same times. A traced node's signals now pass through the tracer too. | As strict, by reading. The same calls are held, for up to 10 ms longer. The delays no longer follow the seed. |
+| `lost` may no longer become `exited` after a repair. Such a sandbox may get 503, if it read `lost` in the last 5 s before the repair or while no note could be stored. | The system now says that it does not know. These are some of the sandboxes that could change their end before. | Stricter about ends. The 503 also covers a sandbox that is never read as `lost` before the repair, but only if its worker's disk went too, as before. It lasts until expiry, which W27 admits. |
+| A timeout in a worker's pause may no longer read `lost`. An object that gives errors no longer excuses `result_lost`. | The documents no longer allow either. | Stricter. Two excuses are gone, and none is new. |
+| `timeout` leaves out a freeze, `cursor-holds` lets a reader `with_unreadable` catch up without what the page lists, and hung disks excuse late statuses and results | Only the new plans have such a fault or reader. | As strict for older plans. A listed result stays owed, a timeout must also be extended by the freeze, and only a hang of all three disks excuses anything, never a loss. |
 
 ## A stalled spawner
 
@@ -726,6 +726,10 @@ A damaged copy used to lose its reader. Now the read is mended, so these tests i
 | `TestEachDeadlineLeavesRoomForWhatMustComeBeforeIt` | The row that kept a slow death from a 504 is gone, since `/run_code` now waits and gives none. | The same. A non-author agrees: `TestNoFaultOfThePlatformIsScored` bounds the silence instead. |
 | `sdk_e2b_last_moment_cut_reads_as_timeout.py` | Its cut moved from 5.8 s of 6 to 5.88 s, with the narrower issue. | A non-author finds it sound: `TestOnlyACommandThatIsSeenToOverrunTimesOut` now has a cut at 5.84 s. |
 | The independent check's agents | Each rollout ends with four changes of its network, for the new rule `network-closes`. | Stricter. Their seeded choices shift. |
+| `TestNoSandboxsConnectionsWaitForAnothers` | It required 128 connections to be reserved for each sandbox, which capped a worker at 36. Now `TestNoSandboxesCanTakeAllDescriptorsForConnections`: every slot fits, and each of four greedy sandboxes is still served. Its counts are worked out from what can be lent: fixed ones failed when images came to need more descriptors. | **Looser** on purpose: a connection can wait for another sandbox's, which shows in `frozen_s`. No non-author has checked it. |
+| `TestASandboxReachesOnlyTheDestinationsThatItNames` | It no longer binds an allowed address inside, which worked only because that was put on the loopback. | The same about what is reached. |
+| `TestEachDeadlineLeavesRoomForWhatMustComeBeforeIt` | The row that kept a slow death from a 504 is gone, since `/run_code` now waits and gives none. | The same. |
+| The independent check's agents | Each rollout ends with four changes of its network, for the new rule `network-closes`. | Stricter. Their seeded choices shift. A non-author agrees, but a network that never opened would have passed, and now fails. The probe gives an old connection 20 s to close, where the promise gives none. |
 
 ## Inits that stay
 
@@ -738,7 +742,7 @@ A damaged copy used to lose its reader. Now the read is mended, so these tests i
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| The checker's `kill`, and the independent check's `killrun-kills` | They skip the cells that a partial kill names as missing. No earlier workload or plan makes such a kill. The new rules `partial`, `partial-true` and `killrun-kept` judge those cells. | Yet to be checked. |
+| The checker's `kill`, and the independent check's `killrun-kills` | They skip the cells that a partial kill names as missing. No earlier workload or plan makes such a kill. The new rules `partial`, `partial-true` and `killrun-kept` judge those cells. | As strict for a kill that names no cell. Naming a sound one is a break in both judges. Only the independent check demands that a kept kill is carried out. It now also demands that a partial kill returns. |
 | Both judges' rules of capacity, and of needless losses and kills | They count `memory_request_mib`, and also the memory that their observer measures. A loss is excused if it saw that sandbox above its request on a worker that was short. | The same for earlier workloads, which have no such measures. **A non-author: as strict.** Without requests the sums are the old ones, and each condition of the excuse has a planted violation. A false `out_of_memory` is still caught by the rules of results. Neither judge checks that the status says `evicted`, or that the victim was the furthest above its request, and "short" has a twelfth of slack. |
 | The independent check's `recorded` | It took a program to have finished once `ms` had passed, although one with `hold_mib` first takes its memory. So the first run of *evictions* broke `result-in-60s`, for a sandbox that was evicted as it grew. That record was judged again. | The same for other programs. **A non-author: right**, since the program's sleep begins only once it has its memory. No planted violation showed that such a program's result is still required, and one now does. In *evictions* none can finish, so only that plant tests it. |
 | The scenario `worker-short-of-memory` | 8c8800af made its largest programs larger, and ended it with `cancel` in place of `wait`. | **A non-author: looser**, since a sandbox that was held back for ever would have passed. It waits again, and passed twice. The larger programs stay. |
@@ -749,3 +753,22 @@ A damaged copy used to lose its reader. Now the read is mended, so these tests i
 | Both judges' rules of capacity, and of needless losses and kills | They count `memory_request_mib`, and also the memory that their observer measures. A loss is excused if it saw that sandbox above its request on a worker that was short. | The same for earlier workloads, which have no such measures. Not yet checked by a non-author. |
 | The independent check's `recorded` | It took a program to have finished once `ms` had passed, although one with `hold_mib` first takes its memory. So the first run of *evictions* broke `result-in-60s`, for a sandbox that was evicted as it grew. That record was judged again. | The same for other programs. Not yet checked by a non-author. |
 Added with them: the scenario `images-read-on-demand`, for which the payload got an option to read and check a file of its image, and the independent plan `large-images`. Other scenarios and plans use neither.
+
+## The independent check, before its tenth run
+
+Its runner, who wrote none of these, read every changed line of both judges. The rules on evictions are judged above.
+
+| change | verdict |
+|---|---|
+| `wave_test.go` gives each heavy scenario a round of its own | Seeds, loads and rules are the same, and each runs alone as in 0.4.0. It followed a failure of *slow-not-busy* beside five idle clusters, whose cause [is still there](independent-check-10.md). |
+| `waveOf` puts `recovers_within_s` in the outage wave | As strict. Only the new *zone-lost* has it. |
+| The checker's rules on networks, snapshots and partial answers | They only add. A partial page is kept out of the rules on resumed readers, so only the independent check demands that it has the other cells' results. |
+| `snapshot-stays`, `snapshot-in-time` | **Looser than the promise**: 429 and 503 passed for ever, and a fault up to 15 s before a snapshot excused its loss. 503 now needs a fault, refusals end in 10 s, and the 15 s are 2 s once it was taken. |
+
+The runner made these changes. The older plans have the same draws and load, but that the agent also reads each run's feed.
+
+| change | why | a non-author's verdict |
+|---|---|---|
+| `sdk-runs-once` lets a job run again, and `sdk-outcomes` lets it end as `Lost`, if the earlier try's result in the feed says frozen, or starved and failed | The SDK now promises that. `starved-true` breaks if it gives such a result instead. | |
+| `frozen-true` counts a worker's pause for a program that calls its broker | It broke twice in a trial of *inits*, the only plan with such programs. Limits 16 says so. | |
+| `cpu-limit`, which is new, lets `cpu_s` be 10 ms under what the program counted | It broke twice, by 3 and 4 ms. The program's own count includes its way into its cgroups. | |
