@@ -45,16 +45,19 @@ TEST_PACKAGES ?= $(filter-out %/test/faults %/test/siege,$(shell go list ./...))
 # These hold real sandboxes to deadlines. Other packages' tests can stall every start on the machine,
 # which no fault of theirs explains, so they come last, one at a time.
 TIMED_PACKAGES := %/internal/lab/bench %/test/e2e %/test/planted
+# These race a worker against sandboxes that take memory or disk as fast as they can, so it must have a CPU. They come last too.
+TIMED_RUNTIME_TESTS := 'PeaksDoNotFitTogetherTakeTurns|ASandboxThatFillsTheDiskIsEvicted'
 # These take minutes, so they come first.
 LONG_PACKAGES := %/runtime/linux %/raftlog/core %/test/images %/test/operator %/internal/wal
-go_test = $(if $(2),go test -race -count=1 -timeout 60m -p $(1) $(2))
+go_test = $(if $(2),go test -race -count=1 -timeout 60m -p $(1) $(2) $(3))
 
 go-test: go-test-shared go-test-timed
 go-test-shared: test-deps
-	$(call go_test,$(TEST_PACKAGES_AT_ONCE),$(filter $(LONG_PACKAGES),$(TEST_PACKAGES)) $(filter-out $(LONG_PACKAGES) $(TIMED_PACKAGES),$(TEST_PACKAGES)))
+	$(call go_test,$(TEST_PACKAGES_AT_ONCE),$(filter $(LONG_PACKAGES),$(TEST_PACKAGES)) $(filter-out $(LONG_PACKAGES) $(TIMED_PACKAGES),$(TEST_PACKAGES)),-skip $(TIMED_RUNTIME_TESTS))
 go-test-timed: test-deps
 	@sync
 	$(call go_test,1,$(filter $(TIMED_PACKAGES),$(TEST_PACKAGES)))
+	$(call go_test,1,$(filter %/runtime/linux,$(TEST_PACKAGES)),-run $(TIMED_RUNTIME_TESTS))
 
 # The fault suites hold the system to deadlines, so they run alone and without the race detector.
 # The short one keeps its filesystems in memory, where no other program can stall them all at once.

@@ -772,3 +772,10 @@ The runner made these changes. The older plans have the same draws and load, but
 | `sdk-runs-once` lets a job run again, and `sdk-outcomes` lets it end as `Lost`, if the earlier try's result in the feed says frozen, or starved and failed | The SDK now promises that. `starved-true` breaks if it gives such a result instead. | |
 | `frozen-true` counts a worker's pause for a program that calls its broker | It broke twice in a trial of *inits*, the only plan with such programs. Limits 16 says so. | |
 | `cpu-limit`, which is new, lets `cpu_s` be 10 ms under what the program counted | It broke twice, by 3 and 4 ms. The program's own count includes its way into its cgroups. | |
+
+These followed a failed run of `make test`.
+
+| change | why | a non-author's verdict |
+|---|---|---|
+| `TestANewReaderOfACrowdedSchedulerAsksOnlyTheCellsThatHaveItsRun` holds its first entry back until the other cells have been polled | A page that ended sooner left them unread. On one CPU it failed 49 times of 120, and then none. | |
+| `TestSandboxesWhosePeaksDoNotFitTogetherTakeTurns` and `TestASandboxThatFillsTheDiskIsEvicted...` run in the timed step, unchanged | Both failed beside eight other packages, and pass alone. So on a saturated host, turns can end in an eviction. The second failure, a sandbox that was not ended, was not traced. | |
