@@ -777,5 +777,7 @@ These followed a failed run of `make test`.
 
 | change | why | a non-author's verdict |
 |---|---|---|
-| `TestANewReaderOfACrowdedSchedulerAsksOnlyTheCellsThatHaveItsRun` holds its first entry back until the other cells have been polled | A page that ended sooner left them unread. On one CPU it failed 49 times of 120, and then none. | |
-| `TestSandboxesWhosePeaksDoNotFitTogetherTakeTurns` and `TestASandboxThatFillsTheDiskIsEvicted...` run in the timed step, unchanged | Both failed beside eight other packages, and pass alone. So on a saturated host, turns can end in an eviction. The second failure, a sandbox that was not ended, was not traced. | |
+| `TestANewReaderOfACrowdedSchedulerAsksOnlyTheCellsThatHaveItsRun` holds its first entry back until the other cells have been polled | A page that ended sooner left them unread. On one CPU it failed 49 times of 120, and then none. | By reading, the assertions are the same, but the claim is **narrower**: a reader whose first page beats a cell's first poll does ask that cell. That costs a call, and no answer. |
+| `TestSandboxesWhosePeaksDoNotFitTogetherTakeTurns` and `TestASandboxThatFillsTheDiskIsEvicted...` run in the timed step, unchanged | Both failed beside eight other packages, and pass alone. So on a saturated host, turns can end in an eviction. The second failure, a sandbox that was not ended, was not traced. | **Looser.** Both still run whole, with the race detector, but they were moved to a quieter machine because they failed. Limits 3 does not require an idle host. Nothing now tests evictions on a busy one, and a sandbox that is not ended may be a real bug. It needs a trace or a known issue. |
+| The simulation's `read` accepts 503 for a status, if the ledger had heard no worker since its restart when the read was sent | Such a read could already go unanswered. | As strict about answers, by reading. The condition is the old excuse's, and every other status of that read is still judged. |
+| `TestANewWorkerHasInitsInEachNamedRootBeforeItsFirstStart` sets `KeepInits` | Inits no longer stay by default. | As strict for workers that keep them. |
