@@ -256,7 +256,9 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 		err = runtime.ErrFenced
 	}
 	if err == nil && kept == nil {
+		p.probe.asking.Lock() // its gateway is already serving, and will read this
 		p.init, err = e.spawner.branch(orderBranch, 0)
+		p.probe.asking.Unlock()
 		p.initUsesLeft = newInitUses()
 	} else if err == nil {
 		p.init, p.initUsesLeft, p.root.mounts = kept.channel, kept.usesLeft, kept.mounts
