@@ -769,9 +769,9 @@ The runner made these changes. The older plans have the same draws and load, but
 
 | change | why | a non-author's verdict |
 |---|---|---|
-| `sdk-runs-once` lets a job run again, and `sdk-outcomes` lets it end as `Lost`, if the earlier try's result in the feed says frozen, or starved and failed | The SDK now promises that. `starved-true` breaks if it gives such a result instead. | |
-| `frozen-true` counts a worker's pause for a program that calls its broker | It broke twice in a trial of *inits*, the only plan with such programs. Limits 16 says so. | |
-| `cpu-limit`, which is new, lets `cpu_s` be 10 ms under what the program counted | It broke twice, by 3 and 4 ms. The program's own count includes its way into its cgroups. | |
+| `sdk-runs-once` lets a job run again, and `sdk-outcomes` lets it end as `Lost`, if the earlier try's result in the feed says frozen, or starved and failed | The SDK now promises that. `starved-true` breaks if it gives such a result instead. | Looser, as the promise is. The excuse needs the first try's own stored result, and `starved-true` and `frozen-true` check that. |
+| `frozen-true` counts a worker's pause for a program that calls its broker | It broke twice in a trial of *inits*, the only plan with such programs. Limits 16 says so. | Looser, as the promise is, and only for such programs. |
+| `cpu-limit`, which is new, lets `cpu_s` be 10 ms under what the program counted | It broke twice, by 3 and 4 ms. The program's own count includes its way into its cgroups. | Sound. The verdict is still judged exactly. |
 
 These followed a failed run of `make test`.
 
@@ -781,3 +781,10 @@ These followed a failed run of `make test`.
 | `TestSandboxesWhosePeaksDoNotFitTogetherTakeTurns` and `TestASandboxThatFillsTheDiskIsEvicted...` run in the timed step, unchanged | Both failed beside eight other packages, and pass alone. So on a saturated host, turns can end in an eviction. The second failure, a sandbox that was not ended, was not traced. | **Looser.** Both still run whole, with the race detector, but they were moved to a quieter machine because they failed. Limits 3 does not require an idle host. Nothing now tests evictions on a busy one, and a sandbox that is not ended may be a real bug. It needs a trace or a known issue. |
 | The simulation's `read` accepts 503 for a status, if the ledger had heard no worker since its restart when the read was sent | Such a read could already go unanswered. | As strict about answers, by reading. The condition is the old excuse's, and every other status of that read is still judged. |
 | `TestANewWorkerHasInitsInEachNamedRootBeforeItsFirstStart` sets `KeepInits` | Inits no longer stay by default. | As strict for workers that keep them. |
+
+These followed a second failed run.
+
+| change | why | a non-author's verdict |
+|---|---|---|
+| The workers of test/planted are given the memory that its checker is told of | Its two clusters now share the host's memory by default, and were refused at 113 sandboxes each. | |
+| test_frozen.py's runner takes 5.5 s and not 1.8, with the same slack on its timer | A command had no `frozen_s`. Probably it ended while the test listed the processes to stop, which was not shown. | |

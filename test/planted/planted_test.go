@@ -57,7 +57,7 @@ func run(t *testing.T, liar bool) *check.Verdict {
 	watcher, err := observer.Start(t.TempDir(), []string{"worker-0", "worker-1", "worker-2"}, w, clock)
 	require.NoError(t, err)
 	c := clustertest.Start(t, cluster.Config{
-		Plan: cluster.Plan{Schedulers: 1, Workers: []cluster.Workers{{Count: 3, Slots: slots}}},
+		Plan: cluster.Plan{Schedulers: 1, Workers: []cluster.Workers{{Count: 3, Slots: slots, MemoryMiB: 512 * slots}}},
 		Prepare: func(n *cluster.Node, cmd *exec.Cmd) error {
 			if n.Role == cluster.Worker {
 				cmd.Args = append(cmd.Args, "--root", payload.Root+"="+watcher.Root(n.Name))

@@ -13,8 +13,10 @@ from swarmbox import Job, Result
 
 from .cluster import eventually, up
 
+# The last ones differ, so that a runner that is seen in `sleep 0.61` has 1.8 s left.
+SLEEPS = " ".join(["0.61"] * 6 + ["0.6"] * 3)
 # It exits with 0 either way, as a test runner that prints its verdict does.
-RUNNER = ["sh", "-c", "timeout 3.5 sh -c 'for n in 1 2 3; do sleep 0.61; done' && echo pass || :"]
+RUNNER = ["sh", "-c", f"timeout 7.2 sh -c 'for s in {SLEEPS}; do sleep $s; done' && echo pass || :"]
 
 
 def descendants(root: int) -> dict[int, str]:
