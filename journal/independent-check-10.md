@@ -36,12 +36,13 @@ Late starts are breaks of `not-queued`. All of those plans but *slow-links* brok
 
 *drains*, *expiry*, *hung-disks*, *kills*, *ledger-restarts*, *long-cuts*, *old-disks*, *old-disks-rebooted*, *overload*, *pauses*, *short-cuts* and *stuck-cell* were cut short.
 Their records were judged by 16 rules that need no end, on keys, states, cursors, fences, losses and usage. Breaks 8 to 10 are theirs. *freezes*, *results-wait*, *requests* and *calm* did not begin.
+**The check was not repeated on a quiet machine, nor after the mend of break 2.** Run it next, four plans at a time.
 
 ## The breaks
 
 | | what was seen | cause | whose |
 |---|---|---|---|
-| 1 | Starts were late and creates were refused, with most cores idle. Every needless loss in the table was a start that ran into its limit of 18 s. | Stacks showed starts waiting for the kernel's `cgroup_mutex`, behind workers that made spares and cgroups that were being removed. Under cgroup v1 each start takes that lock. | **The system's**, as in the last check. Known, `removed_cgroups_hold_up_starts`. |
+| 1 | Starts were late and creates were refused, with most cores idle. Every needless loss in the table was a start that ran into its limit of 18 s. | Stacks showed starts waiting for the kernel's `cgroup_mutex`, behind workers that made spares and cgroups that were being removed. Under cgroup v1 each start takes that lock. | **The system's**, as in the last check. Known, `removed_cgroups_hold_up_starts`, whose test slows the whole host and has not yet been run. |
 | 2 | `sdk-answers`: 17 commands that need 1 s of their 4 read `timeout`. Five other calls took over 50 s. | One was forked at 26.0, reached `exec` at 29.5, and was killed at 30.0. Its timeout counted its wait to join its cgroups. | **The system's, and a wrong verdict.** Mended: see below. |
 | 3 | `image-stays`, `snapshot-in-time`: starts in an image took over 50 s, and forks were refused for as long. | Not shown apart from break 1. | The system's |
 | 4 | `result-in-60s`: two programs ended 1.3 and 1.4 s before their worker's fence, and read `lost`. | Nothing that ended there in the last 1.4 s was recorded, probably for break 1. Neither had read `exited`. | The system's |

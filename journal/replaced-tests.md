@@ -786,5 +786,5 @@ These followed a second failed run.
 
 | change | why | a non-author's verdict |
 |---|---|---|
-| The workers of test/planted are given the memory that its checker is told of | Its two clusters now share the host's memory by default, and were refused at 113 sandboxes each. | |
-| test_frozen.py's runner takes 5.5 s and not 1.8, with the same slack on its timer | A command had no `frozen_s`. Probably it ended while the test listed the processes to stop, which was not shown. | |
+| The workers of test/planted are given the memory that its checker is told of | Its two clusters now share the host's memory by default, and were refused at 113 sandboxes each. | As strict, by reading. The checker was always told this figure, and now it is true. |
+| test_frozen.py's runner takes 5.5 s and not 1.8, with the same slack on its timer | A command had no `frozen_s`. Probably it ended while the test listed the processes to stop, which was not shown. | As strict, by reading: the slack is still 1.7 s, and no assertion changed. But if that guess is wrong, a freeze went untold, and a pass does not rule that out. |
