@@ -1,0 +1,35 @@
+package sandbox
+
+import "strings"
+
+// Inside the cluster, a tenant's run is named TENANT~RUN, which scopes its keys, its feed and its lists. The default tenant's
+// name is empty there, and its runs have no prefix. No name that a client gives can hold the mark.
+const tenantMark = "~"
+
+// MaxTenantBytes bounds a tenant's name, and MaxScopedRunBytes a run's name inside the cluster.
+const (
+	MaxTenantBytes    = 32
+	MaxScopedRunBytes = MaxTenantBytes + len(tenantMark) + MaxNameBytes
+)
+
+// Scoped returns what a tenant's run is called inside the cluster.
+func Scoped(tenant, run string) string {
+	if tenant == "" {
+		return run
+	}
+	return tenant + tenantMark + run
+}
+
+// Unscoped is the inverse of Scoped.
+func Unscoped(scoped string) (tenant, run string) {
+	if tenant, run, found := strings.Cut(scoped, tenantMark); found {
+		return tenant, run
+	}
+	return "", scoped
+}
+
+// TenantOf returns the tenant of a run that is named as inside the cluster. It is empty for the default tenant.
+func TenantOf(run string) string {
+	tenant, _ := Unscoped(run)
+	return tenant
+}
