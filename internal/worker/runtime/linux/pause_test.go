@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
@@ -50,28 +51,41 @@ func TestAPauseOfTheHostIsNotATimeout(t *testing.T) {
 // A frozen cgroup stands in for the host's lock on cgroups, since either blocks whoever joins.
 func TestAWaitToJoinItsCgroupsIsNotACommandsTimeout(t *testing.T) {
 	freezer, set := newFreezer(t)
-	s := liveSandbox(t)
+	sandboxes := []*runtimetest.Sandbox{liveSandbox(t), enclose(t, linux.Config{Slots: 1, Lean: true}).Begin(&sandbox.Spec{Idle: true})}
 	t.Cleanup(func() { set("freezer.state", "THAWED") })
 	set("freezer.state", "FROZEN")
 	tasks, err := os.OpenFile(freezer+"/tasks", os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer tasks.Close()
-	require.NoError(t, linux.DivertEntrance(s.Process, tasks))
-	begin := func(script string) runtime.Command {
+	var starts errgroup.Group
+	begin := func(s *runtimetest.Sandbox, script string, command *runtime.Command) {
 		req := shell(script)
 		req.TimeoutS = shortTimeout.Seconds()
-		command, err := s.Process.Exec(t.Context(), req)
-		require.NoError(t, err)
-		return command
+		starts.Go(func() (err error) {
+			*command, err = s.Process.Exec(t.Context(), req)
+			return err
+		})
 	}
-	quick, sleeper := begin("true"), begin("sleep 1000")
+	var quick, sleepers [2]runtime.Command
+	for i, s := range sandboxes {
+		require.NoError(t, linux.DivertEntrance(s.Process, tasks))
+		begin(s, "true", &quick[i])
+		begin(s, "sleep 1000", &sleepers[i])
+	}
 	time.Sleep(longerPause)
 	blocked, err := os.ReadFile(tasks.Name())
 	require.NoError(t, err)
-	require.Len(t, strings.Fields(string(blocked)), 2)
+	require.Len(t, strings.Fields(string(blocked)), 4)
+	thawed := time.Now()
 	set("freezer.state", "THAWED")
-	follow(t, quick).requireEnding(apiv1.Reason_completed, 0)
-	follow(t, sleeper).requireEnding(apiv1.Reason_timeout, runtime.KilledExitCode)
+	require.NoError(t, starts.Wait())
+	for _, sleeper := range sleepers {
+		require.LessOrEqual(t, sleeper.Elapsed(), time.Since(thawed), "a client's own deadline goes by this")
+	}
+	for i := range sandboxes {
+		follow(t, quick[i]).requireEnding(apiv1.Reason_completed, 0)
+		follow(t, sleepers[i]).requireEnding(apiv1.Reason_timeout, runtime.KilledExitCode)
+	}
 }
 
 func TestAPauseOfTheWorkerIsNotACommandsTimeout(t *testing.T) {

@@ -54,6 +54,8 @@ pid_t spawn(enum birth birth, const int stdio[3], void (*task)(struct request *)
     const bool inherits_cgroups = is_sealed && getpid() == 1;
     if (inherits_cgroups && !thread_has_joined) join_cgroups(cgroups.fds + 1, cgroups.count - 1);
     thread_has_joined |= inherits_cgroups;
+    const bool must_join = !cgroups.v2 && cgroups.count > 0;
+    if (!must_join) announce_join();
     pid_t pid;
     if (cgroups.v2)
         pid = syscall(SYS_clone3, &in_cgroup, sizeof in_cgroup);
@@ -62,7 +64,10 @@ pid_t spawn(enum birth birth, const int stdio[3], void (*task)(struct request *)
     else
         pid = syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0);
     if (pid == 0) {
-        if (!cgroups.v2) join_cgroups(cgroups.fds, inherits_cgroups ? 1 : cgroups.count);
+        if (must_join) {
+            join_cgroups(cgroups.fds, inherits_cgroups ? 1 : cgroups.count);
+            announce_join();
+        }
         for (int i = 0; i < 3; i++)
             if (stdio[i] >= 0) must(dup2(stdio[i], i), "dup2");
         close_all_but_channel();

@@ -276,6 +276,12 @@ void open_network_counters(void); // before /proc/1 is covered
 bool has_sent_packets(void);
 bool network_is_unused(void);
 
+// ---- join.c: waiting until a command is in its cgroups ----
+
+void expect_join(void); // of the next child
+void announce_join(void);
+void await_join(pid_t, int stop); // or for its death, a hang-up, or stop to be readable
+
 // ---- output.c: reading a program's stdout and stderr ----
 
 // After a small write the pipes are left alone for OUTPUT_REST_US, so that a program cannot use
@@ -360,7 +366,6 @@ void kill_every_process(void);
 enum reason { COMPLETED = 1, TIMEOUT = 2, KILLED = 4 };
 
 struct program {
-    int64_t joining_at_us; // when a command was last seen on its way into the sandbox, or 0
     struct children children;
     bool idle; // it only writes the sandbox's files, and its success ends nothing
     int stop;  // the program is to be killed once this is readable; -1 for none

@@ -112,6 +112,7 @@ void start_program(struct program *program, enum birth birth, int input, struct 
     int64_t started_us = now_us(CLOCK_REALTIME);
     program->began_us = now_us(CLOCK_MONOTONIC);
     int32_t pid = program->children.first = spawn_program((struct launch){birth, stdio, request, 0});
+    await_join(pid, program->stop);
     program->deadline_us = program_time_us() + (sandbox.starting[0] ? start_limit_us(program) : program->timeout_us);
     if (sandbox.starting[1]) close(sandbox.starting[1]);
     sandbox.starting[1] = 0;
@@ -132,20 +133,6 @@ static bool has_completed(struct program *program) {
     return !program->idle || program->children.exit_code != 0;
 }
 
-// A command joins its cgroups under a lock of the whole host, which can take seconds. Its timeout leaves out each step for
-// which it is blocked while it is still the host's root. One that its own sandbox keeps from a CPU is not blocked.
-enum { JOIN_STEP_US = 50 * 1000 };
-
-static void excuse_wait_to_join(struct program *command, int64_t now) {
-    char path[32], status[512] = "";
-    snprintf(path, sizeof path, "%d/status", command->children.first);
-    int fd = openat(sandbox.proc, path, O_RDONLY | O_CLOEXEC); // a lean sandbox has no /proc
-    bool is_root = fd >= 0 && read(fd, status, sizeof status - 1) > 0 && strstr(status, "\nUid:\t0\t");
-    if (fd >= 0) close(fd);
-    if (is_root && strstr(status, "\nState:\tD")) command->deadline_us += now - command->joining_at_us;
-    command->joining_at_us = is_root && now - command->began_us < MIN_START_LIMIT_US ? now : 0;
-}
-
 static enum reason await_reason(struct program *program) {
     enum { CHILDREN, STARTED, ORDERS, STOP, BROKERS, STDOUT, STDERR, EVENTS };
     struct output *output = program->output;
@@ -153,7 +140,6 @@ static enum reason await_reason(struct program *program) {
     for (int64_t reader_at_us = INT64_MAX;;) {
         bool starting = is_starting(program, 0); // then orders wait, since a command must find the sandbox's files
         int64_t now = now_us(CLOCK_MONOTONIC);
-        if (program->joining_at_us && now - program->joining_at_us >= JOIN_STEP_US) excuse_wait_to_join(program, now);
         int64_t left_us = program->deadline_us - program_time_us();
         if (left_us <= 0 && starting) report_slow_start(program);
         if (left_us <= 0) return has_completed(program) ? COMPLETED : TIMEOUT;
@@ -172,7 +158,6 @@ static enum reason await_reason(struct program *program) {
             [STDERR] = {listening ? output->pipes[1] : -1, POLLIN, 0},
         };
         int64_t wait_us = MIN(MAX(left_us, MIN_WAIT_US), reader_at_us - now);
-        if (program->joining_at_us) wait_us = MIN(wait_us, JOIN_STEP_US);
         struct timespec wait = {wait_us / 1000000, wait_us % 1000000 * 1000};
         must(ppoll(events, EVENTS, &wait, NULL), "poll");
 

@@ -124,9 +124,9 @@ static bool start_command(struct program *command, struct request *request) {
     input.program_end = stdin_fd;
     input.stop = command->output->stop;
     if (stdin_fd >= 0) start_feeder(&input);
+    expect_join();
     pthread_mutex_lock(&sending); // no output may come before the pid
     start_program(command, FORKED, stdin_fd, request); // the sandbox could stop it before its exec
-    command->joining_at_us = now_us(CLOCK_MONOTONIC);
     pthread_mutex_unlock(&sending);
     if (stdin_fd >= 0) sem_post(&input.forked);
     return stdin_fd >= 0;
