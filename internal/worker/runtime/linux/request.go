@@ -1,0 +1,150 @@
+package linux
+
+import (
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// These write the requests that start a sandbox or a command.
+
+// scratchFraction of a sandbox's memory may be files. They count as memory too, and this way a
+// program that fills its disk is told so, instead of being killed.
+const scratchFraction = 2
+
+// writableRoot stands in for the number of a template.
+const writableRoot = -1
+
+var defaultEnv = map[string]string{
+	"PATH": "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin",
+	"HOME": runtime.WorkDir,
+	"LANG": "C.UTF-8",
+}
+
+// A program that may try so many directories for its command is forked, so that its init can answer meanwhile.
+// Otherwise a request could make its own start late, and so get itself lost.
+const maxQuickLookUps = 32
+
+// describeNamespaces writes what a new init reads first.
+func (p *process) describeNamespaces(q *request, spec *sandbox.Spec, uid int64) error {
+	root := p.root.root
+	network, err := p.takeNetwork(spec.AllowNetwork)
+	if err != nil {
+		return err
+	}
+	q.file(network)
+	q.number(uid)
+	p.describeLimits(q, spec)
+	if spec.WritableRoot && p.container == nil {
+		q.number(writableRoot)
+		q.text(p.berth.cgroups.berthName())
+		q.keptView(p, false)
+		if err := q.upper(p.upper); err != nil {
+			return err
+		}
+		q.recipe(root.writable)
+		q.texts(slices.Sorted(maps.Keys(root.writable.overlays())))
+	} else {
+		q.number(int64(root.number))
+		q.text(p.berth.cgroups.berthName())
+		q.keptView(p, p.container == nil && root.view != nil)
+		q.base(p, spec)
+	}
+	if err := q.container(p.container); err != nil {
+		return err
+	}
+	q.flag(p.enclosure.recentRuns.isWorthStaying(p.initKey))
+	return nil
+}
+
+func (p *process) describeLimits(q *request, spec *sandbox.Spec) {
+	q.number(p.berth.processRlimit(p.maxProcesses))
+	q.number(int64(spec.MemoryMib) << 20 / scratchFraction)
+	q.number(int64(spec.CpuMillis))
+	q.number(int64(spec.MaxResultBytes))
+}
+
+// describeSandbox writes what run_sandbox reads.
+func (p *process) describeSandbox(q *request, spec *sandbox.Spec) error {
+	q.text(p.container.userFor(""))
+	q.number(int64(len(spec.OutputFiles)))
+	for _, path := range spec.OutputFiles {
+		q.text(p.container.locate(path))
+	}
+	q.flag(len(spec.Files) > 0 || strings.Count(spec.Env["PATH"], ":") >= maxQuickLookUps)
+	q.flag(spec.Idle)
+	if err := q.stdin(spec.Stdin); err != nil {
+		return err
+	}
+	command := &apiv1.ExecRequest{Command: spec.Command, TimeoutS: spec.TimeoutS}
+	return p.describe(q, command, spec.Files)
+}
+
+// stdin passes the input of a sandbox's own program as a file, so that no helper need feed it.
+func (q *request) stdin(content []byte) (err error) {
+	var file *os.File
+	if len(content) > 0 {
+		file, err = sealedFile("stdin", content)
+	}
+	q.file(file)
+	return err
+}
+
+// describe writes what start_program reads, in helper/src/program.c.
+func (p *process) describe(q *request, command *apiv1.ExecRequest, files []*apiv1.File) error {
+	timeout := sandbox.Seconds(command.TimeoutS)
+	if timeout == 0 {
+		timeout = sandbox.MaxTimeout
+	}
+	q.number(timeout.Microseconds())
+	if err := q.cgroups(p.berth.cgroups); err != nil {
+		return err
+	}
+	q.flag(command.Terminal != nil)
+	q.text(p.container.userFor(command.User))
+	q.number(int64(len(files)))
+	for _, file := range files {
+		p.fileToWrite(q, file)
+	}
+	q.text(p.container.directory(command.Cwd))
+	q.texts(command.Command)
+
+	env := maps.Clone(p.container.defaultEnv())
+	maps.Copy(env, p.env)
+	maps.Copy(env, command.Env)
+	env["SWARMBOX_ID"] = p.id.String()
+	q.number(int64(len(env)))
+	for name, value := range env {
+		q.text(name + "=" + value)
+	}
+	return nil
+}
+
+// cgroups writes what spawn reads, in helper/src/confine.c. They are passed for each new process, so
+// that no helper keeps a way into the host's files.
+func (q *request) cgroups(c *cgroups) error {
+	if c == nil {
+		c = &cgroups{}
+	}
+	q.flag(c.v2)
+	q.number(int64(len(c.dirs)))
+	for _, dir := range c.dirs {
+		entrance, err := c.openEntrance(dir)
+		if err != nil {
+			return err
+		}
+		q.file(entrance)
+	}
+	return nil
+}
+
+func (p *process) fileToWrite(q *request, file *apiv1.File) {
+	q.text(p.container.locate(file.GetPath()))
+	q.flag(file.GetExecutable())
+	q.content(file.GetContent())
+}
