@@ -45,6 +45,8 @@ def test_a_shell_survives_odd_commands(client: swarmbox.Client) -> None:
         assert done.stdout == b"yes\n12 /work\n600\n"
         assert done.stderr == b"bash: cannot return to /work/d\n"
         assert shell.run("wc -c <<<" + "x" * 200_000).stdout == b"200001\n"
+        shell.run("A=2; ulimit -f 0")  # so it is killed while it saves
+        assert shell.run('echo "$A"').stdout == b"1\n"
         box.exec(["sh", "-c", "echo 'echo planted' >p; ln -sf /work/p /tmp/.swarmbox-shell-*"])
         refused = shell.run("true")
         assert (refused.exit_code, refused.stdout) == (126, b"")
@@ -62,6 +64,10 @@ def test_a_directory_goes_in_and_out(client: swarmbox.Client, tmp_path: Path) ->
         assert box.download("new/dir", back) == ["outside"]
         assert (back / "inside").read_bytes() == large
         assert (back / "a/empty").is_dir()
+        for odd in "tab\\there", "-":
+            box.upload(sent / "a", odd)
+            box.download(odd, back / odd)
+            assert (back / odd / "large").read_bytes() == large
         with pytest.raises(OSError, match="more than 1000 bytes"):
             box.download("new/dir", back, max_bytes=1000)
         with pytest.raises(OSError, match="No such file"):

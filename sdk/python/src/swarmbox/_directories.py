@@ -21,6 +21,10 @@ MAX_DOWNLOAD_BYTES = 1 << 30
 _PIECE_BYTES = 8 << 20
 _KEPT_ERROR_BYTES = 4096
 _TAR_SAW_A_CHANGE = re.compile(rb"changed as we read it|removed before we read it|File shrank")
+# tar's own -C reads backslashes as escapes. ls says why cd has failed, which dash does not.
+_ENTER = (
+    'case $0 in /*) d=$0;; *) d=./$0;; esac && { cd -P "$d" || { ls -d "$d/." >&2; exit 2; }; }'
+)
 
 LocalPath = str | os.PathLike[str]
 
@@ -28,7 +32,7 @@ LocalPath = str | os.PathLike[str]
 async def upload(sandbox: "AsyncSandbox", source: LocalPath, target: str, user: str) -> None:
     with tempfile.TemporaryFile() as archive:
         await asyncio.to_thread(_pack, source, archive)
-        script = 'mkdir -p -- "$0" && tar -xo -C "$0"'
+        script = f'mkdir -p -- "$0" && {_ENTER} && exec tar -xo'
         unpack = await sandbox.spawn(["sh", "-c", script, target], user=user, open_stdin=True)
         try:
             with contextlib.suppress(Conflict):  # tar has ended, and its exit says how
@@ -54,7 +58,8 @@ def _pack(source: LocalPath, archive: IO[bytes]) -> None:
 async def download(
     sandbox: "AsyncSandbox", source: str, target: LocalPath, user: str, max_bytes: int
 ) -> list[str]:
-    events = sandbox.stream(["tar", "-c", "-C", source, "."], env={"LC_ALL": "C"}, user=user)
+    script = f"{_ENTER} && exec tar -c ."
+    events = sandbox.stream(["sh", "-c", script, source], env={"LC_ALL": "C"}, user=user)
     stderr = b""
     with tempfile.TemporaryFile() as archive:
         async with contextlib.aclosing(events):

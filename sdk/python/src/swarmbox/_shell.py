@@ -22,17 +22,19 @@ then echo "bash: $__state belongs to another user" >&2; exit 126; fi;
 if [ -s "$__state" ]; then shopt -s extglob; unset -v $(compgen -e); . "$__state"; fi 2>/dev/null;
 [[ $PWD -ef . ]] || { echo "bash: cannot return to $PWD" >&2; builtin cd .; };
 __save() {
-    local __status=$? __name; set +aeux +C; shopt -u nocasematch;
-    [[ -e $__state ]] || (umask 077; : >"$__state");
-    {
+    local __status=$? __name __next=/tmp/.swarmbox-saving-$RANDOM$RANDOM;
+    set +aeux +C; shopt -u nocasematch;
+    (umask 077; set -C; : >"$__next") && {
         builtin printf 'builtin cd -- %q\\n' "$PWD";
         while IFS= builtin read -r __name; do case $__name in
-            __state|__command|__status|__name|_|BASH|BASHOPTS|BASHPID|BASH_[!E]*|BASH_EX*|EPOCH*);;
+            __state|__command|__status|__name|__next|_);;
+            BASH|BASHOPTS|BASHPID|BASH_[!E]*|BASH_EX*|EPOCH*);;
             FUNCNAME|GROUPS|LINENO|PIPESTATUS|RANDOM|SRANDOM|SECONDS|SHELLOPTS|EUID|PPID|UID);;
             *) builtin declare -p "$__name";;
         esac; done <<<"$(compgen -v)";
         builtin declare -f; builtin umask -p; builtin alias -p; builtin shopt -p extglob;
-    } >"$__state";
+        builtin echo;
+    } >"$__next" && builtin command -p mv -f -- "$__next" "$__state";
     return $__status;
 } 2>/dev/null;
 trap '{ __save; } 2>/dev/null' EXIT; eval "$__command";
