@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -33,9 +34,12 @@ func (k Key) Home(m *nodev1.ClusterMap) uint32 {
 
 // SpecHash tells whether two requests with one key ask for the same thing.
 func SpecHash(spec *Spec) uint64 {
-	if len(spec.Tag) > 0 || spec.Image != "" { // these fields are not part of what is asked for
+	if len(spec.Tag) > 0 || spec.Image != "" || len(spec.AllowNetwork) > 0 { // these fields are not part of what is asked for
 		spec = spec.CloneVT()
 		spec.Tag, spec.RegistryAuth, spec.PinnedImage = nil, nil, nil
+		for i, rule := range spec.AllowNetwork { // the operator's policy adds this, and can change between two tries
+			spec.AllowNetwork[i] = strings.TrimSuffix(rule, publicOnly)
+		}
 	}
 	if spec.Image != "" {
 		spec.DiskMib = DiskMiB(spec)

@@ -211,7 +211,7 @@ func (p NetworkPolicy) Permit(rules []string) error {
 		if rule.Name == "localhost" || !slices.ContainsFunc(p, covered) {
 			return apiv1.Errorf(apiv1.Error_forbidden, "sandboxes may not reach %s: see the schedulers' --permit-network", rules[i])
 		}
-		rules[i] = rule.String()
+		rules[i] += publicOnly
 	}
 	return nil
 }

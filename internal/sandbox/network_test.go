@@ -36,7 +36,7 @@ func TestWhatPublicPermits(t *testing.T) {
 	require.NoError(t, policy.Set("public:80-443,model.lab:443"))
 	asked := []string{"public:80", "203.0.113.0/24:443", "Model.lab:443", "*.Example.com:80-81"}
 	require.NoError(t, policy.Permit(asked))
-	require.Equal(t, []string{"public:80", "203.0.113.0/24:443@public", "Model.lab:443", "*.example.com:80-81@public"}, asked)
+	require.Equal(t, []string{"public:80", "203.0.113.0/24:443@public", "Model.lab:443", "*.Example.com:80-81@public"}, asked)
 	require.NoError(t, policy.Permit(asked))
 	for _, rule := range []string{"public", "public:22", "0.0.0.0/0:80", "8.0.0.0/6:80", "10.0.0.1:80", "localhost:80", "127.0.0.1:80", "168.63.129.16:80"} {
 		require.Equal(t, apiv1.Error_forbidden, apiv1.ErrorOf(policy.Permit([]string{rule})).GetCode(), rule)
@@ -69,4 +69,15 @@ func TestAnOldCallCannotChangeTheNetwork(t *testing.T) {
 	require.NoError(t, err)
 	_, _, err = NextNetwork(closed, old)
 	require.Equal(t, apiv1.Error_conflict, apiv1.ErrorOf(err).GetCode())
+}
+
+func TestARetryHasTheSameHashAfterTheOperatorHasNamedItsHost(t *testing.T) {
+	hashUnder := func(permitted string) uint64 {
+		policy, err := ParseNetworkPolicy([]string{permitted})
+		require.NoError(t, err)
+		spec := &Spec{AllowNetwork: []string{"Model.Example.com:443"}}
+		require.NoError(t, policy.Permit(spec.AllowNetwork))
+		return SpecHash(spec)
+	}
+	require.Equal(t, hashUnder("model.example.com:443"), hashUnder(Public))
 }
