@@ -12,6 +12,7 @@ import argparse
 import json
 import os
 import signal
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -60,9 +61,13 @@ def score(
 
     references = [reward for key, reward in rewards.items() if key.endswith("/reference")]
     stubs = [reward for key, reward in rewards.items() if key.endswith("/stub")]
+    reruns = run.rerun_causes
+    lost = reruns.pop("lost", 0) + reruns.pop("result_lost", 0)
+    if reruns:  # on a busy machine, a failure may have been the host's doing
+        print("also run again:", dict(reruns), file=sys.stderr)
     print(
         f"{sum(references)} of {len(references)} references pass, "
-        f"{stubs.count(0)} of {len(stubs)} stubs fail, {run.reruns} lost and run again"
+        f"{stubs.count(0)} of {len(stubs)} stubs fail, {lost} lost and run again"
     )
     return rewards
 

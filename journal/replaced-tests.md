@@ -788,3 +788,11 @@ These followed a second failed run.
 |---|---|---|
 | The workers of test/planted are given the memory that its checker is told of | Its two clusters now share the host's memory by default, and were refused at 113 sandboxes each. | As strict, by reading. The checker was always told this figure, and now it is true. |
 | test_frozen.py's runner takes 5.5 s and not 1.8, with the same slack on its timer | A command had no `frozen_s`. Probably it ended while the test listed the processes to stop, which was not shown. | As strict, by reading: the slack is still 1.7 s, and no assertion changed. But if that guess is wrong, a freeze went untold, and a pass does not rule that out. |
+
+## After the second round of CI failures
+
+| change | verdict of a non-author |
+|---|---|
+| `examples/humaneval.py` prints as "lost and run again" only the reruns for `lost` and `result_lost`, as in 0.4.0, and the others apart. Its test is unchanged. It had counted 11 on a healthy cluster, beside other tests. | |
+| In the test of eviction for disk, the greedy sandbox ends if its write fails, and must still read as evicted. It had slept, and so was never judged. | |
+| `make test` runs conformance by itself, where it ran beside the Go tests. | |

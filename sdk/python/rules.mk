@@ -4,7 +4,7 @@
 
 VENV := $(CURDIR)/.venv
 IN_SDK := cd sdk/python && PATH=$(VENV)/bin:$$PATH
-PYTHON_TESTS_AT_ONCE ?= $(shell echo $$(( $$(nproc) < 16 ? 2 : 6 )))
+PYTHON_TESTS_AT_ONCE ?= $(shell echo $$(( $$(nproc) < 16 ? 2 : 12 )))
 
 fault-deps: $(VENV)/installed
 lint: lint-python

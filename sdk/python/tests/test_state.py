@@ -393,6 +393,7 @@ def test_a_starved_failure_is_run_again_with_its_limits_reserved(rejection: pb.E
     for _ in range(2):  # the other size is tried once
         story.answer("k~rerun1", pb.Answer(error=pb.Error(code=rejection)))
     assert [request.cpu_request_millis for request in story.sent] == [70, 70, 0, 70]
+    assert story.state.jobs.reruns == {"starved": 1}
     assert story.state.jobs.open == story.state.offers.unanswered == 0
 
 

@@ -7,6 +7,7 @@ import atexit
 import contextlib
 import functools
 import os
+from collections import Counter
 from collections.abc import (
     AsyncGenerator,
     Awaitable,
@@ -25,7 +26,7 @@ from ._run import AsyncRun
 from ._sandbox import AsyncSandbox
 from ._shell import AsyncShell
 from ._transport import Block
-from ._types import Exit, Job, Outcome, Output
+from ._types import Exit, Job, LossCause, Outcome, Output
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -224,6 +225,10 @@ class Run(_Block[AsyncRun]):
     @property
     def reruns(self) -> int:
         return self._twin.reruns
+
+    @property
+    def rerun_causes(self) -> Counter[LossCause]:
+        return self._twin.rerun_causes
 
     def submit(self, jobs: Iterable[Job]) -> list[str]:
         """See `AsyncRun.submit`. Jobs are drawn on this thread, so a slow source stalls no I/O."""

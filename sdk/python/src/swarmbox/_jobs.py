@@ -6,6 +6,7 @@ was answered with. Where no create can give the ID any more, and for what an ear
 must have the job's sealed tag. Only a worker that was offered the job can know that.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -53,7 +54,7 @@ class Jobs:
         """The open jobs whose latest try was accepted."""
         self.submitted = 0
         self.open = 0
-        self.reruns = 0
+        self.reruns = Counter[LossCause]()
         """After a loss."""
         self.tried_again = False
         """For any reason."""
@@ -184,7 +185,8 @@ class Jobs:
         if max(job.losses, job.kills) > self._max_reruns:
             self._close(job, Lost(sandbox_id, job.key, dict(job.request.labels), cause))
         else:
-            self.reruns += cause != "killed"
+            if cause != "killed":
+                self.reruns[cause] += 1
             self.try_again(job, reserve_limits=cause in ("starved", "evicted"))
 
     def try_again(self, job: OpenJob, *, reserve_limits: bool = False) -> None:

@@ -31,7 +31,8 @@ class Progress:
         waiting = self._state.offers.unanswered
         image = f" ({self._state.image_progress})" if waiting and self._state.image_progress else ""
         self._bar.set_postfix_str(
-            f"waiting={waiting}{image} live={len(jobs.by_id)} reruns={jobs.reruns}", refresh=False
+            f"waiting={waiting}{image} live={len(jobs.by_id)} reruns={jobs.reruns.total()}",
+            refresh=False,
         )
         self._bar.update(0)
         while self._taken:

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import secrets
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import AsyncIterator, Iterable, Iterator
 
 from ._driver import Driver
@@ -18,7 +18,7 @@ from ._request import Request, RequestMaker, Sealer
 from ._shelf import Shelf
 from ._state import Limits, RunState
 from ._transport import SETTLE_CREATES_S, Block, Transport
-from ._types import Job, Outcome
+from ._types import Job, LossCause, Outcome
 
 MAX_UNANSWERED_JOBS = 100_000  # submit waits above this
 _VOID_AGAIN_S = 0.5
@@ -47,8 +47,13 @@ class AsyncRun(Block):
 
     @property
     def reruns(self) -> int:
-        """How many times a job was run again because its sandbox was lost."""
-        return self._state.jobs.reruns
+        """How many times a job was run again because its sandbox gave no verdict."""
+        return self._state.jobs.reruns.total()
+
+    @property
+    def rerun_causes(self) -> Counter[LossCause]:
+        """The reruns by their causes, which are those of `Lost`."""
+        return self._state.jobs.reruns.copy()
 
     async def submit(self, jobs: Iterable[Job]) -> list[str]:
         """Start the jobs in the background, as fast as there is room, and return their keys."""
