@@ -45,3 +45,12 @@ so the SDK reads the status of a lost job that has requests. Raising the request
 ## Not tested
 
 Swap: the machine had none, and adding some would have changed it for others. Workers that share a host each evict their own furthest sandbox, so together they can evict more than was needed.
+
+## When the kernel must choose
+
+Under a paused worker the kernel killed the largest process, which belonged to the one sandbox that had reserved all its memory. Its score is a process's size plus `oom_score_adj`, in thousandths of the memory that ran out.
+So a borrower now gets 1,000 less its request, which makes the score its excess, and other sandboxes get 500. The worker writes that 50 ms after a start, so only borrowers that last pay for it.
+It does not help where the guilty sandbox is many small processes: the kernel never sums a cgroup. That stays a known issue, and its victim reads `lost`.
+
+Children that end while their parent ignores SIGCHLD are in no `rusage`. An inherited perf counter has them, but also counts stolen time, and a cgroup for each command takes the host's lock.
+So a command with a `cpu_time_s` is charged all that its sandbox used, if no other thread there has run. If one has, the rest cannot be laid at its door.

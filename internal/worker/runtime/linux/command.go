@@ -28,6 +28,7 @@ type command struct {
 	startedAwake time.Duration
 	timeout      *timeout
 	cpuBudget    *cpuBudget
+	cpuIfAlone   func() time.Duration // nil without a cpuBudget
 	stopBudget   func()
 	stdin        channel       // to the visitor, if the command has any input
 	fed          chan struct{} // closed once the request's own stdin has been written
@@ -64,6 +65,9 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 		return nil, err
 	}
 
+	if req.CpuTimeS > 0 {
+		c.cpuIfAlone = p.meterCommand()
+	}
 	c.ask(q)
 	started, err := c.next()
 	if failed, ok := errors.AsType[*failure](err); ok && !failed.own {
@@ -76,6 +80,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 	c.timeout = p.stalls.watch(c.channel, cmp.Or(sandbox.Seconds(req.TimeoutS), sandbox.MaxTimeout))
 	c.cpuBudget = newCPUBudget(req.CpuTimeS)
 	c.stopBudget = c.limitCPUTime()
+	p.raiseOOMScore()
 	if req.TimeoutS > 0 {
 		c.keepTime(sandbox.Seconds(req.TimeoutS))
 	}
@@ -235,7 +240,7 @@ func (c *command) parseExit(ending frame) (*apiv1.ExecEvent_Exit, error) {
 		return nil, err
 	}
 	result.EndedUs = ending.value
-	c.cpuBudget.judge(result)
+	c.judgeCPUTime(result)
 	c.process.loseIfCutShort(c.timeout, result)
 	kills, err := c.process.vouchForCommand(result, c.delaysBefore)
 	if err != nil {

@@ -87,9 +87,42 @@ func (c *command) limitCPUTime() (stop func()) {
 			return 0
 		}
 		reapedAtFirst = min(reapedAtFirst, reaped)
-		return live + reaped - reapedAtFirst
+		return max(live+reaped-reapedAtFirst, c.cpuIfAlone())
 	}, c.hangUp)
 	return stop
+}
+
+func (c *command) judgeCPUTime(ending *apiv1.Result) {
+	if c.cpuBudget != nil && ending.Usage != nil {
+		ending.Usage.CpuS = max(ending.Usage.CpuS, c.cpuIfAlone().Seconds())
+	}
+	c.cpuBudget.judge(ending)
+}
+
+// meterCommand is called just before a command begins. Only the cgroup counts children that end while their parent ignores
+// SIGCHLD. So cpuIfAlone returns all that the sandbox has used since, or 0 if anything else may have run in it.
+func (p *process) meterCommand() (cpuIfAlone func() time.Duration) {
+	const helpersTime = 10 * time.Millisecond // which they may spend in the cgroup
+	c := p.berth.cgroups
+	visits := p.visitsEver.Load()
+	if c == nil || p.visits.Load() > 1 {
+		return func() time.Duration { return 0 }
+	}
+	others, _ := c.threadsSince(nil)
+	before, errBefore := c.cpuUsed()
+	return func() time.Duration {
+		used, err := c.cpuUsed()
+		now, _ := c.threadsSince(others)
+		for tid, times := range others {
+			if now[tid] != times {
+				return 0
+			}
+		}
+		if err != nil || errBefore != nil || p.visitsEver.Load() != visits || p.live.Err() != nil {
+			return 0
+		}
+		return used - before - helpersTime
+	}
 }
 
 // cpuOfCommand takes its pid inside the sandbox. Its visitor adopts its orphans, so its processes are that one's descendants.

@@ -68,3 +68,26 @@ print(time.process_time(), flush=True), os._exit(0)`
 		}
 	}
 }
+
+// It uses a second in all.
+const burnsInUnreapedChildren = `
+import os, signal, time
+signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+for _ in range(10):
+    ended, held = os.pipe()
+    if os.fork() == 0:
+        while time.process_time() < 0.1: pass
+        os._exit(0)
+    os.close(held), os.read(ended, 1)`
+
+func TestACommandThatRunsAloneIsChargedForChildrenThatNobodyReaps(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	spec := runtimetest.Command()
+	spec.Idle = true
+	s := enclose(t, linux.Config{}).Begin(spec)
+	command := &apiv1.ExecRequest{Command: []string{"python3", "-c", burnsInUnreapedChildren}, CpuTimeS: 0.4}
+	require.Equal(t, apiv1.Reason_cpu_limit, s.Do(command).Reason)
+	command.CpuTimeS = 10
+	require.Equal(t, apiv1.Reason_completed, s.Do(command).Reason)
+}

@@ -28,6 +28,7 @@ func (e *enclosure) lend(p *process, spec *sandbox.Spec) {
 		return
 	}
 	e.memoryEvictor.add(p, sandbox.MemoryRequestMiB(spec), spec.MemoryMib)
+	p.raiseOOMScore()
 	if spec.Image != "" {
 		e.diskEvictor.add(p, sandbox.DiskRequestMiB(spec), sandbox.DiskMiB(spec))
 	}

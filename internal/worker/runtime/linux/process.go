@@ -34,6 +34,7 @@ type process struct {
 	brokerThreads  brokerThreads
 	startedUs      int64
 	visits         atomic.Int32
+	visitsEver     atomic.Int32
 	dialled        atomic.Int32
 	needsWorker    atomic.Bool // it has been dialled, or has called for a broker, so a pause of the worker can hold it up
 	standing       standing

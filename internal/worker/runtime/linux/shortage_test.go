@@ -46,6 +46,20 @@ func TestOnlyASandboxAboveItsRequestIsEvictedThoughOthersAreLarger(t *testing.T)
 	runtimetest.RequireEnding(t, overrun, apiv1.Reason_out_of_memory, runtime.KilledExitCode)
 }
 
+func TestTheKernelWouldKillABorrowerBeforeALargerSandboxWithinItsRequest(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{CapacityMiB: 1000})
+	const awaitScore = "until test $(cat /proc/$$/oom_score_adj) = %d; do sleep 0.05; done"
+	for requestMiB, score := range map[uint32]int{0: 500, 100: 900} {
+		spec := runtimetest.Shell(fmt.Sprintf(awaitScore+"; touch held; sleep 1000", score))
+		spec.MemoryRequestMib, spec.MemoryMib = requestMiB, 400
+		s := h.Begin(spec)
+		s.Output(awaitHeld)
+		s.Output(fmt.Sprintf("sleep 0.2; "+awaitScore, score))
+	}
+}
+
 func TestSandboxesWhosePeaksDoNotFitTogetherTakeTurns(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
@@ -79,7 +93,7 @@ func TestASandboxThatFillsTheDiskIsEvictedAndOneThatRemovesItsFilesIsNot(t *test
 	}
 	tidy := begin("sleep 1000")
 	tidy.Output("dd if=/dev/zero of=/f bs=1M count=70 oflag=direct && rm /f")
-	greedy := begin("dd if=/dev/zero of=/f bs=1M count=300 oflag=direct; sleep 1000")
+	greedy := begin("dd if=/dev/zero of=/f bs=1M count=300 oflag=direct && sleep 1000") // if it outruns the worker, its write fails
 	require.Nil(t, greedy.Wait())
 	require.Equal(t, apiv1.Supply_disk, evictionOf(greedy).GetShortOf())
 	tidy.Output("dd if=/dev/zero of=/f bs=1M count=10 oflag=direct")

@@ -64,6 +64,7 @@ func (p *process) visitBy(ctx context.Context, visitor channel) (_ *visit, err e
 		p.visits.Add(-1)
 		return nil, err
 	}
+	p.visitsEver.Add(1)
 	return &visit{channel: visitor, process: p, ctx: ctx, undo: [2]func() bool{
 		context.AfterFunc(ctx, func() { visitor.Close() }),
 		context.AfterFunc(p.live, visitor.stopListening),

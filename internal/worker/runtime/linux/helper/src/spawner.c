@@ -14,8 +14,8 @@ static void set_what_sandboxes_inherit(void) {
     must(setdomainname("", 0), "setdomainname");
     if (!rootless) must(setgroups(0, NULL), "setgroups");
     syscall(SYS_keyctl, KEYCTL_JOIN_SESSION_KEYRING, NULL); // an empty one, if the kernel has any
-    // If the whole host runs out of memory, the kernel takes a sandbox and not the worker.
-    write_text(AT_FDCWD, "/proc/self/oom_score_adj", "1000");
+    // If the whole host runs out of memory, the kernel takes a sandbox and not the worker. oomscore.go raises some further.
+    write_text(AT_FDCWD, "/proc/self/oom_score_adj", "500");
     empty_bounding_set();
     install_filter(set_resource_limits());
 }
