@@ -24,6 +24,7 @@ type command struct {
 	startErr     error // for Follow to report
 	killsBefore  int64
 	delaysBefore delays
+	hostFrozen   time.Duration // the longest freeze of its host, if its sandbox has ended under it
 	stopTimer    func()
 	startedAwake time.Duration
 	timeout      *timeout
@@ -147,7 +148,9 @@ func (c *command) Follow(emit func(*apiv1.ExecEvent) error) error {
 	if err != nil {
 		return err
 	}
-	exit.Usage = cmp.Or(exit.Usage, &apiv1.Usage{})
+	if exit.Usage == nil {
+		exit.Usage = c.process.freezesSince(c.delaysBefore, c.hostFrozen)
+	}
 	exit.Usage.StalledS, exit.Usage.Starved = c.process.stalls.since(c.timeout).Seconds(), c.process.stalls.starved(c.timeout)
 	exit.Reason = c.process.standing.blameGuard(exit.Reason)
 	return emit(&apiv1.ExecEvent{Exit: exit})
@@ -188,7 +191,7 @@ func (c *command) forwardOutput(emit func(*apiv1.ExecEvent) error) (*apiv1.ExecE
 		case frameLastOutput:
 			last = append(last, f)
 		case frameDrained:
-			drained = true
+			drained, c.hostFrozen = true, time.Duration(f.value)*time.Microsecond
 		}
 	}
 	if errors.Is(err, runtime.ErrEnded) && c.startErr == nil && !drained {

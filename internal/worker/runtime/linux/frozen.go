@@ -18,7 +18,8 @@ func (p *process) noteFreezesLocked(result *apiv1.Result, before delays) (stopsC
 	if result.Usage == nil { // it failed to start
 		result.Usage = &apiv1.Usage{}
 	}
-	faults, hostFroze := p.standing.traces.account.HostFaults(), !sandbox.Scorable(result.Usage)
+	p.countOwnFreezeLocked()
+	faults, hostFroze := p.standing.traces.hostFaults(), !sandbox.Scorable(result.Usage)
 	stopped := faults.AllStops - p.standing.ownStops - before.stopped
 	stoppedAlone := stopped - sandbox.Seconds(result.Usage.FrozenS)
 	longest := min(faults.LongestStop, stopped)
@@ -71,12 +72,47 @@ func (p *process) noteHold(length time.Duration) {
 	}
 }
 
-// noteOwnFreeze also takes how much of the freeze the tracer has counted as the host's.
-func (p *process) noteOwnFreeze(length, traced time.Duration) {
+// An ownFreeze is one by the worker that is going on. An outcome can come during it, or the instant that it ends.
+type ownFreeze struct {
+	began   time.Time
+	counted time.Duration // the traced stops when it was last counted
+}
+
+func (p *process) beginOwnFreeze() {
 	p.standing.mu.Lock()
 	defer p.standing.mu.Unlock()
-	p.standing.ownStops += max(traced, 0) // the account of a sandbox that has ended is empty
-	p.addHoldLocked(length.Truncate(time.Millisecond) + time.Millisecond)
+	p.standing.ownFreeze = &ownFreeze{time.Now(), p.standing.traces.hostFaults().AllStops}
+}
+
+// endOwnFreeze is called after the thaw.
+func (p *process) endOwnFreeze(stoppedAny bool) {
+	p.standing.mu.Lock()
+	defer p.standing.mu.Unlock()
+	if stoppedAny {
+		p.countOwnFreezeLocked()
+	}
+	p.standing.ownFreeze = nil
+}
+
+// countOwnFreezeLocked notes its length so far, and how much of it the tracer has taken for the host's.
+func (p *process) countOwnFreezeLocked() {
+	freeze := p.standing.ownFreeze
+	if freeze == nil {
+		return
+	}
+	traced := max(p.standing.traces.hostFaults().AllStops, freeze.counted)
+	p.standing.ownStops += traced - freeze.counted
+	freeze.counted = traced
+	p.addHoldLocked(time.Since(freeze.began).Truncate(time.Millisecond) + time.Millisecond)
+}
+
+// freezesSince is the usage of a command that has no ending of its own, as when its sandbox has ended under it.
+func (p *process) freezesSince(before delays, ofHost time.Duration) *apiv1.Usage {
+	p.standing.mu.Lock()
+	defer p.standing.mu.Unlock()
+	outcome := apiv1.Result{Usage: &apiv1.Usage{FrozenS: ofHost.Round(time.Millisecond).Seconds()}}
+	p.noteFreezesLocked(&outcome, before)
+	return outcome.Usage
 }
 
 // addHoldLocked forgets the holds that can no longer be any outcome's longest.

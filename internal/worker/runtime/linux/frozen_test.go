@@ -3,6 +3,7 @@ package linux_test
 import (
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -139,4 +140,47 @@ func TestABriefStopOfTheWholeHostDoesNotExcuseATimeout(t *testing.T) {
 	signalAll(holder, syscall.SIGCONT)
 	require.NoError(t, s.SetTimeout(freeze))
 	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_timeout, runtime.KilledExitCode)
+}
+
+// Such a command has no ending of its own.
+func TestACommandWhoseSandboxEndsSaysHowLongItWasFrozen(t *testing.T) {
+	needTracing(t)
+	for name, victims := range map[string]func(t *testing.T, mark string) []int{
+		"the holder":  func(t *testing.T, mark string) []int { return []int{holderOf(t, mark)} },
+		"one process": func(_ *testing.T, mark string) []int { return sleepers(mark) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h, mark := enclose(t, linux.Config{}), marker()
+			s := h.Begin(runtimetest.Shell(untilGo))
+			command := execute(t, s, "exec sleep "+mark)
+			awaitSleepers(t, mark, 1)
+			pids := victims(t, mark)
+			signalAll(pids, syscall.SIGSTOP)
+			time.Sleep(freeze)
+			signalAll(pids, syscall.SIGCONT)
+			s.Kill()
+			s.Wait()
+			require.GreaterOrEqual(t, usageOf(t, command).FrozenS, freeze.Seconds())
+		})
+	}
+}
+
+// The tracer misses a freeze that the kernel never calls complete, or that finds every process stopped already.
+func TestAnOutcomeDuringTheWorkersOwnFreezeReportsIt(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h, mark := enclose(t, linux.Config{}), marker()
+	s := h.Begin(runtimetest.Command("sleep", mark))
+	program := awaitSleepers(t, mark, 1)[0]
+	signalFromInside(t, program, syscall.SIGSTOP)
+	require.Eventually(t, func() bool {
+		status, _ := os.ReadFile(fmt.Sprint("/proc/", program, "/status"))
+		return strings.Contains(string(status), "State:\tT")
+	}, runtimetest.Patience, pollInterval)
+	_ = linux.WhileFrozen(s.Process, func() { // it ends meanwhile
+		time.Sleep(freeze)
+		s.Kill()
+		require.GreaterOrEqual(t, s.Verdict().Usage.FrozenS, freeze.Seconds())
+	})
 }

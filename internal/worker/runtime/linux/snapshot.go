@@ -97,7 +97,7 @@ func (p *process) whileFrozen(ctx context.Context, do func() error) error {
 	f := &p.suspension.freezer
 	f.cgroups = p.berth.cgroups
 	defer p.stalls.suspendTimeouts()()
-	began, stopsBefore := time.Now(), p.delaysBeforeCommand().stopped
+	p.beginOwnFreeze()
 	still, err := f.freeze(ctx)
 	stoppedAny := err != nil || len(still.pids) > 0
 	if err == nil {
@@ -107,9 +107,7 @@ func (p *process) whileFrozen(ctx context.Context, do func() error) error {
 	if err := f.thaw(); err != nil {
 		p.lose(fmt.Errorf("it could not be thawed: %w", err))
 	}
-	if stoppedAny {
-		p.noteOwnFreeze(time.Since(began), p.delaysBeforeCommand().stopped-stopsBefore)
-	}
+	p.endOwnFreeze(stoppedAny)
 	return err
 }
 

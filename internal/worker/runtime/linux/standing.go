@@ -30,7 +30,8 @@ type standing struct {
 	lost        error
 	holds       []hold
 	ownStops    time.Duration // the part of the traced stops that were the worker's own freezes
-	traces      traces        // until it is settled
+	ownFreeze   *ownFreeze
+	traces      traces // until it is settled
 }
 
 func (s *standing) loss() error {

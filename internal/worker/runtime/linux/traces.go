@@ -72,6 +72,8 @@ type traces struct {
 	rootDir     string         // empty if it has only an image
 	// anyLoop says that its root may be on a loop device. Otherwise it reads only its container's, which are watched one by one.
 	anyLoop bool
+	// last is the account's last reading. A command's exit can be read after its sandbox has ended.
+	last tracing.HostFaults
 }
 
 func (t *traces) begin(e *enclosure, uid, memoryBytes int64, c *container, root string) (err error) {
@@ -105,10 +107,17 @@ func (t *traces) check() error {
 	return nil
 }
 
+func (t *traces) hostFaults() tracing.HostFaults {
+	if t.account != nil {
+		t.last = t.account.HostFaults()
+	}
+	return t.last
+}
+
 // end may be called more than once.
 func (t *traces) end() {
 	t.account.End()
 	t.disk.End()
 	t.image.End()
-	*t = traces{}
+	*t = traces{last: t.last}
 }

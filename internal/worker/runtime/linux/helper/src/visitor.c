@@ -175,7 +175,7 @@ static bool serve_exec(struct request *request) {
         killing = kill_children(&command, ROUND_MS);
     bool whole = finish_forwarding(&command);
     if ((reason == KILLED || !whole) && is_draining()) {
-        send_frame(FRAME_DRAINED, 0, NULL, 0); // the worker reports a kill once the init has killed the rest
+        send_frame(FRAME_DRAINED, command.frozen_us, NULL, 0); // the worker reports a kill once the init has killed the rest
         leave_drain();
         return false;
     }
