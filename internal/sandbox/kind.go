@@ -26,13 +26,11 @@ type Kind struct {
 	Features Features
 	// LargestDiskMiB is the largest request for disk that it could grant, or 0 if there is no bound.
 	LargestDiskMiB uint32
-	// ReadOnlyRoots are the roots on which it refuses writable_root. The default's name is empty.
-	ReadOnlyRoots []string
 }
 
 // KindOf is the inverse of Info.
 func KindOf(info *nodev1.WorkerInfo) Kind {
-	k := Kind{ResourcesOf(info.Capacity), info.Roots, info.Runtime, Features(info.GetFeatures()), info.LargestDiskMib, info.ReadOnlyRoots}
+	k := Kind{ResourcesOf(info.Capacity), info.Roots, info.Runtime, Features(info.GetFeatures()), info.LargestDiskMib}
 	if info.Features == nil { // it is in a log of 0.4.0
 		k.Features = FeaturesOf(info.Images, info.Lean)
 	}
@@ -54,14 +52,12 @@ func FeaturesOf(images, lean bool) (f Features) {
 func (k *Kind) Info() *nodev1.WorkerInfo {
 	return &nodev1.WorkerInfo{
 		Capacity: k.Capacity.Proto(), Roots: k.Roots, Runtime: k.Runtime, Features: new(uint64(k.Features)), LargestDiskMib: k.LargestDiskMiB,
-		ReadOnlyRoots: k.ReadOnlyRoots,
 	}
 }
 
 // Equal reports whether two kinds are the same.
 func (k *Kind) Equal(o *Kind) bool {
-	return k.Capacity == o.Capacity && slices.Equal(k.Roots, o.Roots) && k.Runtime == o.Runtime && k.Features == o.Features && k.LargestDiskMiB == o.LargestDiskMiB &&
-		slices.Equal(k.ReadOnlyRoots, o.ReadOnlyRoots)
+	return k.Capacity == o.Capacity && slices.Equal(k.Roots, o.Roots) && k.Runtime == o.Runtime && k.Features == o.Features && k.LargestDiskMiB == o.LargestDiskMiB
 }
 
 // A Need is all that a create asks of its worker.
@@ -72,12 +68,11 @@ type Need struct {
 	DiskMiB     uint32
 	// MemoryLimitMiB is 0 unless it is above the request. It must fit too, or the sandbox could never reach it.
 	MemoryLimitMiB int64
-	WritableRoot   bool
 }
 
 // NeedOf returns what a spec asks for.
 func NeedOf(spec *Spec) Need {
-	n := Need{Shape: Shape(spec), Root: spec.Root, Image: spec.Image, WritableRoot: spec.WritableRoot && spec.Image == ""}
+	n := Need{Shape: Shape(spec), Root: spec.Root, Image: spec.Image}
 	if spec.Image != "" {
 		n.Features, n.DiskMiB = n.Features|Images, DiskRequestMiB(spec)
 	}
@@ -97,8 +92,6 @@ func (k *Kind) Lacks(n Need) string {
 		return "it is too small"
 	case n.Root != "" && !slices.Contains(k.Roots, n.Root):
 		return "it does not have that root"
-	case n.WritableRoot && slices.Contains(k.ReadOnlyRoots, n.Root):
-		return "it cannot make that root writable"
 	case missing&Images != 0:
 		return "it cannot run images"
 	case missing&Network != 0:
@@ -116,9 +109,6 @@ func (n Need) String() string {
 	text := fmt.Sprintf("%d cpu_millis and %d memory_mib", n.Shape.CPUMillis, max(n.Shape.MemoryMiB, n.MemoryLimitMiB))
 	if n.Root != "" {
 		text += " and the root " + n.Root
-	}
-	if n.WritableRoot {
-		text += " and can give a writable_root (which needs a privileged worker and a root on ext4, so try an image)"
 	}
 	if n.Features&Images != 0 {
 		text += fmt.Sprintf(" and can run images with a disk_mib of %d", n.DiskMiB)

@@ -134,7 +134,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	w.pauses.Least, w.pauses.CatchUp = timing.NoticedPause, exitsHeardWithin
 	kind := sandbox.Kind{
-		Capacity: cfg.Capacity, Roots: w.runtime.Roots(), ReadOnlyRoots: w.runtime.ReadOnlyRoots(), Runtime: w.runtime.Name(),
+		Capacity: cfg.Capacity, Roots: w.runtime.Roots(), Runtime: w.runtime.Name(),
 		Features: sandbox.FeaturesOf(w.runtime.CheckImages() == nil, cfg.Lean), LargestDiskMiB: w.largestDiskMiB(),
 	}
 	w.info = kind.Info()

@@ -72,5 +72,8 @@ In that root, Node.js 20's own `realpath` was right for all 1,150 paths, and `cp
 **Mend, for a root on ext4.** The guess that the layer's bit is always at the top was wrong. If every layer's file handles have 32-bit inode numbers, overlayfs uses bit 33. The upper tmpfs was what prevented that.
 So the upper layer is now a scratch disk of the same size, and the 1,098 inodes of `/usr/bin` are 1,098 doubles. The test is `TestAWritableRootsInodeNumbersFitADouble`.
 
-**Refused: XFS, Btrfs and tmpfs,** whose handles have 64 bits, and workers with no loop devices. The only mend known there is to copy the root into an image. So a worker names those roots when it joins, and such a create gets 400 (`TestAWritableRootWithLargeInodeNumbersIsRefused`).
-By the kernel's patches, overlayfs stopped recognising ext4's handles in Linux 6.7, and a later fix went to the stable series. So on 6.7 to 6.19 a worker tries a writable root before it joins, and every init checks the numbers that it has got. No kernel with that fault was at hand.
+**Still open: XFS, Btrfs and tmpfs,** whose handles have 64 bits, and workers with no loop devices. The only mend known there is to copy the root into an image.
+By the kernel's patches, overlayfs stopped recognising ext4's handles in Linux 6.7, and a later fix went to the stable series. No kernel with that fault was at hand.
+
+**Refusing those creates was tried, and lost** (`tried/refuse-writable-root`). A worker named such roots when it joined, and the create got 400. But E2B's `base` template and Inspect's default both use `writable_root`,
+so they stopped working without root, on XFS, in containers and on those kernels: on most hosts that ran 0.4.0. Without `xino` the numbers are small, but `tar` fails, and empty layers cannot bring them under 2^53.

@@ -370,6 +370,7 @@ func TestALinkAtMntStaysUnlessARootIsShownThere(t *testing.T) {
 	require.Equal(t, "root'simage's", l.output(t, req))
 }
 
+// JavaScript keeps them in doubles. The second sandbox uses the empty layers that the first has made.
 func TestAProgramHasItsFileCapabilitiesAndItsAttributes(t *testing.T) {
 	l := start(t, workers(1, 2))
 	program, err := os.ReadFile("/bin/busybox")

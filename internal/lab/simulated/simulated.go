@@ -54,9 +54,7 @@ func (simulator) ReserveDisk(*sandbox.Spec) (func(), error) { return func() {}, 
 func (simulator) Needs(*sandbox.Spec) admission.Supplies { return admission.Supplies{} }
 
 func (s simulator) Roots() []string { return slices.Sorted(maps.Keys(s.roots)) }
-
-func (simulator) ReadOnlyRoots() []string { return nil }
-func (simulator) Close() error            { return nil }
+func (simulator) Close() error      { return nil }
 
 func (s simulator) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	e := &enclosure{killTime: s.killTime, exits: s.exits, deadline: deadline, live: map[*process]struct{}{}}

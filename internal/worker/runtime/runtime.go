@@ -39,8 +39,6 @@ type Runtime interface {
 	Name() string
 	// Roots names the root filesystems that a spec may ask for, besides the default.
 	Roots() []string
-	// ReadOnlyRoots names those that no spec may make writable. The default's name is empty.
-	ReadOnlyRoots() []string
 	// CheckImages returns why it cannot run images, or nil.
 	CheckImages() error
 	// MountImage lets specs be started whose pinned image is the source's, until it is unmounted.

@@ -88,15 +88,13 @@ type WorkerInfo struct {
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// Random for each run of the process.
-	Boot     uint64        `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`
-	Host     string        `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
-	Zone     string        `protobuf:"bytes,640,opt,name=zone,proto3" json:"zone,omitempty"`
-	Capacity *v1.Resources `protobuf:"bytes,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	Roots    []string      `protobuf:"bytes,6,rep,name=roots,proto3" json:"roots,omitempty"`
-	// The roots on which it refuses writable_root. The default's name is empty.
-	ReadOnlyRoots    []string `protobuf:"bytes,720,rep,name=read_only_roots,json=readOnlyRoots,proto3" json:"read_only_roots,omitempty"`
-	PreferredWitness bool     `protobuf:"varint,7,opt,name=preferred_witness,json=preferredWitness,proto3" json:"preferred_witness,omitempty"`
-	Runtime          string   `protobuf:"bytes,8,opt,name=runtime,proto3" json:"runtime,omitempty"`
+	Boot             uint64        `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`
+	Host             string        `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
+	Zone             string        `protobuf:"bytes,640,opt,name=zone,proto3" json:"zone,omitempty"`
+	Capacity         *v1.Resources `protobuf:"bytes,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Roots            []string      `protobuf:"bytes,6,rep,name=roots,proto3" json:"roots,omitempty"`
+	PreferredWitness bool          `protobuf:"varint,7,opt,name=preferred_witness,json=preferredWitness,proto3" json:"preferred_witness,omitempty"`
+	Runtime          string        `protobuf:"bytes,8,opt,name=runtime,proto3" json:"runtime,omitempty"`
 	// Set by the ledger.
 	Incarnation uint32 `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Pid         uint32 `protobuf:"varint,10,opt,name=pid,proto3" json:"pid,omitempty"`
@@ -189,13 +187,6 @@ func (x *WorkerInfo) GetCapacity() *v1.Resources {
 func (x *WorkerInfo) GetRoots() []string {
 	if x != nil {
 		return x.Roots
-	}
-	return nil
-}
-
-func (x *WorkerInfo) GetReadOnlyRoots() []string {
-	if x != nil {
-		return x.ReadOnlyRoots
 	}
 	return nil
 }
@@ -3632,7 +3623,7 @@ var File_node_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_node_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x14node/v1/ledger.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x17node/v1/collector.proto\x1a\x14node/v1/common.proto\x1a\x11node/v1/map.proto\x1a\x15node/v1/witness.proto\"\xa8\x04\n" +
+	"\x14node/v1/ledger.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x17node/v1/collector.proto\x1a\x14node/v1/common.proto\x1a\x11node/v1/map.proto\x1a\x15node/v1/witness.proto\"\xff\x03\n" +
 	"\n" +
 	"WorkerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -3641,8 +3632,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x13\n" +
 	"\x04zone\x18\x80\x05 \x01(\tR\x04zone\x122\n" +
 	"\bcapacity\x18\x05 \x01(\v2\x16.swarmbox.v1.ResourcesR\bcapacity\x12\x14\n" +
-	"\x05roots\x18\x06 \x03(\tR\x05roots\x12'\n" +
-	"\x0fread_only_roots\x18\xd0\x05 \x03(\tR\rreadOnlyRoots\x12+\n" +
+	"\x05roots\x18\x06 \x03(\tR\x05roots\x12+\n" +
 	"\x11preferred_witness\x18\a \x01(\bR\x10preferredWitness\x12\x18\n" +
 	"\aruntime\x18\b \x01(\tR\aruntime\x12 \n" +
 	"\vincarnation\x18\t \x01(\rR\vincarnation\x12\x10\n" +

@@ -54,11 +54,6 @@ func (m *WorkerInfo) CloneVT() *WorkerInfo {
 		copy(tmpContainer, rhs)
 		r.Roots = tmpContainer
 	}
-	if rhs := m.ReadOnlyRoots; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.ReadOnlyRoots = tmpContainer
-	}
 	if rhs := m.Features; rhs != nil {
 		tmpVal := *rhs
 		r.Features = &tmpVal
@@ -1244,17 +1239,6 @@ func (m *WorkerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.ReadOnlyRoots) > 0 {
-		for iNdEx := len(m.ReadOnlyRoots) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.ReadOnlyRoots[iNdEx])
-			copy(dAtA[i:], m.ReadOnlyRoots[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReadOnlyRoots[iNdEx])))
-			i--
-			dAtA[i] = 0x2d
-			i--
-			dAtA[i] = 0x82
-		}
 	}
 	if len(m.Zone) > 0 {
 		i -= len(m.Zone)
@@ -4932,12 +4916,6 @@ func (m *WorkerInfo) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.ReadOnlyRoots) > 0 {
-		for _, s := range m.ReadOnlyRoots {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6703,38 +6681,6 @@ func (m *WorkerInfo) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Zone = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 720:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadOnlyRoots", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ReadOnlyRoots = append(m.ReadOnlyRoots, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -15641,42 +15587,6 @@ func (m *WorkerInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Zone = stringValue
-			iNdEx = postIndex
-		case 720:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadOnlyRoots", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.ReadOnlyRoots = append(m.ReadOnlyRoots, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

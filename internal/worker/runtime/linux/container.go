@@ -30,8 +30,6 @@ type containers struct {
 	bases      basePool
 	firstImage sync.Once
 	server     server.Server
-
-	readOnlyRoots []string // see upper.go
 }
 
 func (c *containers) close() error {

@@ -79,9 +79,7 @@ func (r *linuxRuntime) stockUp(patience time.Duration) error {
 		return err
 	}
 	e.isForSpares = true
-	if err = e.trySandbox(&sandbox.Spec{}); err == nil {
-		e.findReadOnlyRoots()
-	}
+	err = e.trySandbox()
 	if err == nil && !r.returning {
 		// The kernel's locks decide how long this takes, so a worker joins with what it has by then, and makes the rest in its turn.
 		ctx, cancel := context.WithTimeout(e.broken, patience)
@@ -118,8 +116,8 @@ func (r *linuxRuntime) takeStocked(deadline time.Time) *enclosure {
 }
 
 // trySandbox starts one with no program, so that a worker which could start none, or set no limits, does not join.
-func (e *enclosure) trySandbox(spec *sandbox.Spec) error {
-	spec.Idle = true
+func (e *enclosure) trySandbox() error {
+	spec := &sandbox.Spec{Idle: true}
 	if err := sandbox.Normalize(spec); err != nil {
 		return err
 	}

@@ -1,50 +1,19 @@
 package linux
 
 import (
-	"cmp"
-	"fmt"
-	"maps"
-	"slices"
-
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
 // An overlay puts a layer's number in the top bits of each inode number, where a double cannot tell neighbours apart.
-// If all of its layers are on ext4, whose numbers have 32 bits, it uses bit 33 instead. So a writable root has its upper layer
-// on a scratch disk, and a worker refuses any that cannot. See journal/bugs/inode-numbers-are-too-large.md.
-
-// checkForUpper says why a writable root on a directory would have inode numbers that are too large.
-func (c *containers) checkForUpper(rootDir string) error {
-	var root unix.Statfs_t
-	if unix.Statfs(rootDir, &root) != nil || root.Type != unix.EXT4_SUPER_MAGIC {
-		return fmt.Errorf("%s is not on ext4", rootDir)
-	}
-	return c.lacksDisks
-}
-
-func (r *linuxRuntime) ReadOnlyRoots() []string { return r.containers.readOnlyRoots }
-
-// mayOverlookExt4 is true of the kernels whose overlays took the top bits on ext4 too, until a fix that only some of them have.
-var mayOverlookExt4 = kernelIsAtLeast(6, 7) && !kernelIsAtLeast(7, 0)
-
-func (e *enclosure) findReadOnlyRoots() {
-	for _, name := range slices.Sorted(maps.Keys(e.rootDirs)) {
-		err := e.containers.checkForUpper(e.rootDirs[name])
-		if err == nil && mayOverlookExt4 {
-			err = e.trySandbox(&sandbox.Spec{Root: name, WritableRoot: true})
-		}
-		if err != nil {
-			e.logger.Info("creates with writable_root will be refused", "root", cmp.Or(name, "the default"), "because", err)
-			e.containers.readOnlyRoots = append(e.containers.readOnlyRoots, name)
-		}
-	}
-}
+// If all of its layers are on ext4, whose numbers have 32 bits, it uses bit 33 instead. So a writable root on ext4 has its
+// upper layer on a scratch disk, and any other has it in memory. See journal/bugs/inode-numbers-are-too-large.md.
 
 // newUpper returns a container with no image, or nil if the sandbox needs no disk for a writable root. It must be closed.
 func (c *containers) newUpper(spec *sandbox.Spec, rootDir string) (*container, error) {
-	if !spec.WritableRoot || sandbox.PinnedImage(spec) != nil || c.checkForUpper(rootDir) != nil {
+	var root unix.Statfs_t
+	if !spec.WritableRoot || sandbox.PinnedImage(spec) != nil || c.lacksDisks != nil || unix.Statfs(rootDir, &root) != nil || root.Type != unix.EXT4_SUPER_MAGIC {
 		return nil, nil
 	}
 	disk, err := c.scratch.take(spec.MemoryMib/scratchFraction, 0)

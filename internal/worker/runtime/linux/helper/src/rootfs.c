@@ -1,6 +1,5 @@
 // What a sandbox sees of the filesystem. The worker writes the recipes: see ../../roots.go.
 #include "helper.h"
-#include <dirent.h>
 #include <linux/mount.h>
 #include <sys/sendfile.h>
 
@@ -98,18 +97,6 @@ static int ownership_map(void) {
     return fd;
 }
 
-// JavaScript keeps an inode number in a double. See ../../upper.go.
-static void check_inode_numbers(const char *path) {
-    enum { BITS_OF_A_DOUBLE = 53 };
-    DIR *directory = opendir(path);
-    if (!directory) fail(path);
-    for (struct dirent *entry; (entry = readdir(directory));) {
-        errno = EOVERFLOW;
-        if (entry->d_ino >> BITS_OF_A_DOUBLE) fail("give a writable root small inode numbers, which this kernel cannot");
-    }
-    closedir(directory);
-}
-
 static char uppers[32] = "."; // the directory of its upper layers
 static int owners = -1; // made for a root's first overlay, and closed after its last
 
@@ -135,7 +122,6 @@ static void overlay(const char *source, const char *path) {
     snprintf(options, sizeof options, "lowerdir=%s,upperdir=%s,workdir=%s,xino=on%s", lower, upper, work,
              rootless ? ",userxattr" : ",volatile");
     must(mount_on(path, "overlay", "overlay", MS_NOSUID | MS_NODEV, options), "mount an overlay");
-    if (strcmp(uppers, ".")) check_inode_numbers(path);
 }
 
 static void follow(enum step step, const char *path, const char *argument) {
