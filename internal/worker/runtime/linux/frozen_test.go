@@ -184,3 +184,16 @@ func TestAnOutcomeDuringTheWorkersOwnFreezeReportsIt(t *testing.T) {
 		require.GreaterOrEqual(t, s.Verdict().Usage.FrozenS, freeze.Seconds())
 	})
 }
+
+// No SIGCONT ever reaches such a process.
+func TestAStopEndsWithItsProcess(t *testing.T) {
+	needTracing(t)
+	t.Parallel()
+	h, mark := enclose(t, linux.Config{}), marker()
+	s := h.Begin(runtimetest.Shell("sleep " + mark + "; touch reaped; " + untilGo))
+	program := awaitSleepers(t, mark, 1)
+	signalAll(program, syscall.SIGSTOP)
+	signalFromInside(t, program[0], syscall.SIGKILL)
+	s.Output("until [ -e reaped ]; do sleep 0.05; done")
+	require.True(t, sandbox.Scorable(usageOf(t, execute(t, s, "sleep 0.9"))))
+}

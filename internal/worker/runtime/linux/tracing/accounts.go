@@ -60,7 +60,7 @@ func openHostTracer(kernel layout, sandboxes Sandboxes, hostDir string) (*hostTr
 		return nil, err
 	}
 	// The number changes with the programs, so that a worker never takes another version's.
-	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-4-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-5-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -111,6 +111,7 @@ func newHostTracer(kernel layout, sandboxes Sandboxes) (*hostTracer, error) {
 			element(failures, unix.BPF_MAP_UPDATE_ELEM, Key{}, &failedReads{}),
 			allocations{kernel: kernel, sandboxes: sandboxes, samples: samples, untracedCallers: callers, accounts: accounts}.attach(&m.links),
 			m.links.attach("signal_generate", countSignals(kernel, sandboxes, accounts, stopped)),
+			m.links.attach("signal_generate", endStopsOfTheDead(kernel, sandboxes, accounts, stopped)),
 			m.links.attachForHolds(kernel, sandboxes, accounts, stopped),
 			m.links.attach("block_bio_queue", noteDisksRead(kernel, sandboxes, accounts)),
 			m.links.attach("block_rq_error", countFailedReadRequests(kernel, failures)),

@@ -55,13 +55,7 @@ func timeFreezes(kernel layout, sandboxes Sandboxes, accounts, stopped int) *pro
 	p.leave()
 
 	p.land(hasThawed)
-	p.find(stopped, address)
-	p.emit(load|unix.BPF_DW, value, value, 0, 0)
-	p.emit(store|unix.BPF_DW, stack, value, keyNumber, 0)
-	p.callOnMap(helperDelete, stopped, address)
-	p.findAccount(accounts)
-	p.endStop()
-	return p.end()
+	return p.endStopUnder(address, accounts, stopped)
 }
 
 // noteDebuggers runs at each signal. A process that stops for its tracer sends it SIGCHLD, and has it for a parent meanwhile.

@@ -24,10 +24,15 @@ const (
 	disksReadField    = int16(unsafe.Offsetof(account{}.disksRead))
 )
 
+// process is the place on the stack of a key in the map of stopped processes: a pid and its sandbox's uid.
+const process = keyNumber - keyBytes
+
+// codeOffset is that of si_code in a signal's info.
+const codeOffset = 8
+
 // countSignals counts the host's signals in the victim's account, and times each stop until the next SIGCONT, whoever sends that.
 // stopped has the processes that are stopped, so that a signal which is repeated counts once.
 func countSignals(kernel layout, sandboxes Sandboxes, accounts, stopped int) *program {
-	const process = keyNumber - keyBytes // its key in stopped: its pid and its sandbox's uid
 	p := newProgram(kernel)
 	p.argument(signal)
 	fromAnybody := p.jumpIf(unix.BPF_JEQ, uint32(unix.SIGCONT))
@@ -46,7 +51,7 @@ func countSignals(kernel layout, sandboxes Sandboxes, accounts, stopped int) *pr
 	p.leave()
 
 	p.land(isStop)
-	p.pointAt(third, process) // any value will do
+	p.pointAt(third, keyNumber)
 	p.emit(set, fourth, 0, 0, unix.BPF_NOEXIST)
 	p.callOnMap(helperUpdate, stopped, process)
 	p.endIf(unix.BPF_JNE, 0)
@@ -56,6 +61,38 @@ func countSignals(kernel layout, sandboxes Sandboxes, accounts, stopped int) *pr
 	p.land(isContinue)
 	p.callOnMap(helperDelete, stopped, process)
 	p.endIf(unix.BPF_JNE, 0)
+	p.endStop()
+	return p.end()
+}
+
+// endStopsOfTheDead runs at each signal. A process that dies gets no SIGCONT, and sends its parent SIGCHLD. By then it has left
+// its namespace, so stopped has its account's key.
+func endStopsOfTheDead(kernel layout, sandboxes Sandboxes, accounts, stopped int) *program {
+	const lastCodeOfDeath = 3 // CLD_DUMPED
+	p := newProgram(kernel)
+	p.argument(signal)
+	p.endIf(unix.BPF_JNE, uint32(unix.SIGCHLD))
+	p.call(helperCurrentUID)
+	p.keepUID(sandboxes)
+	p.emit(store|unix.BPF_W, stack, value, process+4, 0)
+	p.argument(info)
+	p.read(codeOffset, 4)
+	p.endIf(unix.BPF_JEQ, 0)
+	p.endIf(unix.BPF_JGT, lastCodeOfDeath)
+	p.call(helperCurrentTask)
+	p.readField("task_struct.tgid", 4)
+	p.emit(store|unix.BPF_W, stack, value, process, 0)
+	return p.endStopUnder(process, accounts, stopped)
+}
+
+// endStopUnder ends the program, and the stop that has this key on the stack, if there is one.
+func (p *program) endStopUnder(key int64, accounts, stopped int) *program {
+	p.find(stopped, key)
+	p.emit(load|unix.BPF_DW, value, value, 0, 0)
+	p.emit(store|unix.BPF_DW, stack, value, keyNumber, 0)
+	p.callOnMap(helperDelete, stopped, key)
+	p.endIf(unix.BPF_JNE, 0) // another CPU has ended it
+	p.findAccount(accounts)
 	p.endStop()
 	return p.end()
 }
@@ -97,10 +134,7 @@ func (p *program) endStop() {
 
 // endUnlessSentByHost goes on only for a signal that was sent on purpose, by a process that is neither a sandbox's nor a helper.
 func (p *program) endUnlessSentByHost(sandboxes Sandboxes) {
-	const (
-		codeOffset                   = 8         // of si_code
-		byKill, bySigqueue, byTgkill = 0, -1, -6 // SI_USER, SI_QUEUE and SI_TKILL
-	)
+	const byKill, bySigqueue, byTgkill = 0, -1, -6 // SI_USER, SI_QUEUE and SI_TKILL
 	p.call(helperCurrentUID)
 	p.endIf(unix.BPF_JGE, sandboxes.FirstUID)
 	p.endIfNamed(sandboxes.HelperName)
