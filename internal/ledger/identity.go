@@ -108,6 +108,8 @@ func (l *ledger) refusal(method string) error {
 		return l.whyHistoryIsInDoubt()
 	case method == nodev1.Ledger_Commit_FullMethodName: // its worker would delete a result that the latest disks know nothing of
 		return l.whyMayBeRolledBack()
+	case method == nodev1.Ledger_ChangeMap_FullMethodName: // the latest disks may have another map of that version
+		return l.whyMayBeRolledBack()
 	}
 	return nil
 }

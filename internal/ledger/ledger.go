@@ -83,6 +83,8 @@ type ledger struct {
 	cfg Config
 	env env.Env
 	log Log
+	// cells is for calls about the map.
+	cells ledgerclient.Cells
 	// Two queues, so that leases never wait behind results or keys.
 	leases, urgent *queue
 	barriers       *batch.Queue[struct{}]
@@ -140,6 +142,7 @@ func newLedger(ctx context.Context, cfg Config, openLog func(raftlog.Machine) Lo
 		feedGrew: make(chan struct{}), admission: newAdmission(), cancels: newCancels(),
 		killLoans: killLoans{until: map[uint32]time.Time{}},
 	}
+	l.cells = ledgerclient.New(cfg.Network, cfg.Ledgers)
 	l.log = openLog(l)
 	l.leases, l.urgent = l.newQueue(ctx, leaseWritesPerS), l.newQueue(ctx, urgentWritesPerS)
 	l.barriers = batch.NewQueue(batch.Config[struct{}]{

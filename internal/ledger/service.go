@@ -14,7 +14,7 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// This file, reads.go, cancel.go, absent.go, extend.go and feed.go implement nodev1.LedgerServer. proto/node/v1/ledger.proto says what each call is for.
+// This file, reads.go, cancel.go, absent.go, clustermap.go, extend.go and feed.go implement nodev1.LedgerServer. proto/node/v1/ledger.proto says what each call is for.
 
 const bindingsPerChunk = 4096
 
@@ -73,7 +73,8 @@ func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*node
 	resp := peek(l, func(s *state.State) *nodev1.PublishResponse { return s.Published(req) })
 	resp.Collectors, resp.Receipt = l.collectors.list(), receipt
 	resp.Suspects = peek(l, func(s *state.State) []uint32 { return s.SuspectsFor(req.Incarnation) })
-	resp.FeatureLevel = peek(l, (*state.State).Map).GetFeatureLevel()
+	m := peek(l, (*state.State).Map)
+	resp.FeatureLevel, resp.MapVersion = m.GetFeatureLevel(), m.GetVersion()
 	if leader, ok := l.log.Leader(); ok {
 		resp.Leader = l.cfg.Ledgers[l.cfg.Cell][leader]
 	}

@@ -66,6 +66,8 @@ type Scheduler struct {
 	snapshots snapshotCache
 	execPeers *rpc.Peers
 	placer    *placer
+	// clusterMap comes with the digests.
+	clusterMap *topology.Newest
 	// watchErrors has, by cell, why its digests last stopped.
 	watchErrors sync.Map
 	keysKept    sync.Map // by cell
@@ -90,7 +92,7 @@ func New(cfg Config) *Scheduler {
 		pauses:  pauses.Watch{Least: timing.CreateWithin, CatchUp: backlogReadWithin},
 		clocks:  cellClocks{cells: map[uint32]*cellClock{}},
 	}
-	s.startedAt = time.Now()
+	s.startedAt, s.clusterMap = time.Now(), topology.NewNewest(cfg.Ledgers)
 	s.execPeers = rpc.NewListeningPeers(cfg.Network)
 	s.view = placement.NewView(len(cfg.Ledgers), rand.New(rand.NewPCG(rand.Uint64(), 0)), s.dialWorker)
 	s.placer = &placer{Scheduler: s}
@@ -196,7 +198,7 @@ func (s *Scheduler) watchReplica(ctx context.Context, cell uint32, replica nodev
 		if err != nil {
 			return err
 		}
-		if err := s.cfg.Ledgers.CheckMap(digest.Map); err != nil {
+		if err := s.hearMap(ctx, cell, digest.Map); err != nil {
 			s.refuse(err)
 			return err
 		}

@@ -44,16 +44,16 @@ func (l Ledgers) FirstMap(cellIDs []string) *nodev1.ClusterMap {
 	return m
 }
 
-// Readdressed returns the map's next version if the ledgers have been given other addresses, and otherwise nil.
-func (l Ledgers) Readdressed(m *nodev1.ClusterMap) *nodev1.ClusterMap {
-	same := func(cell *nodev1.ClusterMap_Cell, members []string) bool { return slices.Equal(cell.Members, members) }
-	if len(m.Cells) != len(l) || slices.EqualFunc(m.Cells, l, same) {
-		return nil
-	}
-	next := m.CloneVT()
-	next.Version++
-	for i, cell := range next.Cells {
-		cell.Members = l[i]
+// AreIn reports whether a map has these addresses for the cells that both list.
+func (l Ledgers) AreIn(m *nodev1.ClusterMap) bool {
+	n := min(len(l), len(m.Cells))
+	return slices.EqualFunc(m.Cells[:n], l[:n], func(cell *nodev1.ClusterMap_Cell, members []string) bool { return slices.Equal(cell.Members, members) })
+}
+
+// Readdress puts these addresses in a map that is being made, and returns it.
+func (l Ledgers) Readdress(next *nodev1.ClusterMap) *nodev1.ClusterMap {
+	for i := range min(len(l), len(next.Cells)) {
+		next.Cells[i].Members = l[i]
 	}
 	return next
 }

@@ -22,8 +22,9 @@ func TestEveryKeyKeepsTheHomeThatItHadIn040(t *testing.T) {
 
 func TestNewAddressesMakeTheNextVersionOfTheSameMap(t *testing.T) {
 	first := Ledgers{{"a:1"}, {"b:1"}}.FirstMap([]string{"x", "y"})
-	require.Nil(t, Ledgers{{"a:1"}, {"b:1"}}.Readdressed(first))
-	next := Ledgers{{"a:1"}, {"c:1"}}.Readdressed(first)
+	require.True(t, Ledgers{{"a:1"}, {"b:1"}}.AreIn(first))
+	require.False(t, Ledgers{{"a:1"}, {"c:1"}}.AreIn(first))
+	next := Ledgers{{"a:1"}, {"c:1"}}.Readdress(Next(first, 1))
 	require.Equal(t, []any{first.Id, uint64(2), "y", []string{"c:1"}}, []any{next.Id, next.Version, next.Cells[1].Id, next.Cells[1].Members})
 	require.NotEqual(t, first.Id, Ledgers{{"a:1"}, {"b:1"}}.FirstMap([]string{"x", "z"}).Id)
 }
@@ -37,4 +38,18 @@ func TestANodeRefusesAMapThatItCannotFollow(t *testing.T) {
 	require.ErrorContains(t, ledgers.CheckMap(m), "does not place keys")
 	m.FeatureLevel++
 	require.ErrorContains(t, ledgers.CheckMap(m), "upgrade this node")
+}
+
+func TestAMapSaysWhichOfTwoChangesWasMade(t *testing.T) {
+	first := Ledgers{{"a:1"}}.FirstMap([]string{"x"})
+	won, lost := Next(first, 1), Next(first, 2)
+	require.False(t, Follows(Next(lost, 3), won), "it has the right version, but another parent")
+	m := won
+	for nonce := range uint64(changesKept) {
+		require.NoError(t, CheckMade(won, m))
+		require.ErrorContains(t, CheckMade(lost, m), "nothing was changed")
+		require.True(t, Follows(Next(m, nonce), m))
+		m = Next(m, nonce)
+	}
+	require.ErrorContains(t, CheckMade(won, m), "no longer says")
 }

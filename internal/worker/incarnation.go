@@ -60,7 +60,7 @@ func (w *worker) live(ctx context.Context) error {
 		if joined == nil {
 			return err
 		}
-		if err := w.cfg.Ledgers.CheckMap(joined.Map); err != nil {
+		if err := w.clusterMap.Hear(joined.Map); err != nil {
 			return err
 		}
 		if err := w.disk.saveCellID(joined.CellId); err != nil {
@@ -319,6 +319,7 @@ func (w *worker) hear(inc *incarnation, a answer) error {
 		w.tell()
 	}
 	w.hearPanel(a.resp.Panel)
+	w.hearMapVersion(a.resp.MapVersion)
 	w.lingerMs.Store(a.resp.LingerMs)
 	if len(a.resp.Collectors) > 0 {
 		w.collectors.Store(&a.resp.Collectors)

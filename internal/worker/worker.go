@@ -93,6 +93,9 @@ type worker struct {
 	pauses    pauses.Watch
 	seatWatch atomic.Pointer[seatWatch] // nil unless it is a witness
 
+	clusterMap *topology.Newest
+	mapIsOld   chan struct{}
+
 	collectors atomic.Pointer[[]string]
 	news       chan struct{} // asks for a publish
 	lingerMs   atomic.Uint32 // as the ledger last asked
@@ -115,6 +118,7 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.SpoolBytes = cmp.Or(cfg.SpoolBytes, cfg.Capacity.Slots*sandbox.DefaultResultBytes+backlogBytes)
 	w := &worker{cfg: cfg, secret: []byte(cryptorand.Text()), execs: execs.NewStore(), news: make(chan struct{}, 1)}
 	w.collectors.Store(new([]string))
+	w.clusterMap, w.mapIsOld = topology.NewNewest(cfg.Ledgers), make(chan struct{}, 1)
 	var err error
 	w.disk, err = openDisk(cfg)
 	if err != nil {
@@ -205,6 +209,7 @@ func (w *worker) serve(ctx context.Context) error {
 	group.Go(func() error { defer stop(); return w.liveUntilDrained(ctx) })
 	group.Go(func() error { return rpc.Serve(rest, w.server, w.cfg.Listener) })
 	group.Go(func() error { w.keeper.Run(rest); return nil })
+	group.Go(func() error { return w.followMap(rest) })
 	group.Go(func() error { w.pauses.Run(rest); return nil })
 	group.Go(func() error {
 		peers := rpc.NewPeers(w.cfg.Network.ForResults())

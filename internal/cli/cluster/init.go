@@ -11,16 +11,23 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// Init is ledgerclient.Cells.Init for the cluster with these ledgers. credentialsDir is empty if its nodes have none.
-func Init(ctx context.Context, ledgers topology.Ledgers, credentialsDir string, waiting func(error)) (m *nodev1.ClusterMap, founded bool, err error) {
+// DialLedgers returns clients for an operator's command. credentialsDir is empty if the cluster's nodes have none.
+func DialLedgers(ledgers topology.Ledgers, credentialsDir string) (_ ledgerclient.Cells, err error) {
 	network := rpc.Network{Cluster: ledgers.Fingerprint()}
 	if credentialsDir != "" {
-		network.Node, err = credentials.Load(credentialsDir)
-		if err != nil {
-			return nil, false, err
+		if network.Node, err = credentials.Load(credentialsDir); err != nil {
+			return nil, err
 		}
 	}
-	cells := ledgerclient.New(network, ledgers)
+	return ledgerclient.New(network, ledgers), nil
+}
+
+// Init is ledgerclient.Cells.Init for the cluster with these ledgers.
+func Init(ctx context.Context, ledgers topology.Ledgers, credentialsDir string, waiting func(error)) (m *nodev1.ClusterMap, founded bool, err error) {
+	cells, err := DialLedgers(ledgers, credentialsDir)
+	if err != nil {
+		return nil, false, err
+	}
 	defer cells.Close()
 	return cells.Init(ctx, waiting)
 }

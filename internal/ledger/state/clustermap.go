@@ -24,6 +24,19 @@ func (s *State) setMap(m *nodev1.ClusterMap) {
 	}
 }
 
+func (s *State) changeMap(next *nodev1.ClusterMap) {
+	if topology.Follows(next, s.head.Map) {
+		next = next.CloneVT()
+		next.ChangedInLife = s.Life()
+		s.setMap(next)
+	}
+}
+
+// MayHaveLostMaps reports whether a repair may have taken versions of the map from this cell that others still have.
+func (s *State) MayHaveLostMaps() bool {
+	return s.FollowsALoss() && s.head.Map.GetChangedInLife() != s.Life()
+}
+
 // homes places keys, whether or not there is a map yet.
 func (s *State) homes() *nodev1.ClusterMap {
 	if s.head.Map != nil {

@@ -19,7 +19,7 @@ func ReadEntry(entry []byte) (*ledgerv1.Batch, error) {
 		return nil, err
 	}
 	for _, c := range batch.Commands {
-		if err := cmp.Or(checkKnown(c), topology.CheckLevel(c.Map.GetFeatureLevel())); err != nil {
+		if err := cmp.Or(checkKnown(c), topology.CheckLevel(max(c.Map.GetFeatureLevel(), c.ChangeMap.GetFeatureLevel()))); err != nil {
 			return nil, err
 		}
 	}

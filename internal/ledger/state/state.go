@@ -139,6 +139,8 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.noteFoundings(c.StoredFoundings)
 		case c.Map != nil:
 			s.setMap(c.Map)
+		case c.ChangeMap != nil:
+			s.changeMap(c.ChangeMap)
 		case c.Retain != nil:
 			s.retain(c.Retain)
 		case c.ReplicaZone != nil:

@@ -108,7 +108,9 @@ type Command struct {
 	// Gives the state its cell ID, and begins its first life. No other command counts before it.
 	Founding *Founding `protobuf:"bytes,50,opt,name=founding,proto3" json:"founding,omitempty"`
 	// Counts if it lists this cell, and is a later version of the cell's map.
-	Map         *v1.ClusterMap `protobuf:"bytes,441,opt,name=map,proto3" json:"map,omitempty"`
+	Map *v1.ClusterMap `protobuf:"bytes,441,opt,name=map,proto3" json:"map,omitempty"`
+	// Counts only if it was made from the cell's map.
+	ChangeMap   *v1.ClusterMap `protobuf:"bytes,820,opt,name=change_map,json=changeMap,proto3" json:"change_map,omitempty"`
 	Retain      *Retain        `protobuf:"bytes,51,opt,name=retain,proto3" json:"retain,omitempty"`
 	ReplicaZone *ReplicaZone   `protobuf:"bytes,640,opt,name=replica_zone,json=replicaZone,proto3" json:"replica_zone,omitempty"`
 	KeepKills   *v1.KeptKills  `protobuf:"bytes,641,opt,name=keep_kills,json=keepKills,proto3" json:"keep_kills,omitempty"`
@@ -206,6 +208,13 @@ func (x *Command) GetFounding() *Founding {
 func (x *Command) GetMap() *v1.ClusterMap {
 	if x != nil {
 		return x.Map
+	}
+	return nil
+}
+
+func (x *Command) GetChangeMap() *v1.ClusterMap {
+	if x != nil {
+		return x.ChangeMap
 	}
 	return nil
 }
@@ -2883,12 +2892,14 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\x99\f\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\xd7\f\n" +
 	"\aCommand\x12\x19\n" +
 	"\avouches\x18\x8c\x01 \x01(\bR\avouches\x12\x19\n" +
 	"\aretires\x18\xc0\x02 \x01(\bR\aretires\x128\n" +
 	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x12/\n" +
-	"\x03map\x18\xb9\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x122\n" +
+	"\x03map\x18\xb9\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12<\n" +
+	"\n" +
+	"change_map\x18\xb4\x06 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\tchangeMap\x122\n" +
 	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12C\n" +
 	"\freplica_zone\x18\x80\x05 \x01(\v2\x1f.swarmbox.ledger.v1.ReplicaZoneR\vreplicaZone\x12;\n" +
 	"\n" +
@@ -3238,78 +3249,79 @@ var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
 	2,  // 1: swarmbox.ledger.v1.Command.founding:type_name -> swarmbox.ledger.v1.Founding
 	30, // 2: swarmbox.ledger.v1.Command.map:type_name -> swarmbox.node.v1.ClusterMap
-	6,  // 3: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
-	4,  // 4: swarmbox.ledger.v1.Command.replica_zone:type_name -> swarmbox.ledger.v1.ReplicaZone
-	31, // 5: swarmbox.ledger.v1.Command.keep_kills:type_name -> swarmbox.node.v1.KeptKills
-	31, // 6: swarmbox.ledger.v1.Command.drop_kills:type_name -> swarmbox.node.v1.KeptKills
-	3,  // 7: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
-	32, // 8: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
-	7,  // 9: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
-	8,  // 10: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
-	11, // 11: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
-	33, // 12: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
-	34, // 13: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
-	35, // 14: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
-	36, // 15: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
-	37, // 16: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
-	12, // 17: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
-	38, // 18: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
-	39, // 19: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
-	9,  // 20: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
-	40, // 21: swarmbox.ledger.v1.Command.partly_reindexed:type_name -> swarmbox.node.v1.ReindexRequest
-	6,  // 22: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
-	5,  // 23: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
-	5,  // 24: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
-	41, // 25: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	10, // 26: swarmbox.ledger.v1.Silence.unasked:type_name -> swarmbox.ledger.v1.Unasked
-	42, // 27: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
-	14, // 28: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
-	25, // 29: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
-	27, // 30: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	37, // 31: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
-	30, // 32: swarmbox.ledger.v1.Header.map:type_name -> swarmbox.node.v1.ClusterMap
-	43, // 33: swarmbox.ledger.v1.Header.kept_kills:type_name -> swarmbox.node.v1.KeptKill
-	5,  // 34: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
-	17, // 35: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
-	18, // 36: swarmbox.ledger.v1.Header.eras:type_name -> swarmbox.ledger.v1.Era
-	44, // 37: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	45, // 38: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
-	45, // 39: swarmbox.ledger.v1.Header.noted_panel:type_name -> swarmbox.node.v1.Panel
-	20, // 40: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
-	21, // 41: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	46, // 42: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
-	38, // 43: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	19, // 44: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	16, // 45: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
-	15, // 46: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
-	46, // 47: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
-	45, // 48: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
-	36, // 49: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	46, // 50: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	47, // 51: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	41, // 52: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	23, // 53: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	48, // 54: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
-	48, // 55: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	48, // 56: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
-	48, // 57: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	48, // 58: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
-	48, // 59: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
-	48, // 60: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
-	48, // 61: swarmbox.ledger.v1.Incarnation.unstored:type_name -> swarmbox.node.v1.SeqSet
-	48, // 62: swarmbox.ledger.v1.Incarnation.losses_read:type_name -> swarmbox.node.v1.SeqSet
-	48, // 63: swarmbox.ledger.v1.Incarnation.withheld:type_name -> swarmbox.node.v1.SeqSet
-	45, // 64: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
-	28, // 65: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	22, // 66: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	29, // 67: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	26, // 68: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	44, // 69: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	30, // 3: swarmbox.ledger.v1.Command.change_map:type_name -> swarmbox.node.v1.ClusterMap
+	6,  // 4: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
+	4,  // 5: swarmbox.ledger.v1.Command.replica_zone:type_name -> swarmbox.ledger.v1.ReplicaZone
+	31, // 6: swarmbox.ledger.v1.Command.keep_kills:type_name -> swarmbox.node.v1.KeptKills
+	31, // 7: swarmbox.ledger.v1.Command.drop_kills:type_name -> swarmbox.node.v1.KeptKills
+	3,  // 8: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
+	32, // 9: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
+	7,  // 10: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
+	8,  // 11: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
+	11, // 12: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
+	33, // 13: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
+	34, // 14: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
+	35, // 15: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
+	36, // 16: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
+	37, // 17: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
+	12, // 18: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
+	38, // 19: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
+	39, // 20: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
+	9,  // 21: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
+	40, // 22: swarmbox.ledger.v1.Command.partly_reindexed:type_name -> swarmbox.node.v1.ReindexRequest
+	6,  // 23: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
+	5,  // 24: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
+	5,  // 25: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
+	41, // 26: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	10, // 27: swarmbox.ledger.v1.Silence.unasked:type_name -> swarmbox.ledger.v1.Unasked
+	42, // 28: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	14, // 29: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
+	25, // 30: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
+	27, // 31: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
+	37, // 32: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	30, // 33: swarmbox.ledger.v1.Header.map:type_name -> swarmbox.node.v1.ClusterMap
+	43, // 34: swarmbox.ledger.v1.Header.kept_kills:type_name -> swarmbox.node.v1.KeptKill
+	5,  // 35: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
+	17, // 36: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
+	18, // 37: swarmbox.ledger.v1.Header.eras:type_name -> swarmbox.ledger.v1.Era
+	44, // 38: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	45, // 39: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	45, // 40: swarmbox.ledger.v1.Header.noted_panel:type_name -> swarmbox.node.v1.Panel
+	20, // 41: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
+	21, // 42: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	46, // 43: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
+	38, // 44: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	19, // 45: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	16, // 46: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
+	15, // 47: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
+	46, // 48: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
+	45, // 49: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
+	36, // 50: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	46, // 51: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	47, // 52: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	41, // 53: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	23, // 54: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	48, // 55: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
+	48, // 56: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	48, // 57: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
+	48, // 58: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	48, // 59: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
+	48, // 60: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
+	48, // 61: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
+	48, // 62: swarmbox.ledger.v1.Incarnation.unstored:type_name -> swarmbox.node.v1.SeqSet
+	48, // 63: swarmbox.ledger.v1.Incarnation.losses_read:type_name -> swarmbox.node.v1.SeqSet
+	48, // 64: swarmbox.ledger.v1.Incarnation.withheld:type_name -> swarmbox.node.v1.SeqSet
+	45, // 65: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
+	28, // 66: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	22, // 67: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	29, // 68: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	26, // 69: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	44, // 70: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }

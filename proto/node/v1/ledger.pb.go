@@ -806,6 +806,7 @@ type PublishResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in the map.
 	FeatureLevel uint32 `protobuf:"varint,440,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	MapVersion   uint64 `protobuf:"varint,820,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// For a witness to keep: the incarnations that may have been given up, and whose ends the store has no note of.
 	Suspects []uint32 `protobuf:"varint,441,rep,packed,name=suspects,proto3" json:"suspects,omitempty"`
 	Receipt  []byte   `protobuf:"bytes,50,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -873,6 +874,13 @@ func (*PublishResponse) Descriptor() ([]byte, []int) {
 func (x *PublishResponse) GetFeatureLevel() uint32 {
 	if x != nil {
 		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *PublishResponse) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
 	}
 	return 0
 }
@@ -3701,9 +3709,11 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wanted\x12/\n" +
 	"\bshort_of\x18\xd8\x04 \x01(\x0e2\x13.swarmbox.v1.SupplyR\ashortOf\x12!\n" +
 	"\fearlier_news\x18< \x01(\bR\vearlierNews\x12\x1f\n" +
-	"\vspool_age_s\x18\x80\x05 \x01(\rR\tspoolAgeSJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\xb8\x04\n" +
+	"\vspool_age_s\x18\x80\x05 \x01(\rR\tspoolAgeSJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\xda\x04\n" +
 	"\x0fPublishResponse\x12$\n" +
-	"\rfeature_level\x18\xb8\x03 \x01(\rR\ffeatureLevel\x12\x1b\n" +
+	"\rfeature_level\x18\xb8\x03 \x01(\rR\ffeatureLevel\x12 \n" +
+	"\vmap_version\x18\xb4\x06 \x01(\x04R\n" +
+	"mapVersion\x12\x1b\n" +
 	"\bsuspects\x18\xb9\x03 \x03(\rR\bsuspects\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x16\n" +
@@ -3944,7 +3954,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
 	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
 	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
-	"\x04ends\x18\a \x03(\rR\x04ends2\x83\x10\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends2\xc0\x11\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12>\n" +
@@ -3966,7 +3976,10 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x05Adopt\x12\x1e.swarmbox.node.v1.AdoptRequest\x1a\x12.swarmbox.v1.Empty\x127\n" +
 	"\rAcceptKeyLoss\x12\x12.swarmbox.v1.Empty\x1a\x12.swarmbox.v1.Empty\x12A\n" +
 	"\bDescribe\x12\x12.swarmbox.v1.Empty\x1a!.swarmbox.node.v1.CellDescription\x12;\n" +
-	"\x05Found\x12\x1e.swarmbox.node.v1.FoundRequest\x1a\x12.swarmbox.v1.Empty\x12Q\n" +
+	"\x05Found\x12\x1e.swarmbox.node.v1.FoundRequest\x1a\x12.swarmbox.v1.Empty\x12?\n" +
+	"\aReadMap\x12\x19.swarmbox.node.v1.MapNews\x1a\x19.swarmbox.node.v1.MapNews\x12;\n" +
+	"\aCopyMap\x12\x1c.swarmbox.node.v1.ClusterMap\x1a\x12.swarmbox.v1.Empty\x12=\n" +
+	"\tChangeMap\x12\x1c.swarmbox.node.v1.ClusterMap\x1a\x12.swarmbox.v1.Empty\x12Q\n" +
 	"\bAnnounce\x12!.swarmbox.node.v1.AnnounceRequest\x1a\".swarmbox.node.v1.AnnounceResponse\x12K\n" +
 	"\x06Commit\x12\x1f.swarmbox.node.v1.CommitRequest\x1a .swarmbox.node.v1.CommitResponse\x12E\n" +
 	"\x04Feed\x12\x1d.swarmbox.node.v1.FeedRequest\x1a\x1e.swarmbox.node.v1.FeedResponse\x12E\n" +
@@ -4052,10 +4065,11 @@ var file_node_v1_ledger_proto_goTypes = []any{
 	(*v1.Empty)(nil),            // 56: swarmbox.v1.Empty
 	(*v1.ListRunsRequest)(nil),  // 57: swarmbox.v1.ListRunsRequest
 	(*FoundRequest)(nil),        // 58: swarmbox.node.v1.FoundRequest
-	(*Segments)(nil),            // 59: swarmbox.node.v1.Segments
-	(*v1.ListRunsResponse)(nil), // 60: swarmbox.v1.ListRunsResponse
-	(*CopyChunk)(nil),           // 61: swarmbox.node.v1.CopyChunk
-	(*CellDescription)(nil),     // 62: swarmbox.node.v1.CellDescription
+	(*MapNews)(nil),             // 59: swarmbox.node.v1.MapNews
+	(*Segments)(nil),            // 60: swarmbox.node.v1.Segments
+	(*v1.ListRunsResponse)(nil), // 61: swarmbox.v1.ListRunsResponse
+	(*CopyChunk)(nil),           // 62: swarmbox.node.v1.CopyChunk
+	(*CellDescription)(nil),     // 63: swarmbox.node.v1.CellDescription
 }
 var file_node_v1_ledger_proto_depIdxs = []int32{
 	41, // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
@@ -4133,47 +4147,53 @@ var file_node_v1_ledger_proto_depIdxs = []int32{
 	56, // 72: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
 	56, // 73: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
 	58, // 74: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	27, // 75: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	29, // 76: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	31, // 77: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	32, // 78: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	35, // 79: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	26, // 80: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	59, // 81: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	25, // 82: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	56, // 83: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	3,  // 84: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	5,  // 85: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	56, // 86: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
-	17, // 87: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	7,  // 88: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	10, // 89: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	16, // 90: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	60, // 91: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	17, // 92: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	56, // 93: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	56, // 94: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
-	12, // 95: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
-	56, // 96: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
-	14, // 97: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
-	20, // 98: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	61, // 99: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	23, // 100: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	56, // 101: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	56, // 102: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	62, // 103: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	56, // 104: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	28, // 105: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	30, // 106: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	34, // 107: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	34, // 108: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	56, // 109: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	56, // 110: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	59, // 111: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	59, // 112: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	55, // 113: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	84, // [84:114] is the sub-list for method output_type
-	54, // [54:84] is the sub-list for method input_type
+	59, // 75: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
+	43, // 76: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
+	43, // 77: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
+	27, // 78: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	29, // 79: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	31, // 80: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	32, // 81: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	35, // 82: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	26, // 83: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	60, // 84: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	25, // 85: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	56, // 86: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	3,  // 87: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	5,  // 88: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	56, // 89: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
+	17, // 90: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	7,  // 91: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	10, // 92: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	16, // 93: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	61, // 94: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	17, // 95: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	56, // 96: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	56, // 97: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	12, // 98: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	56, // 99: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	14, // 100: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	20, // 101: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	62, // 102: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	23, // 103: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	56, // 104: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	56, // 105: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	63, // 106: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	56, // 107: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	59, // 108: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	56, // 109: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
+	56, // 110: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
+	28, // 111: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	30, // 112: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	34, // 113: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	34, // 114: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	56, // 115: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	56, // 116: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	60, // 117: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	60, // 118: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	55, // 119: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	87, // [87:120] is the sub-list for method output_type
+	54, // [54:87] is the sub-list for method input_type
 	54, // [54:54] is the sub-list for extension type_name
 	54, // [54:54] is the sub-list for extension extendee
 	0,  // [0:54] is the sub-list for field type_name

@@ -43,6 +43,9 @@ const (
 	Ledger_AcceptKeyLoss_FullMethodName = "/swarmbox.node.v1.Ledger/AcceptKeyLoss"
 	Ledger_Describe_FullMethodName      = "/swarmbox.node.v1.Ledger/Describe"
 	Ledger_Found_FullMethodName         = "/swarmbox.node.v1.Ledger/Found"
+	Ledger_ReadMap_FullMethodName       = "/swarmbox.node.v1.Ledger/ReadMap"
+	Ledger_CopyMap_FullMethodName       = "/swarmbox.node.v1.Ledger/CopyMap"
+	Ledger_ChangeMap_FullMethodName     = "/swarmbox.node.v1.Ledger/ChangeMap"
 	Ledger_Announce_FullMethodName      = "/swarmbox.node.v1.Ledger/Announce"
 	Ledger_Commit_FullMethodName        = "/swarmbox.node.v1.Ledger/Commit"
 	Ledger_Feed_FullMethodName          = "/swarmbox.node.v1.Ledger/Feed"
@@ -97,6 +100,12 @@ type LedgerClient interface {
 	Describe(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*CellDescription, error)
 	// Found lets an empty ledger found its cell in the next few seconds. Only `swarmbox init` calls it.
 	Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*v1.Empty, error)
+	// ReadMap returns the cell's map, if that is newer than the caller's.
+	ReadMap(ctx context.Context, in *MapNews, opts ...grpc.CallOption) (*MapNews, error)
+	// CopyMap logs a version that another ledger has logged.
+	CopyMap(ctx context.Context, in *ClusterMap, opts ...grpc.CallOption) (*v1.Empty, error)
+	// ChangeMap replaces the map by its next version, or gives conflict and changes nothing. Only cell 0 takes it.
+	ChangeMap(ctx context.Context, in *ClusterMap, opts ...grpc.CallOption) (*v1.Empty, error)
 	// Announce is sent by each collector to each replica, every second.
 	Announce(ctx context.Context, in *AnnounceRequest, opts ...grpc.CallOption) (*AnnounceResponse, error)
 	// Commit makes a stored segment's results visible, except those already stored.
@@ -353,6 +362,36 @@ func (c *ledgerClient) Found(ctx context.Context, in *FoundRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *ledgerClient) ReadMap(ctx context.Context, in *MapNews, opts ...grpc.CallOption) (*MapNews, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MapNews)
+	err := c.cc.Invoke(ctx, Ledger_ReadMap_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) CopyMap(ctx context.Context, in *ClusterMap, opts ...grpc.CallOption) (*v1.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Empty)
+	err := c.cc.Invoke(ctx, Ledger_CopyMap_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ChangeMap(ctx context.Context, in *ClusterMap, opts ...grpc.CallOption) (*v1.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Empty)
+	err := c.cc.Invoke(ctx, Ledger_ChangeMap_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Announce(ctx context.Context, in *AnnounceRequest, opts ...grpc.CallOption) (*AnnounceResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AnnounceResponse)
@@ -486,6 +525,12 @@ type LedgerServer interface {
 	Describe(context.Context, *v1.Empty) (*CellDescription, error)
 	// Found lets an empty ledger found its cell in the next few seconds. Only `swarmbox init` calls it.
 	Found(context.Context, *FoundRequest) (*v1.Empty, error)
+	// ReadMap returns the cell's map, if that is newer than the caller's.
+	ReadMap(context.Context, *MapNews) (*MapNews, error)
+	// CopyMap logs a version that another ledger has logged.
+	CopyMap(context.Context, *ClusterMap) (*v1.Empty, error)
+	// ChangeMap replaces the map by its next version, or gives conflict and changes nothing. Only cell 0 takes it.
+	ChangeMap(context.Context, *ClusterMap) (*v1.Empty, error)
 	// Announce is sent by each collector to each replica, every second.
 	Announce(context.Context, *AnnounceRequest) (*AnnounceResponse, error)
 	// Commit makes a stored segment's results visible, except those already stored.
@@ -576,6 +621,15 @@ func (UnimplementedLedgerServer) Describe(context.Context, *v1.Empty) (*CellDesc
 }
 func (UnimplementedLedgerServer) Found(context.Context, *FoundRequest) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Found not implemented")
+}
+func (UnimplementedLedgerServer) ReadMap(context.Context, *MapNews) (*MapNews, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadMap not implemented")
+}
+func (UnimplementedLedgerServer) CopyMap(context.Context, *ClusterMap) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CopyMap not implemented")
+}
+func (UnimplementedLedgerServer) ChangeMap(context.Context, *ClusterMap) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeMap not implemented")
 }
 func (UnimplementedLedgerServer) Announce(context.Context, *AnnounceRequest) (*AnnounceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Announce not implemented")
@@ -989,6 +1043,60 @@ func _Ledger_Found_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_ReadMap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MapNews)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ReadMap(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ReadMap_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ReadMap(ctx, req.(*MapNews))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_CopyMap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClusterMap)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).CopyMap(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_CopyMap_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).CopyMap(ctx, req.(*ClusterMap))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ChangeMap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClusterMap)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ChangeMap(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ChangeMap_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ChangeMap(ctx, req.(*ClusterMap))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Announce_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AnnounceRequest)
 	if err := dec(in); err != nil {
@@ -1233,6 +1341,18 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Found",
 			Handler:    _Ledger_Found_Handler,
+		},
+		{
+			MethodName: "ReadMap",
+			Handler:    _Ledger_ReadMap_Handler,
+		},
+		{
+			MethodName: "CopyMap",
+			Handler:    _Ledger_CopyMap_Handler,
+		},
+		{
+			MethodName: "ChangeMap",
+			Handler:    _Ledger_ChangeMap_Handler,
 		},
 		{
 			MethodName: "Announce",

@@ -35,7 +35,11 @@ type ClusterMap struct {
 	// By number.
 	Cells []*ClusterMap_Cell `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
 	// The home cell of each range of keys. A key's range is its hash modulo their number, which never changes.
-	Homes         []uint32 `protobuf:"varint,5,rep,packed,name=homes,proto3" json:"homes,omitempty"`
+	Homes []uint32 `protobuf:"varint,5,rep,packed,name=homes,proto3" json:"homes,omitempty"`
+	// A random number for each of the latest changes, newest first. A change that is sent again finds its own here.
+	Changes []uint64 `protobuf:"fixed64,820,rep,packed,name=changes,proto3" json:"changes,omitempty"`
+	// The life of cell 0 in which the latest change was made.
+	ChangedInLife uint64 `protobuf:"fixed64,821,opt,name=changed_in_life,json=changedInLife,proto3" json:"changed_in_life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +109,74 @@ func (x *ClusterMap) GetHomes() []uint32 {
 	return nil
 }
 
+func (x *ClusterMap) GetChanges() []uint64 {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetChangedInLife() uint64 {
+	if x != nil {
+		return x.ChangedInLife
+	}
+	return 0
+}
+
+// MapNews says which version of the map a node holds.
+type MapNews struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Set if the other node's is older.
+	Map           *ClusterMap `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapNews) Reset() {
+	*x = MapNews{}
+	mi := &file_node_v1_map_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapNews) ProtoMessage() {}
+
+func (x *MapNews) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_map_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapNews.ProtoReflect.Descriptor instead.
+func (*MapNews) Descriptor() ([]byte, []int) {
+	return file_node_v1_map_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MapNews) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MapNews) GetMap() *ClusterMap {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
 // CellDescription says how far a cell is with being founded.
 type CellDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -123,7 +195,7 @@ type CellDescription struct {
 
 func (x *CellDescription) Reset() {
 	*x = CellDescription{}
-	mi := &file_node_v1_map_proto_msgTypes[1]
+	mi := &file_node_v1_map_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -135,7 +207,7 @@ func (x *CellDescription) String() string {
 func (*CellDescription) ProtoMessage() {}
 
 func (x *CellDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_map_proto_msgTypes[1]
+	mi := &file_node_v1_map_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -148,7 +220,7 @@ func (x *CellDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellDescription.ProtoReflect.Descriptor instead.
 func (*CellDescription) Descriptor() ([]byte, []int) {
-	return file_node_v1_map_proto_rawDescGZIP(), []int{1}
+	return file_node_v1_map_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CellDescription) GetCellId() string {
@@ -196,7 +268,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_node_v1_map_proto_msgTypes[2]
+	mi := &file_node_v1_map_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -208,7 +280,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_map_proto_msgTypes[2]
+	mi := &file_node_v1_map_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -221,7 +293,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_map_proto_rawDescGZIP(), []int{2}
+	return file_node_v1_map_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FoundRequest) GetFounding() uint64 {
@@ -242,7 +314,7 @@ type ClusterMap_Cell struct {
 
 func (x *ClusterMap_Cell) Reset() {
 	*x = ClusterMap_Cell{}
-	mi := &file_node_v1_map_proto_msgTypes[3]
+	mi := &file_node_v1_map_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +326,7 @@ func (x *ClusterMap_Cell) String() string {
 func (*ClusterMap_Cell) ProtoMessage() {}
 
 func (x *ClusterMap_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_map_proto_msgTypes[3]
+	mi := &file_node_v1_map_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,17 +360,22 @@ var File_node_v1_map_proto protoreflect.FileDescriptor
 
 const file_node_v1_map_proto_rawDesc = "" +
 	"\n" +
-	"\x11node/v1/map.proto\x12\x10swarmbox.node.v1\"\xdc\x01\n" +
+	"\x11node/v1/map.proto\x12\x10swarmbox.node.v1\"\xa0\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
 	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\x127\n" +
 	"\x05cells\x18\x04 \x03(\v2!.swarmbox.node.v1.ClusterMap.CellR\x05cells\x12\x14\n" +
-	"\x05homes\x18\x05 \x03(\rR\x05homes\x1a0\n" +
+	"\x05homes\x18\x05 \x03(\rR\x05homes\x12\x19\n" +
+	"\achanges\x18\xb4\x06 \x03(\x06R\achanges\x12'\n" +
+	"\x0fchanged_in_life\x18\xb5\x06 \x01(\x06R\rchangedInLife\x1a0\n" +
 	"\x04Cell\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\amembers\x18\x02 \x03(\tR\amembers\"\xad\x01\n" +
+	"\amembers\x18\x02 \x03(\tR\amembers\"S\n" +
+	"\aMapNews\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
+	"\x03map\x18\x02 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\"\xad\x01\n" +
 	"\x0fCellDescription\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\tR\x06cellId\x12\x1a\n" +
 	"\bfounding\x18\x02 \x01(\x06R\bfounding\x12.\n" +
@@ -320,21 +397,23 @@ func file_node_v1_map_proto_rawDescGZIP() []byte {
 	return file_node_v1_map_proto_rawDescData
 }
 
-var file_node_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_node_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_node_v1_map_proto_goTypes = []any{
 	(*ClusterMap)(nil),      // 0: swarmbox.node.v1.ClusterMap
-	(*CellDescription)(nil), // 1: swarmbox.node.v1.CellDescription
-	(*FoundRequest)(nil),    // 2: swarmbox.node.v1.FoundRequest
-	(*ClusterMap_Cell)(nil), // 3: swarmbox.node.v1.ClusterMap.Cell
+	(*MapNews)(nil),         // 1: swarmbox.node.v1.MapNews
+	(*CellDescription)(nil), // 2: swarmbox.node.v1.CellDescription
+	(*FoundRequest)(nil),    // 3: swarmbox.node.v1.FoundRequest
+	(*ClusterMap_Cell)(nil), // 4: swarmbox.node.v1.ClusterMap.Cell
 }
 var file_node_v1_map_proto_depIdxs = []int32{
-	3, // 0: swarmbox.node.v1.ClusterMap.cells:type_name -> swarmbox.node.v1.ClusterMap.Cell
-	0, // 1: swarmbox.node.v1.CellDescription.map:type_name -> swarmbox.node.v1.ClusterMap
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: swarmbox.node.v1.ClusterMap.cells:type_name -> swarmbox.node.v1.ClusterMap.Cell
+	0, // 1: swarmbox.node.v1.MapNews.map:type_name -> swarmbox.node.v1.ClusterMap
+	0, // 2: swarmbox.node.v1.CellDescription.map:type_name -> swarmbox.node.v1.ClusterMap
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_map_proto_init() }
@@ -348,7 +427,7 @@ func file_node_v1_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_map_proto_rawDesc), len(file_node_v1_map_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,64 @@
+package ledgerclient
+
+import (
+	"context"
+	"math"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/topology"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// ErrNoMap is the answer of a cell that serves before it has a map.
+var ErrNoMap = sandbox.Unavailable("the cluster has no map yet: it makes one once all of its cells are up")
+
+// ReadMap returns the version of the cell's map, and the map too if that is above known.
+func (c *Cell) ReadMap(ctx context.Context, known uint64) (*nodev1.MapNews, error) {
+	ctx, cancel := c.env.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	return Call(ctx, c, nodev1.LedgerClient.ReadMap, &nodev1.MapNews{Version: known})
+}
+
+// ChangeMap replaces one version of the map, or the present one if that is 0, by an edited copy, which it returns.
+// If another change comes first, the error is a conflict. Only after a retryable error may the change have been made all the same.
+func (cells Cells) ChangeMap(ctx context.Context, version uint64, edit func(next *nodev1.ClusterMap) error) (*nodev1.ClusterMap, error) {
+	cell := cells[topology.MapCell]
+	current, err := cell.ReadMap(ctx, 0)
+	switch {
+	case err != nil:
+		return nil, err
+	case current.Map == nil:
+		return nil, ErrNoMap
+	case version != 0 && version != current.Version:
+		return nil, sandbox.Conflict("%v", topology.StaleError(version, current.Map))
+	}
+	next := topology.Next(current.Map, cell.env.Uint64())
+	if err := edit(next); err != nil {
+		return nil, err
+	}
+	ctx, cancel := cell.env.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	if _, err := Call(ctx, cell, nodev1.LedgerClient.ChangeMap, next); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// AwaitMap waits until every ledger has logged a version of the map, or a later one. If ctx ends first, it returns the cells that may not have.
+func (cells Cells) AwaitMap(ctx context.Context, version uint64) (lagging []uint32) {
+	logged, waits := make([]bool, len(cells)), make([]func(), len(cells))
+	for i, cell := range cells {
+		waits[i] = cell.env.Start(func() {
+			for again := true; again; again = !logged[i] && cell.env.Sleep(ctx, retryAfter) {
+				news, _ := cell.ReadMap(ctx, math.MaxUint64)
+				logged[i] = news.GetVersion() >= version
+			}
+		})
+	}
+	for i, wait := range waits {
+		if wait(); !logged[i] {
+			lagging = append(lagging, uint32(i))
+		}
+	}
+	return lagging
+}
