@@ -50,6 +50,10 @@ func (l *ledger) DropKills(ctx context.Context, req *nodev1.KeptKills) (*apiv1.E
 	return &apiv1.Empty{}, l.submit(ctx, &ledgerv1.Command{DropKills: req})
 }
 
+func (l *ledger) FindKills(ctx context.Context, calls *nodev1.KeptKills) (*nodev1.FoundKills, error) {
+	return read(ctx, l, func(s *state.State) *nodev1.FoundKills { return s.FindKills(calls.Kills) })
+}
+
 func (l *ledger) KeysKept(ctx context.Context, _ *apiv1.Empty) (*nodev1.KeysKeptResponse, error) {
 	kept, err := read(ctx, l, (*state.State).KeysKept)
 	slices.Sort(kept.GetRuns()) // outside the turn

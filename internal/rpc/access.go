@@ -64,6 +64,7 @@ var callers = map[string][]credentials.Role{
 	nodev1.Ledger_KeepKills_FullMethodName:     {scheduler},
 	nodev1.Ledger_TakeKills_FullMethodName:     {scheduler},
 	nodev1.Ledger_DropKills_FullMethodName:     {scheduler},
+	nodev1.Ledger_FindKills_FullMethodName:     {scheduler},
 	nodev1.Ledger_KeysKept_FullMethodName:      {scheduler},
 	nodev1.Ledger_CancelRun_FullMethodName:     {scheduler},
 	nodev1.Ledger_Decide_FullMethodName:        {worker, scheduler},

@@ -26,11 +26,36 @@ const (
 	keptKillPage, keptKillsAtOnce = 256, 16
 )
 
-func (s *Scheduler) keepKill(ctx context.Context, run string, nonce uint64, absent []uint32) error {
-	kept := &nodev1.KeptKills{}
-	for _, cell := range absent {
+// killsToKeep returns what would be kept for each cell. It is called as an attempt arrives, since its caller may leave at any time after.
+func (s *Scheduler) killsToKeep(run string, nonce uint64) (kills []*nodev1.KeptKill) {
+	for cell := range uint32(len(s.ledgers)) {
 		heard := s.view.LastHeard(cell)
-		kept.Kills = append(kept.Kills, &nodev1.KeptKill{Cell: cell, Run: run, Nonce: nonce, Life: heard.Life, SteadyMs: heard.SteadyMs})
+		kills = append(kills, &nodev1.KeptKill{Cell: cell, Run: run, Nonce: nonce, Life: heard.Life, SteadyMs: heard.SteadyMs})
+	}
+	return kills
+}
+
+// findKills gathers what the cells know of some calls' attempts. If one does not answer, it returns the others' with the error.
+func (s *Scheduler) findKills(ctx context.Context, calls []*nodev1.KeptKill) (*nodev1.FoundKills, error) {
+	var mu sync.Mutex
+	all := &nodev1.FoundKills{}
+	_, err := s.inEachCell(false, func(cell uint32) error {
+		found, err := askCell(ctx, s, cell, true, readPatience, nodev1.LedgerClient.FindKills, &nodev1.KeptKills{Kills: calls})
+		mu.Lock()
+		defer mu.Unlock()
+		all.Kills, all.Cancelled = append(all.Kills, found.GetKills()...), all.Cancelled || found.GetCancelled()
+		return err
+	})
+	return all, err
+}
+
+func (s *Scheduler) keepKill(ctx context.Context, kills []*nodev1.KeptKill, repeat bool, absent []uint32) error {
+	kept := &nodev1.KeptKills{}
+	for _, kill := range kills {
+		if slices.Contains(absent, kill.Cell) {
+			kill = kill.CloneVT()
+			kill.Repeat, kept.Kills = repeat, append(kept.Kills, kill)
+		}
 	}
 	keepers := slices.DeleteFunc(rand.Perm(len(s.ledgers)), func(cell int) bool { return slices.Contains(absent, uint32(cell)) })
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -54,8 +79,20 @@ func (s *Scheduler) carryOutKeptKills(ctx context.Context) {
 // takeKills leaves whatever fails with its keeper, for the next turn.
 func (s *Scheduler) takeKills(ctx context.Context, keeper, cell uint32) {
 	kept, _ := askCell(ctx, s, keeper, true, readPatience, nodev1.LedgerClient.TakeKills, &nodev1.TakeKillsRequest{Cell: cell})
+	if len(kept.GetKills()) == 0 {
+		return
+	}
+	attempts, err := s.findKills(ctx, kept.Kills)
+	if err != nil { // the cell that did not answer may keep the attempt that returned
+		return
+	}
 	var runs sync.WaitGroup
-	for _, kill := range kept.GetKills() {
+	for _, kill := range kept.Kills {
+		for _, other := range attempts.Kills {
+			if kill.SameCallAndCell(other) {
+				kill = kill.NoLaterThan(other)
+			}
+		}
 		runs.Go(func() {
 			if s.carryOut(ctx, kill) == nil {
 				_, _ = askCell(ctx, s, keeper, true, readPatience, nodev1.LedgerClient.DropKills, &nodev1.KeptKills{Kills: []*nodev1.KeptKill{kill}})

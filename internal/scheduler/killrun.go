@@ -5,11 +5,13 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
 	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -39,9 +41,18 @@ func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 	}
 	hash := sandbox.KeyOf(call)
 	nonce := binary.BigEndian.Uint64(hash[:])
+	toKeep, earlier := s.killsToKeep(req.Run, nonce), &nodev1.FoundKills{}
+	if req.Partial && req.Key != "" && len(toKeep) > 1 {
+		finding, cancel := context.WithTimeout(ctx, placement.SilentAfter)
+		earlier, _ = s.findKills(finding, toKeep[:1]) // a partial kill goes on without those that are silent
+		cancel()
+	}
 	// A cell is left out only if it was sent no cancellation, which might otherwise take effect late.
 	failures := make([]error, len(s.ledgers))
 	missing, err := s.inEachCell(req.Partial, func(cell uint32) error {
+		if slices.ContainsFunc(earlier.Kills, func(k *nodev1.KeptKill) bool { return k.Cell == cell }) {
+			return sandbox.Unavailable("another attempt of this call has left cell %d out, and its caller may be using the run anew; kill it with a new key", cell)
+		}
 		began, err := s.dateKill(ctx, cell, req.Partial)
 		if err == nil {
 			failures[cell] = cancelRun(ctx, s.ledgers[cell], &nodev1.CancelRunRequest{Run: req.Run, Nonce: nonce, Began: began})
@@ -49,7 +60,7 @@ func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 		return err
 	})
 	if err = cmp.Or(err, cmp.Or(failures...)); err == nil && missing != nil {
-		err = s.keepKill(ctx, req.Run, nonce, missing.Cells)
+		err = s.keepKill(ctx, toKeep, earlier.Cancelled, missing.Cells)
 	}
 	return &apiv1.KillRunResponse{Missing: missing}, err
 }

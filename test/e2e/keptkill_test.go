@@ -1,26 +1,27 @@
 package e2e
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
-	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
-	"github.com/swarmbox/swarmbox/internal/rpc"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// The test stands in for a scheduler that has lost touch with a cell.
+// The test stands in for schedulers that have lost touch with a cell.
 func TestAKillThatAnotherCellKeptIsCarriedOutAndSparesLaterSandboxes(t *testing.T) {
-	c, a := start(t, cluster.Plan{Cells: 2, Workers: workers(2, 16)})
+	c, a := start(t, cluster.Plan{Cells: 3, Workers: workers(3, 64)})
 	sleeper := func() sandbox {
-		return a.waitForState(a.create(object{"run": "r", "command": []string{"sleep", "600"}, "cpu_request_millis": 10}).ID, "running")
+		return a.waitForState(a.create(object{"run": "r", "command": []string{"sleep", "600"}, "cpu_request_millis": 10, "memory_mib": 16}).ID, "running")
 	}
 	old := sleeper()
 	cell := c.Node(old.Worker).Cell
-	ledgers := ledgerclient.New(rpc.Network{Cluster: c.Ledgers.Fingerprint()}, c.Ledgers)
+	ledgers, err := cluster.DialLedgers(c.Ledgers, "")
+	require.NoError(t, err)
 	defer ledgers.Close()
 	await := func(cell int, done func(*nodev1.Digest) bool) *nodev1.Digest {
 		digests, err := ledgers[cell].Replica(0).Watch(t.Context(), &nodev1.WatchRequest{})
@@ -33,17 +34,36 @@ func TestAKillThatAnotherCellKeptIsCarriedOutAndSparesLaterSandboxes(t *testing.
 			}
 		}
 	}
-	first := await(cell, func(*nodev1.Digest) bool { return true })
-	last := await(cell, func(d *nodev1.Digest) bool { return d.SteadyMs >= first.SteadyMs+time.Second.Milliseconds() })
+	call := sha256.Sum256([]byte("r/call"))
+	attempt := func() *nodev1.KeptKills {
+		first := await(cell, func(*nodev1.Digest) bool { return true })
+		last := await(cell, func(d *nodev1.Digest) bool { return d.SteadyMs >= first.SteadyMs+time.Second.Milliseconds() })
+		kill := &nodev1.KeptKill{Cell: uint32(cell), Run: "r", Nonce: binary.BigEndian.Uint64(call[:]), Life: first.Panel.Life, SteadyMs: last.SteadyMs}
+		return &nodev1.KeptKills{Kills: []*nodev1.KeptKill{kill}}
+	}
+	keepAndAwait := func(keeper int, kills *nodev1.KeptKills) {
+		ledger := ledgers[(cell+keeper)%len(ledgers)].Replica(0)
+		_, err := ledger.KeepKills(t.Context(), kills)
+		require.NoError(t, err)
+		within(t, patience, "the kill to be carried out", func() bool {
+			found, err := ledger.FindKills(t.Context(), kills)
+			return err == nil && found.Kills[0].Done
+		})
+	}
+
+	returned := attempt()
 	next := sleeper()
 	for next.Worker != old.Worker {
 		next = sleeper()
 	}
-
-	kill := &nodev1.KeptKill{Cell: uint32(cell), Run: "r", Life: first.Panel.Life, SteadyMs: last.SteadyMs}
-	_, err := ledgers[1-cell].Replica(0).KeepKills(t.Context(), &nodev1.KeptKills{Kills: []*nodev1.KeptKill{kill}})
-	require.NoError(t, err)
+	keepAndAwait(1, returned)
 	require.Equal(t, "killed", a.result(old.ID).Reason)
-	await(1-cell, func(d *nodev1.Digest) bool { return len(d.KeepsKillsFor) == 0 })
+
+	// Attempts that the caller had abandoned come late: to the same keeper, to another, and to a scheduler that reaches every cell.
+	abandoned := attempt()
+	keepAndAwait(1, abandoned)
+	keepAndAwait(2, abandoned)
+	answer := ok[object](a, "DELETE", "/v1/runs/r?key=call&partial=true", nil)
+	require.Contains(t, answer, "missing")
 	ok[object](a, "GET", "/v1/sandboxes/"+next.ID+"/details", nil) // only a live sandbox's worker answers
 }

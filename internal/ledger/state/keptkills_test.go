@@ -47,17 +47,19 @@ func TestALateCopyOfAKillThatHasSucceededIsKeptForNothing(t *testing.T) {
 	require.Empty(t, c.List(&nodev1.ListRequest{Run: "run", ForKill: kept[1]}, new(Walk), c.now))
 }
 
-func TestAKillIsKeptUntilItOrALaterOneHasBeenCarriedOut(t *testing.T) {
+func TestACallKeepsItsEarliestTimeEvenAfterItHasBeenCarriedOut(t *testing.T) {
 	c := newCell()
 	at := func(ms int64) *nodev1.KeptKills {
 		return &nodev1.KeptKills{Kills: []*nodev1.KeptKill{{Cell: 1, Run: "run", SteadyMs: ms}}}
 	}
-	c.apply(&ledgerv1.Command{KeepKills: at(1)}, &ledgerv1.Command{KeepKills: at(2)}, &ledgerv1.Command{KeepKills: at(2)}, &ledgerv1.Command{DropKills: at(1)})
+	c.apply(&ledgerv1.Command{KeepKills: at(2)}, &ledgerv1.Command{KeepKills: at(1)}, &ledgerv1.Command{KeepKills: at(3)})
 	c.restore(t)
 	require.Len(t, c.KillsKeptFor(1), 1)
 	require.Equal(t, []uint32{1}, c.Digest().KeepsKillsFor)
-	c.apply(&ledgerv1.Command{DropKills: at(2)})
+	require.EqualValues(t, 1, c.KillsKeptFor(1)[0].SteadyMs)
+	c.apply(&ledgerv1.Command{DropKills: at(1)}, &ledgerv1.Command{KeepKills: at(4)})
 	require.Empty(t, c.Digest().KeepsKillsFor)
+	require.EqualValues(t, 1, c.FindKills(at(0).Kills).Kills[0].SteadyMs)
 }
 
 func TestTheSummaryOfKeysKeptNeverSaysMoreThanIsSo(t *testing.T) {

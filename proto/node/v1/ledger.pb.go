@@ -80,7 +80,7 @@ func (x AuditResponse_Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditResponse_Fate.Descriptor instead.
 func (AuditResponse_Fate) EnumDescriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{22, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type WorkerInfo struct {
@@ -1474,7 +1474,11 @@ type KeptKill struct {
 	Life     uint64                 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
 	SteadyMs int64                  `protobuf:"varint,4,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
 	// As in CancelRunRequest. If another attempt of the call has reached the cell, this one is for nothing.
-	Nonce         uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Another attempt of the call came first, and may have been complete.
+	Repeat bool `protobuf:"varint,6,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	// It has been carried out, and is kept only to hold back other attempts of its call.
+	Done          bool `protobuf:"varint,7,opt,name=done,proto3" json:"done,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1544,6 +1548,73 @@ func (x *KeptKill) GetNonce() uint64 {
 	return 0
 }
 
+func (x *KeptKill) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
+	}
+	return false
+}
+
+func (x *KeptKill) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+type FoundKills struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kills []*KeptKill            `protobuf:"bytes,1,rep,name=kills,proto3" json:"kills,omitempty"`
+	// One of the calls has cancelled its run in this cell.
+	Cancelled     bool `protobuf:"varint,2,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundKills) Reset() {
+	*x = FoundKills{}
+	mi := &file_node_v1_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundKills) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundKills) ProtoMessage() {}
+
+func (x *FoundKills) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundKills.ProtoReflect.Descriptor instead.
+func (*FoundKills) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FoundKills) GetKills() []*KeptKill {
+	if x != nil {
+		return x.Kills
+	}
+	return nil
+}
+
+func (x *FoundKills) GetCancelled() bool {
+	if x != nil {
+		return x.Cancelled
+	}
+	return false
+}
+
 type KeptKills struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kills         []*KeptKill            `protobuf:"bytes,1,rep,name=kills,proto3" json:"kills,omitempty"`
@@ -1553,7 +1624,7 @@ type KeptKills struct {
 
 func (x *KeptKills) Reset() {
 	*x = KeptKills{}
-	mi := &file_node_v1_ledger_proto_msgTypes[11]
+	mi := &file_node_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1636,7 @@ func (x *KeptKills) String() string {
 func (*KeptKills) ProtoMessage() {}
 
 func (x *KeptKills) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[11]
+	mi := &file_node_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1649,7 @@ func (x *KeptKills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptKills.ProtoReflect.Descriptor instead.
 func (*KeptKills) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeptKills) GetKills() []*KeptKill {
@@ -1597,7 +1668,7 @@ type TakeKillsRequest struct {
 
 func (x *TakeKillsRequest) Reset() {
 	*x = TakeKillsRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[12]
+	mi := &file_node_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1680,7 @@ func (x *TakeKillsRequest) String() string {
 func (*TakeKillsRequest) ProtoMessage() {}
 
 func (x *TakeKillsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[12]
+	mi := &file_node_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1693,7 @@ func (x *TakeKillsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeKillsRequest.ProtoReflect.Descriptor instead.
 func (*TakeKillsRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TakeKillsRequest) GetCell() uint32 {
@@ -1644,7 +1715,7 @@ type KeysKeptResponse struct {
 
 func (x *KeysKeptResponse) Reset() {
 	*x = KeysKeptResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[13]
+	mi := &file_node_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1727,7 @@ func (x *KeysKeptResponse) String() string {
 func (*KeysKeptResponse) ProtoMessage() {}
 
 func (x *KeysKeptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[13]
+	mi := &file_node_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1740,7 @@ func (x *KeysKeptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysKeptResponse.ProtoReflect.Descriptor instead.
 func (*KeysKeptResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeysKeptResponse) GetLongestMs() int64 {
@@ -1701,7 +1772,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[14]
+	mi := &file_node_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1784,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[14]
+	mi := &file_node_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1797,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRequest) GetForKill() *KeptKill {
@@ -1783,7 +1854,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[15]
+	mi := &file_node_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1866,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[15]
+	mi := &file_node_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1879,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListResponse) GetSandboxes() []*v1.Sandbox {
@@ -1844,7 +1915,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_node_v1_ledger_proto_msgTypes[16]
+	mi := &file_node_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1927,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[16]
+	mi := &file_node_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1940,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Moment) GetClockMs() int64 {
@@ -1899,7 +1970,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[17]
+	mi := &file_node_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1982,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[17]
+	mi := &file_node_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +1995,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -1965,7 +2036,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[18]
+	mi := &file_node_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2048,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[18]
+	mi := &file_node_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2061,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DecideRequest) GetEpoch() uint32 {
@@ -2039,7 +2110,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[19]
+	mi := &file_node_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2122,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[19]
+	mi := &file_node_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2135,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DecideResponse) GetWinners() []*Binding {
@@ -2092,7 +2163,7 @@ type BindingsRequest struct {
 
 func (x *BindingsRequest) Reset() {
 	*x = BindingsRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[20]
+	mi := &file_node_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2175,7 @@ func (x *BindingsRequest) String() string {
 func (*BindingsRequest) ProtoMessage() {}
 
 func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[20]
+	mi := &file_node_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2188,7 @@ func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindingsRequest.ProtoReflect.Descriptor instead.
 func (*BindingsRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BindingsRequest) GetPublished() bool {
@@ -2145,7 +2216,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[21]
+	mi := &file_node_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2228,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[21]
+	mi := &file_node_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2241,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditRequest) GetIds() []*ID {
@@ -2203,7 +2274,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[22]
+	mi := &file_node_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2286,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[22]
+	mi := &file_node_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2299,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AuditResponse) GetFates() []AuditResponse_Fate {
@@ -2270,7 +2341,7 @@ type AdoptRequest struct {
 
 func (x *AdoptRequest) Reset() {
 	*x = AdoptRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[23]
+	mi := &file_node_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2353,7 @@ func (x *AdoptRequest) String() string {
 func (*AdoptRequest) ProtoMessage() {}
 
 func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[23]
+	mi := &file_node_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2366,7 @@ func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptRequest.ProtoReflect.Descriptor instead.
 func (*AdoptRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AdoptRequest) GetWinners() []*Binding {
@@ -2331,7 +2402,7 @@ type ReindexRequest struct {
 
 func (x *ReindexRequest) Reset() {
 	*x = ReindexRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[24]
+	mi := &file_node_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2414,7 @@ func (x *ReindexRequest) String() string {
 func (*ReindexRequest) ProtoMessage() {}
 
 func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[24]
+	mi := &file_node_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2427,7 @@ func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReindexRequest.ProtoReflect.Descriptor instead.
 func (*ReindexRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReindexRequest) GetLife() uint64 {
@@ -2412,7 +2483,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	mi := &file_node_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2495,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	mi := &file_node_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2508,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Damage) GetIds() []*ID {
@@ -2479,7 +2550,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[26]
+	mi := &file_node_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2562,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[26]
+	mi := &file_node_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2575,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AnnounceRequest) GetZone() string {
@@ -2618,7 +2689,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[27]
+	mi := &file_node_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2701,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[27]
+	mi := &file_node_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2714,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AnnounceResponse) GetDrawCellId() bool {
@@ -2762,7 +2833,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[28]
+	mi := &file_node_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2845,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[28]
+	mi := &file_node_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2858,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CommitRequest) GetSegment() *Segment {
@@ -2844,7 +2915,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[29]
+	mi := &file_node_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2927,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[29]
+	mi := &file_node_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2940,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CommitResponse) GetTooOld() bool {
@@ -2909,7 +2980,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[30]
+	mi := &file_node_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +2992,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[30]
+	mi := &file_node_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3005,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FeedRequest) GetRun() string {
@@ -3010,7 +3081,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[31]
+	mi := &file_node_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3093,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[31]
+	mi := &file_node_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3106,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TailRequest) GetAfter() uint64 {
@@ -3088,7 +3159,7 @@ type FeedEntry struct {
 
 func (x *FeedEntry) Reset() {
 	*x = FeedEntry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[32]
+	mi := &file_node_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3100,7 +3171,7 @@ func (x *FeedEntry) String() string {
 func (*FeedEntry) ProtoMessage() {}
 
 func (x *FeedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[32]
+	mi := &file_node_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3113,7 +3184,7 @@ func (x *FeedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEntry.ProtoReflect.Descriptor instead.
 func (*FeedEntry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FeedEntry) GetPosition() uint64 {
@@ -3179,7 +3250,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[33]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3262,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[33]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3275,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FeedResponse) GetEnds() []uint64 {
@@ -3295,7 +3366,7 @@ type IndexFile struct {
 
 func (x *IndexFile) Reset() {
 	*x = IndexFile{}
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3378,7 @@ func (x *IndexFile) String() string {
 func (*IndexFile) ProtoMessage() {}
 
 func (x *IndexFile) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3391,7 @@ func (x *IndexFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexFile.ProtoReflect.Descriptor instead.
 func (*IndexFile) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *IndexFile) GetAfter() uint64 {
@@ -3383,7 +3454,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_ledger_proto_msgTypes[35]
+	mi := &file_node_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3466,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[35]
+	mi := &file_node_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3507,7 @@ type Digest_Want struct {
 
 func (x *Digest_Want) Reset() {
 	*x = Digest_Want{}
-	mi := &file_node_v1_ledger_proto_msgTypes[36]
+	mi := &file_node_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3519,7 @@ func (x *Digest_Want) String() string {
 func (*Digest_Want) ProtoMessage() {}
 
 func (x *Digest_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[36]
+	mi := &file_node_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3567,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[38]
+	mi := &file_node_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3579,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[38]
+	mi := &file_node_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3592,7 @@ func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Entry.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *CommitRequest_Entry) GetIncarnation() uint32 {
@@ -3585,7 +3656,7 @@ type FeedResponse_Chunk struct {
 
 func (x *FeedResponse_Chunk) Reset() {
 	*x = FeedResponse_Chunk{}
-	mi := &file_node_v1_ledger_proto_msgTypes[39]
+	mi := &file_node_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3597,7 +3668,7 @@ func (x *FeedResponse_Chunk) String() string {
 func (*FeedResponse_Chunk) ProtoMessage() {}
 
 func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[39]
+	mi := &file_node_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3610,7 +3681,7 @@ func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse_Chunk.ProtoReflect.Descriptor instead.
 func (*FeedResponse_Chunk) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *FeedResponse_Chunk) GetCopies() []*Extent {
@@ -3786,13 +3857,19 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\bstatuses\x18\x01 \x03(\v2\x18.swarmbox.node.v1.StatusR\bstatuses\x12!\n" +
 	"\fverdict_near\x18\x02 \x01(\bR\vverdictNear\x12\x13\n" +
 	"\x04life\x18\xb4\x01 \x01(\x06R\x04life\x12*\n" +
-	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\"w\n" +
+	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\"\xa3\x01\n" +
 	"\bKeptKill\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x12\n" +
 	"\x04life\x18\x03 \x01(\x06R\x04life\x12\x1b\n" +
 	"\tsteady_ms\x18\x04 \x01(\x03R\bsteadyMs\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\"=\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x12\x16\n" +
+	"\x06repeat\x18\x06 \x01(\bR\x06repeat\x12\x12\n" +
+	"\x04done\x18\a \x01(\bR\x04done\"\\\n" +
+	"\n" +
+	"FoundKills\x120\n" +
+	"\x05kills\x18\x01 \x03(\v2\x1a.swarmbox.node.v1.KeptKillR\x05kills\x12\x1c\n" +
+	"\tcancelled\x18\x02 \x01(\bR\tcancelled\"=\n" +
 	"\tKeptKills\x120\n" +
 	"\x05kills\x18\x01 \x03(\v2\x1a.swarmbox.node.v1.KeptKillR\x05kills\"&\n" +
 	"\x10TakeKillsRequest\x12\x12\n" +
@@ -3954,7 +4031,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
 	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
 	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
-	"\x04ends\x18\a \x03(\rR\x04ends2\xc0\x11\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends2\x88\x12\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12>\n" +
@@ -3968,7 +4045,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\tCancelRun\x12\".swarmbox.node.v1.CancelRunRequest\x1a\x12.swarmbox.v1.Empty\x12<\n" +
 	"\tKeepKills\x12\x1b.swarmbox.node.v1.KeptKills\x1a\x12.swarmbox.v1.Empty\x12L\n" +
 	"\tTakeKills\x12\".swarmbox.node.v1.TakeKillsRequest\x1a\x1b.swarmbox.node.v1.KeptKills\x12<\n" +
-	"\tDropKills\x12\x1b.swarmbox.node.v1.KeptKills\x1a\x12.swarmbox.v1.Empty\x12B\n" +
+	"\tDropKills\x12\x1b.swarmbox.node.v1.KeptKills\x1a\x12.swarmbox.v1.Empty\x12F\n" +
+	"\tFindKills\x12\x1b.swarmbox.node.v1.KeptKills\x1a\x1c.swarmbox.node.v1.FoundKills\x12B\n" +
 	"\bKeysKept\x12\x12.swarmbox.v1.Empty\x1a\".swarmbox.node.v1.KeysKeptResponse\x12K\n" +
 	"\x06Decide\x12\x1f.swarmbox.node.v1.DecideRequest\x1a .swarmbox.node.v1.DecideResponse\x12L\n" +
 	"\bBindings\x12!.swarmbox.node.v1.BindingsRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x01\x12H\n" +
@@ -4004,7 +4082,7 @@ func file_node_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_node_v1_ledger_proto_goTypes = []any{
 	(AuditResponse_Fate)(0),     // 0: swarmbox.node.v1.AuditResponse.Fate
 	(*WorkerInfo)(nil),          // 1: swarmbox.node.v1.WorkerInfo
@@ -4018,185 +4096,189 @@ var file_node_v1_ledger_proto_goTypes = []any{
 	(*Status)(nil),              // 9: swarmbox.node.v1.Status
 	(*StatusResponse)(nil),      // 10: swarmbox.node.v1.StatusResponse
 	(*KeptKill)(nil),            // 11: swarmbox.node.v1.KeptKill
-	(*KeptKills)(nil),           // 12: swarmbox.node.v1.KeptKills
-	(*TakeKillsRequest)(nil),    // 13: swarmbox.node.v1.TakeKillsRequest
-	(*KeysKeptResponse)(nil),    // 14: swarmbox.node.v1.KeysKeptResponse
-	(*ListRequest)(nil),         // 15: swarmbox.node.v1.ListRequest
-	(*ListResponse)(nil),        // 16: swarmbox.node.v1.ListResponse
-	(*Moment)(nil),              // 17: swarmbox.node.v1.Moment
-	(*CancelRunRequest)(nil),    // 18: swarmbox.node.v1.CancelRunRequest
-	(*DecideRequest)(nil),       // 19: swarmbox.node.v1.DecideRequest
-	(*DecideResponse)(nil),      // 20: swarmbox.node.v1.DecideResponse
-	(*BindingsRequest)(nil),     // 21: swarmbox.node.v1.BindingsRequest
-	(*AuditRequest)(nil),        // 22: swarmbox.node.v1.AuditRequest
-	(*AuditResponse)(nil),       // 23: swarmbox.node.v1.AuditResponse
-	(*AdoptRequest)(nil),        // 24: swarmbox.node.v1.AdoptRequest
-	(*ReindexRequest)(nil),      // 25: swarmbox.node.v1.ReindexRequest
-	(*Damage)(nil),              // 26: swarmbox.node.v1.Damage
-	(*AnnounceRequest)(nil),     // 27: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),    // 28: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),       // 29: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),      // 30: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),         // 31: swarmbox.node.v1.FeedRequest
-	(*TailRequest)(nil),         // 32: swarmbox.node.v1.TailRequest
-	(*FeedEntry)(nil),           // 33: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),        // 34: swarmbox.node.v1.FeedResponse
-	(*IndexFile)(nil),           // 35: swarmbox.node.v1.IndexFile
-	(*Digest_Column)(nil),       // 36: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),         // 37: swarmbox.node.v1.Digest.Want
-	nil,                         // 38: swarmbox.node.v1.Digest.ShortOfEntry
-	(*CommitRequest_Entry)(nil), // 39: swarmbox.node.v1.CommitRequest.Entry
-	(*FeedResponse_Chunk)(nil),  // 40: swarmbox.node.v1.FeedResponse.Chunk
-	(*v1.Resources)(nil),        // 41: swarmbox.v1.Resources
-	(*Panel)(nil),               // 42: swarmbox.node.v1.Panel
-	(*ClusterMap)(nil),          // 43: swarmbox.node.v1.ClusterMap
-	(*Change)(nil),              // 44: swarmbox.node.v1.Change
-	(*SeqSet)(nil),              // 45: swarmbox.node.v1.SeqSet
-	(v1.Supply)(0),              // 46: swarmbox.v1.Supply
-	(*v1.Counts)(nil),           // 47: swarmbox.v1.Counts
-	(*ID)(nil),                  // 48: swarmbox.node.v1.ID
-	(*v1.Sandbox)(nil),          // 49: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),            // 50: swarmbox.v1.Error
-	(*Extent)(nil),              // 51: swarmbox.node.v1.Extent
-	(v1.State)(0),               // 52: swarmbox.v1.State
-	(*Binding)(nil),             // 53: swarmbox.node.v1.Binding
-	(*Segment)(nil),             // 54: swarmbox.node.v1.Segment
-	(*Notes)(nil),               // 55: swarmbox.node.v1.Notes
-	(*v1.Empty)(nil),            // 56: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),  // 57: swarmbox.v1.ListRunsRequest
-	(*FoundRequest)(nil),        // 58: swarmbox.node.v1.FoundRequest
-	(*MapNews)(nil),             // 59: swarmbox.node.v1.MapNews
-	(*Segments)(nil),            // 60: swarmbox.node.v1.Segments
-	(*v1.ListRunsResponse)(nil), // 61: swarmbox.v1.ListRunsResponse
-	(*CopyChunk)(nil),           // 62: swarmbox.node.v1.CopyChunk
-	(*CellDescription)(nil),     // 63: swarmbox.node.v1.CellDescription
+	(*FoundKills)(nil),          // 12: swarmbox.node.v1.FoundKills
+	(*KeptKills)(nil),           // 13: swarmbox.node.v1.KeptKills
+	(*TakeKillsRequest)(nil),    // 14: swarmbox.node.v1.TakeKillsRequest
+	(*KeysKeptResponse)(nil),    // 15: swarmbox.node.v1.KeysKeptResponse
+	(*ListRequest)(nil),         // 16: swarmbox.node.v1.ListRequest
+	(*ListResponse)(nil),        // 17: swarmbox.node.v1.ListResponse
+	(*Moment)(nil),              // 18: swarmbox.node.v1.Moment
+	(*CancelRunRequest)(nil),    // 19: swarmbox.node.v1.CancelRunRequest
+	(*DecideRequest)(nil),       // 20: swarmbox.node.v1.DecideRequest
+	(*DecideResponse)(nil),      // 21: swarmbox.node.v1.DecideResponse
+	(*BindingsRequest)(nil),     // 22: swarmbox.node.v1.BindingsRequest
+	(*AuditRequest)(nil),        // 23: swarmbox.node.v1.AuditRequest
+	(*AuditResponse)(nil),       // 24: swarmbox.node.v1.AuditResponse
+	(*AdoptRequest)(nil),        // 25: swarmbox.node.v1.AdoptRequest
+	(*ReindexRequest)(nil),      // 26: swarmbox.node.v1.ReindexRequest
+	(*Damage)(nil),              // 27: swarmbox.node.v1.Damage
+	(*AnnounceRequest)(nil),     // 28: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),    // 29: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),       // 30: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),      // 31: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),         // 32: swarmbox.node.v1.FeedRequest
+	(*TailRequest)(nil),         // 33: swarmbox.node.v1.TailRequest
+	(*FeedEntry)(nil),           // 34: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),        // 35: swarmbox.node.v1.FeedResponse
+	(*IndexFile)(nil),           // 36: swarmbox.node.v1.IndexFile
+	(*Digest_Column)(nil),       // 37: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),         // 38: swarmbox.node.v1.Digest.Want
+	nil,                         // 39: swarmbox.node.v1.Digest.ShortOfEntry
+	(*CommitRequest_Entry)(nil), // 40: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),  // 41: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.Resources)(nil),        // 42: swarmbox.v1.Resources
+	(*Panel)(nil),               // 43: swarmbox.node.v1.Panel
+	(*ClusterMap)(nil),          // 44: swarmbox.node.v1.ClusterMap
+	(*Change)(nil),              // 45: swarmbox.node.v1.Change
+	(*SeqSet)(nil),              // 46: swarmbox.node.v1.SeqSet
+	(v1.Supply)(0),              // 47: swarmbox.v1.Supply
+	(*v1.Counts)(nil),           // 48: swarmbox.v1.Counts
+	(*ID)(nil),                  // 49: swarmbox.node.v1.ID
+	(*v1.Sandbox)(nil),          // 50: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),            // 51: swarmbox.v1.Error
+	(*Extent)(nil),              // 52: swarmbox.node.v1.Extent
+	(v1.State)(0),               // 53: swarmbox.v1.State
+	(*Binding)(nil),             // 54: swarmbox.node.v1.Binding
+	(*Segment)(nil),             // 55: swarmbox.node.v1.Segment
+	(*Notes)(nil),               // 56: swarmbox.node.v1.Notes
+	(*v1.Empty)(nil),            // 57: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),  // 58: swarmbox.v1.ListRunsRequest
+	(*FoundRequest)(nil),        // 59: swarmbox.node.v1.FoundRequest
+	(*MapNews)(nil),             // 60: swarmbox.node.v1.MapNews
+	(*Segments)(nil),            // 61: swarmbox.node.v1.Segments
+	(*v1.ListRunsResponse)(nil), // 62: swarmbox.v1.ListRunsResponse
+	(*CopyChunk)(nil),           // 63: swarmbox.node.v1.CopyChunk
+	(*CellDescription)(nil),     // 64: swarmbox.node.v1.CellDescription
 }
 var file_node_v1_ledger_proto_depIdxs = []int32{
-	41, // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	42, // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	1,  // 1: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	42, // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
-	43, // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
-	42, // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
-	44, // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	45, // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
-	41, // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	41, // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	46, // 9: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
-	42, // 10: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	43, // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
+	44, // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
+	43, // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
+	45, // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	46, // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
+	42, // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	42, // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	47, // 9: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
+	43, // 10: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
 	1,  // 11: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	36, // 12: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	36, // 13: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	36, // 14: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	42, // 15: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	43, // 16: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
-	47, // 17: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	37, // 18: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
-	38, // 19: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
+	37, // 12: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	37, // 13: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	37, // 14: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	43, // 15: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	44, // 16: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
+	48, // 17: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	38, // 18: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	39, // 19: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
 	1,  // 20: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	48, // 21: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	49, // 22: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	50, // 23: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	51, // 24: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	49, // 21: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	50, // 22: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	51, // 23: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	52, // 24: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
 	9,  // 25: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	11, // 26: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
-	11, // 27: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
-	52, // 28: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	48, // 29: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	49, // 30: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	17, // 31: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
-	53, // 32: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	53, // 33: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	42, // 34: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	48, // 35: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	0,  // 36: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	53, // 37: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	54, // 38: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	48, // 39: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	48, // 40: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	54, // 41: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	39, // 42: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	55, // 43: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	51, // 44: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	48, // 45: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	48, // 46: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	33, // 47: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	40, // 48: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	54, // 49: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	41, // 50: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	46, // 51: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
-	44, // 52: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	51, // 53: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	2,  // 54: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	4,  // 55: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	4,  // 56: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
-	56, // 57: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	6,  // 58: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	8,  // 59: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	15, // 60: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	57, // 61: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	56, // 62: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	18, // 63: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	12, // 64: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
-	13, // 65: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
-	12, // 66: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
-	56, // 67: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
-	19, // 68: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	21, // 69: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	22, // 70: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	24, // 71: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	56, // 72: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	56, // 73: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	58, // 74: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	59, // 75: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
-	43, // 76: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
-	43, // 77: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
-	27, // 78: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	29, // 79: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	31, // 80: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	32, // 81: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	35, // 82: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	26, // 83: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	60, // 84: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	25, // 85: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	56, // 86: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	3,  // 87: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	5,  // 88: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	56, // 89: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
-	17, // 90: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	7,  // 91: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	10, // 92: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	16, // 93: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	61, // 94: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	17, // 95: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	56, // 96: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	56, // 97: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
-	12, // 98: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
-	56, // 99: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
-	14, // 100: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
-	20, // 101: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	62, // 102: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	23, // 103: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	56, // 104: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	56, // 105: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	63, // 106: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	56, // 107: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	59, // 108: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
-	56, // 109: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
-	56, // 110: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
-	28, // 111: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	30, // 112: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	34, // 113: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	34, // 114: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	56, // 115: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	56, // 116: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	60, // 117: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	60, // 118: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	55, // 119: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	87, // [87:120] is the sub-list for method output_type
-	54, // [54:87] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	11, // 26: swarmbox.node.v1.FoundKills.kills:type_name -> swarmbox.node.v1.KeptKill
+	11, // 27: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
+	11, // 28: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
+	53, // 29: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	49, // 30: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	50, // 31: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	18, // 32: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
+	54, // 33: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	54, // 34: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	43, // 35: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	49, // 36: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	0,  // 37: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	54, // 38: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	55, // 39: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	49, // 40: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	49, // 41: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	55, // 42: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	40, // 43: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	56, // 44: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	52, // 45: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	49, // 46: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	49, // 47: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	34, // 48: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	41, // 49: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	55, // 50: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	42, // 51: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	47, // 52: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
+	45, // 53: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	52, // 54: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	2,  // 55: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	4,  // 56: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	4,  // 57: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
+	57, // 58: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	6,  // 59: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	8,  // 60: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	16, // 61: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	58, // 62: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	57, // 63: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	19, // 64: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	13, // 65: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
+	14, // 66: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
+	13, // 67: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
+	13, // 68: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
+	57, // 69: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
+	20, // 70: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	22, // 71: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	23, // 72: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	25, // 73: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	57, // 74: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	57, // 75: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	59, // 76: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	60, // 77: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
+	44, // 78: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
+	44, // 79: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
+	28, // 80: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	30, // 81: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	32, // 82: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	33, // 83: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	36, // 84: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	27, // 85: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	61, // 86: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	26, // 87: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	57, // 88: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	3,  // 89: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	5,  // 90: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	57, // 91: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
+	18, // 92: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	7,  // 93: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	10, // 94: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	17, // 95: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	62, // 96: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	18, // 97: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	57, // 98: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	57, // 99: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	13, // 100: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	57, // 101: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	12, // 102: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
+	15, // 103: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	21, // 104: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	63, // 105: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	24, // 106: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	57, // 107: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	57, // 108: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	64, // 109: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	57, // 110: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	60, // 111: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	57, // 112: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
+	57, // 113: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
+	29, // 114: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	31, // 115: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	35, // 116: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	35, // 117: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	57, // 118: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	57, // 119: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	61, // 120: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	61, // 121: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	56, // 122: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	89, // [89:123] is the sub-list for method output_type
+	55, // [55:89] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_ledger_proto_init() }
@@ -4215,7 +4297,7 @@ func file_node_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_ledger_proto_rawDesc), len(file_node_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,6 +35,7 @@ const (
 	Ledger_KeepKills_FullMethodName     = "/swarmbox.node.v1.Ledger/KeepKills"
 	Ledger_TakeKills_FullMethodName     = "/swarmbox.node.v1.Ledger/TakeKills"
 	Ledger_DropKills_FullMethodName     = "/swarmbox.node.v1.Ledger/DropKills"
+	Ledger_FindKills_FullMethodName     = "/swarmbox.node.v1.Ledger/FindKills"
 	Ledger_KeysKept_FullMethodName      = "/swarmbox.node.v1.Ledger/KeysKept"
 	Ledger_Decide_FullMethodName        = "/swarmbox.node.v1.Ledger/Decide"
 	Ledger_Bindings_FullMethodName      = "/swarmbox.node.v1.Ledger/Bindings"
@@ -85,6 +86,8 @@ type LedgerClient interface {
 	KeepKills(ctx context.Context, in *KeptKills, opts ...grpc.CallOption) (*v1.Empty, error)
 	TakeKills(ctx context.Context, in *TakeKillsRequest, opts ...grpc.CallOption) (*KeptKills, error)
 	DropKills(ctx context.Context, in *KeptKills, opts ...grpc.CallOption) (*v1.Empty, error)
+	// FindKills returns what the cell keeps, or has kept, for any attempt of the calls that some runs and nonces name.
+	FindKills(ctx context.Context, in *KeptKills, opts ...grpc.CallOption) (*FoundKills, error)
 	// KeysKept answers for every run, so that a scheduler can still answer while the cell is out of reach.
 	KeysKept(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*KeysKeptResponse, error)
 	// Decide is the key protocol's slow path.
@@ -267,6 +270,16 @@ func (c *ledgerClient) DropKills(ctx context.Context, in *KeptKills, opts ...grp
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.Empty)
 	err := c.cc.Invoke(ctx, Ledger_DropKills_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) FindKills(ctx context.Context, in *KeptKills, opts ...grpc.CallOption) (*FoundKills, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FoundKills)
+	err := c.cc.Invoke(ctx, Ledger_FindKills_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -510,6 +523,8 @@ type LedgerServer interface {
 	KeepKills(context.Context, *KeptKills) (*v1.Empty, error)
 	TakeKills(context.Context, *TakeKillsRequest) (*KeptKills, error)
 	DropKills(context.Context, *KeptKills) (*v1.Empty, error)
+	// FindKills returns what the cell keeps, or has kept, for any attempt of the calls that some runs and nonces name.
+	FindKills(context.Context, *KeptKills) (*FoundKills, error)
 	// KeysKept answers for every run, so that a scheduler can still answer while the cell is out of reach.
 	KeysKept(context.Context, *v1.Empty) (*KeysKeptResponse, error)
 	// Decide is the key protocol's slow path.
@@ -597,6 +612,9 @@ func (UnimplementedLedgerServer) TakeKills(context.Context, *TakeKillsRequest) (
 }
 func (UnimplementedLedgerServer) DropKills(context.Context, *KeptKills) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method DropKills not implemented")
+}
+func (UnimplementedLedgerServer) FindKills(context.Context, *KeptKills) (*FoundKills, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindKills not implemented")
 }
 func (UnimplementedLedgerServer) KeysKept(context.Context, *v1.Empty) (*KeysKeptResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method KeysKept not implemented")
@@ -902,6 +920,24 @@ func _Ledger_DropKills_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).DropKills(ctx, req.(*KeptKills))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_FindKills_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeptKills)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).FindKills(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_FindKills_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).FindKills(ctx, req.(*KeptKills))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1313,6 +1349,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DropKills",
 			Handler:    _Ledger_DropKills_Handler,
+		},
+		{
+			MethodName: "FindKills",
+			Handler:    _Ledger_FindKills_Handler,
 		},
 		{
 			MethodName: "KeysKept",

@@ -14,9 +14,9 @@ _MAX_IDS = 10_000  # the platform's limit
 
 
 async def kill_run(transport: Transport, run: str, live_ids: list[str]) -> None:
-    request = pb.KillRunRequest(run=run, key=secrets.token_hex(16), partial=True)
     give_up_at, tries = time.monotonic() + transport.patience_s, 0
     while True:
+        request = pb.KillRunRequest(run=run, key=secrets.token_hex(16), partial=True)
         reply = await transport.call("KillRun", request, pb.KillRunResponse, _KILLING)
         if not reply.missing.cells:
             return
