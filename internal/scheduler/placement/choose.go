@@ -21,6 +21,8 @@ type Search struct {
 	failed   []*worker
 	probed   bool
 	fetchers map[string]fetchers // by image
+	// sparesSilent is View.canSpareSilent for the spec that is being placed.
+	sparesSilent bool
 }
 
 // Search begins with the keys' home cell, whose workers are already connected to its witnesses.
@@ -62,6 +64,7 @@ func (s *Search) Avoid(o *Offer) {
 func (s *Search) next(now time.Time, specs []*sandbox.Spec) *Offer {
 	s.view.mu.Lock()
 	defer s.view.mu.Unlock()
+	s.sparesSilent = s.view.canSpareSilent(now, specs[0])
 	if offer := s.offerToParent(now, specs); offer != nil {
 		return offer
 	}
@@ -71,7 +74,7 @@ func (s *Search) next(now time.Time, specs []*sandbox.Spec) *Offer {
 	cells := s.view.cells
 	for _, pass := range [...]struct{ silent, lastResort bool }{{}, {silent: true}, {lastResort: true}} {
 		try := func(c *cell) *Offer {
-			if silent := now.Sub(c.heardAt) >= SilentAfter; silent != pass.silent && !pass.lastResort {
+			if c.silent(now) != pass.silent && !pass.lastResort {
 				return nil
 			}
 			return c.offer(now, s, specs, pass.lastResort)
@@ -125,7 +128,7 @@ func (c *cell) offer(now time.Time, s *Search, specs []*sandbox.Spec, lastResort
 func (s *Search) weigh(now time.Time, c *cell, w *worker, spec *sandbox.Spec, lastResort bool) float64 {
 	shape := sandbox.Shape(spec)
 	room := w.spare(c.room(w), shape)
-	if !room.Fits(shape) || !w.suits(spec) || slices.Contains(s.failed, w) {
+	if !room.Fits(shape) || !w.suits(spec) || slices.Contains(s.failed, w) || s.sparesSilent && c.silent(now) {
 		return 0
 	}
 	if trust := w.trust(now); trust == 1 || lastResort {
@@ -171,7 +174,7 @@ func (c *cell) probe(now time.Time, s *Search, specs []*sandbox.Spec) *Offer {
 	frozen := now.Sub(c.heardAt) > SilentAfter/2
 	// While probes find room, sandboxes are ending quicker than digests can tell, so the rest of a batch probes other workers.
 	further := !frozen && s.probed && len(s.failed) == 0 && now.Sub(v.probePaidAt) < digestLag
-	if !frozen && (s.probed && !further || !v.guesses.Allow(now)) {
+	if s.sparesSilent && c.silent(now) || !frozen && (s.probed && !further || !v.guesses.Allow(now)) {
 		return nil
 	}
 	s.probed = true

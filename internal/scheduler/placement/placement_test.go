@@ -358,3 +358,16 @@ func TestACellWhoseLedgerIsSilentIsUsedOnlyIfTheOthersAreFull(t *testing.T) {
 		require.Equal(t, want, v.Search(0).next(later, []*sandbox.Spec{small}).worker.name)
 	}
 }
+
+func TestARefusalSendsNothingToASilentCellWhileAnotherHasRoom(t *testing.T) {
+	later, specs := now.Add(SilentAfter), []*sandbox.Spec{small}
+	v := viewOf(t, digestOf(70), digestOf())
+	v.Update(later, 1, digestOf(0, 70), true)
+	search := v.Search(0)
+	search.Avoid(search.next(later, specs))
+	require.Nil(t, search.next(later, specs))
+
+	search = v.Search(0)
+	search.HomeOnly = true
+	require.Nil(t, search.next(later, specs))
+}

@@ -175,7 +175,7 @@ func (v *View) CannotRefuse(now time.Time, spec *sandbox.Spec) *apiv1.Error {
 
 // current reports whether every cell has been heard from lately. Even then, a worker may have just joined unseen.
 func (v *View) current(now time.Time) bool {
-	return !slices.ContainsFunc(v.cells, func(c *cell) bool { return now.Sub(c.heardAt) >= SilentAfter })
+	return !slices.ContainsFunc(v.cells, func(c *cell) bool { return c.silent(now) })
 }
 
 // HasSeen reports whether the view has all the workers that had joined a cell when its ledger gave this answer.

@@ -2,7 +2,6 @@
 
 import signal
 import subprocess
-import time
 
 import pytest
 
@@ -14,15 +13,11 @@ from swarmbox._proto import api_pb2 as pb
 from .cluster import REPOSITORY, Cluster, eventually, up
 from .test_run import echoes, outputs
 
-FENCE_S = 10
-
 
 def signal_ledger(cluster: Cluster, client: swarmbox.Client, number: signal.Signals) -> None:
     for replica in range(3):
         cluster.signal("ledger", replica, number)
     missing = (0,) if number == signal.SIGSTOP else ()
-    if missing:  # until its workers are fenced, they take what the others refuse
-        time.sleep(FENCE_S)
     eventually(lambda: client.read_feed("none", partial=True).missing_cells == missing)
 
 
