@@ -138,6 +138,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [cost-of-right-answers.md](cost-of-right-answers.md) | Views are made ahead, and a load keeps to the berths that it has used |
 | [rollouts](rollouts.md) | The rollouts workload and its oracle |
 | [launch-figures.md](launch-figures.md) | The rates that one machine passes, and what starts in images wait for |
+| [default-kept-inits.md](default-kept-inits.md) | Closing the traces of a kept init, and taking starts off the lock on cgroups |
 | [kept-inits.md](kept-inits.md) | An init stays for the next sandbox of its run |
 | [attack-6-reuse.md](attack-6-reuse.md) | Hunting for traces of the last sandbox: those that were closed, and those that remain |
 | [attack-6-verdicts.md](attack-6-verdicts.md) | A non-author tries pauses, evictions and `cpu_time_s` |

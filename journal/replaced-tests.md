@@ -796,3 +796,12 @@ These followed a second failed run.
 | `examples/humaneval.py` prints as "lost and run again" only the reruns for `lost` and `result_lost`, as in 0.4.0, and the others apart. Its test is unchanged. It had counted 11 on a healthy cluster, beside other tests. | |
 | In the test of eviction for disk, the greedy sandbox ends if its write fails, and must still read as evicted. It had slept, and so was never judged. | |
 | `make test` runs conformance by itself, where it ran beside the Go tests. | |
+
+## Kept inits as the default
+
+| change | why | verdict of a non-author |
+|---|---|---|
+| `TestAWaitToJoinItsCgroupsIsNotACommandsTimeout` starts its commands side by side, and also has a lean sandbox and checks `Elapsed` | `Exec` now returns only after the join. | |
+| The tests of kept inits name an init from the worker's side. One after Landlock now stays, and must show nothing. They also check times of birth and serial numbers. | They went by the time of `/proc`, which was a trace. | |
+| `TestABrokersThreadsTakeNone...` reads `pids.max` in a sandbox of another run | A run's second sandbox now has its init's thread there, as its third had. | |
+| The independent plan *inits* passes no flag | Every plan now has kept inits. | |

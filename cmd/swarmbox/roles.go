@@ -212,7 +212,7 @@ results are stored. Another SIGTERM changes nothing. SIGINT stops it at once, an
 	flags.BoolVar(&cfg.PreferredWitness, "preferred-witness", false, "mark this worker as a stable one, to be preferred as a witness")
 	flags.StringVar(&runtimeName, "runtime", "linux", "linux, or simulated to run timers in place of processes")
 	flags.DurationVar(&killTime, "simulated-kill-time", 0, "how long each simulated sandbox takes to die; they die one after another")
-	flags.BoolVar(&sandboxes.KeepInits, "keep-inits", false, "start sandboxes with no image more cheaply, in namespaces that an earlier one of their run has used; see docs/security.md")
+	flags.BoolVar(&sandboxes.NewInits, "new-inits", false, "never start a sandbox in namespaces that an earlier one of its run has used, at a cost in speed; see docs/security.md")
 	flags.DurationVar(&sandboxes.SpareWait, "spare-wait", linux.DefaultSpareWait, "the longest that a new worker makes spare slots before it joins; it makes the rest afterwards")
 	flags.IntVar(&sandboxes.Spares, "spare-slots", 0, "unused slots to keep ready, made before it first joins (default: the cgroups of 128, and the network namespaces of 16)")
 	flags.Int64Var(&sandboxes.SharedCPUMillis, "shared-cpu-millis", 0, "one CPU limit for all sandboxes that ask for at least this, until they need more between them; for hosts with over 10,000. A busy sandbox can starve its neighbours for a second or two, which can change their results")

@@ -41,6 +41,7 @@ for _, into in reversed(pipes):
     assert len(theirs.recv(10)) == 10`)
 	spec.MaxProcesses, spec.TimeoutS = 20, 10
 	runtimetest.RequireEnding(t, h.Run(spec), apiv1.Reason_completed, 0)
+	spec.Run = "another" // whose first init does not stay, and so has no thread there
 	spec.Command = []string{"sh", "-c", "cat /sys/fs/cgroup/pids/pids.max || cat /sys/fs/cgroup/pids.max"}
 	require.Equal(t, "20\n", string(h.Run(spec).Stdout))
 }

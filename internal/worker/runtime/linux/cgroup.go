@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/moby/sys/mountinfo"
@@ -34,7 +35,8 @@ type cgroups struct {
 	dirs            []string
 	usageAt, pidsAt int // in dirs, of the cpuacct and pids controllers
 	hasPids         bool
-	files           *cgroupfs.Cache // may be nil
+	files           *cgroupfs.Cache            // may be nil
+	initThread      atomic.Pointer[initThread] // which is no part of the sandbox
 }
 
 type limits struct {
@@ -224,8 +226,12 @@ func (c *cgroups) reusable() bool {
 	return err == nil && kills == 0 && c.refusedForks() == 0 && !slices.ContainsFunc(c.dirs, func(dir string) bool { return checkVacant(dir) != nil })
 }
 
-// members returns the processes of a berth.
-func (c *cgroups) members() ([]int, error) { return readIDs(c.memoryDir() + "/cgroup.procs") }
+// members returns the processes of a berth's sandbox.
+func (c *cgroups) members() ([]int, error) {
+	pids, err := readIDs(c.memoryDir() + "/cgroup.procs")
+	init := c.initThread.Load()
+	return slices.DeleteFunc(pids, func(pid int) bool { return init != nil && pid == init.pid }), err
+}
 
 func readIDs(path string) (pids []int, err error) {
 	list, err := readAll(path)

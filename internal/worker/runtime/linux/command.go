@@ -55,7 +55,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 		q.file(nil)
 	}
 	q.number(terminalSize(req.Terminal))
-	err = p.explain(cmp.Or(err, p.describe(q, req, nil)))
+	err = p.explain(cmp.Or(err, p.describe(q, req, nil, p.berth.cgroups)))
 	if err == nil {
 		kept := p.visitor.take()
 		q.followsOrderNext = kept.File != nil

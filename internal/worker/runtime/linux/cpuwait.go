@@ -2,6 +2,7 @@ package linux
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -172,5 +173,6 @@ func (c *cgroups) threads() []int {
 		file = "/cgroup.threads"
 	}
 	tids, _ := readIDs(c.cpuDir() + file) // without them there is no stall to see
-	return tids
+	init := c.initThread.Load()
+	return slices.DeleteFunc(tids, func(tid int) bool { return init != nil && tid == init.tid })
 }

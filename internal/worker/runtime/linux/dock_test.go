@@ -304,7 +304,7 @@ func TestTheWorkersOfAClusterKnowThatTheyShareADisk(t *testing.T) {
 
 func TestANewWorkerHasInitsInEachNamedRootBeforeItsFirstStart(t *testing.T) {
 	t.Parallel()
-	opened, err := Open(Config{Dir: t.TempDir(), KeepInits: true, Slots: 4, Spares: 4, Roots: map[string]string{"a": t.TempDir(), "b": t.TempDir()}, AllowNoLimits: true, AllowUntraced: true})
+	opened, err := Open(Config{Dir: t.TempDir(), Slots: 4, Spares: 4, Roots: map[string]string{"a": t.TempDir(), "b": t.TempDir()}, AllowNoLimits: true, AllowUntraced: true})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, opened.Close()) }()
 	r := opened.(*linuxRuntime)

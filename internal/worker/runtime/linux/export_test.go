@@ -26,3 +26,6 @@ func LendableConnections(opened any) int {
 	r := opened.(*linuxRuntime)
 	return int(r.spareFiles.connections(r.berths.slots) / 2)
 }
+
+// InitOf returns a value that is equal for two sandboxes only if they have had the same init.
+func InitOf(p runtime.Process) any { return &p.(*process).root.mounts[0] }

@@ -18,7 +18,7 @@ import (
 )
 
 // An init may stay in its berth for the next sandbox of the same run, with its namespaces and mounts.
-// This is the worker's side of helper/src/stay.c. See journal/kept-inits.md.
+// This is the worker's side of helper/src/stay.c. See journal/default-kept-inits.md.
 
 const (
 	// An init serves between half of maxInitUses and all of them, so that those made together are not replaced together.
@@ -40,8 +40,15 @@ type keptInit struct {
 	channel
 	key      initKey
 	usesLeft int
-	mounts   []int32 // see rootWatch
+	mounts   []int32     // see rootWatch
+	thread   *initThread // nil under cgroup v2
 }
+
+// An initThread is in its berth's cgroups, so that the programs which it forks need not join them: see settle_thread, in helper/src/confine.c.
+type initThread struct{ pid, tid int } // on the host
+
+// The thread's stack has no room for a command of more arguments than this.
+const maxThreadArguments = 4096
 
 // mayKeepInit is false of a sandbox that can change its root or its network, or that is there for visitors.
 func (e *enclosure) mayKeepInit(spec *sandbox.Spec, root *root, c *container) bool {
@@ -58,7 +65,7 @@ type recentRuns [256]atomic.Uint32
 // isWorthStaying is false at a run's first new init, since one that stays for nothing costs a fifth more than one that exits.
 func (r *recentRuns) isWorthStaying(key initKey) bool {
 	hash := crc32.ChecksumIEEE([]byte(key.run))
-	return key.root != nil && (key.run == "" || r[hash%uint32(len(r))].Swap(hash) == hash)
+	return key.root != nil && r[hash%uint32(len(r))].Swap(hash) == hash
 }
 
 // openLastPID opens the setting by which an init has its pids begin again. It acts on the namespace of whoever
@@ -101,24 +108,26 @@ func (c channel) duplicate() (second channel) {
 
 func (p *process) keepInit() {
 	if init := p.init.duplicate(); init.File != nil { // or else it ends with its socket
-		p.berth.kept = &keptInit{init, p.initKey, p.initUsesLeft - 1, p.root.mounts}
+		p.berth.kept = &keptInit{init, p.initKey, p.initUsesLeft - 1, p.root.mounts, p.berth.cgroups.initThread.Load()}
 	}
 }
-
-func newInitUses() int { return maxInitUses - rand.IntN(maxInitUses/2) }
 
 // errInitLeft means that nothing has run, and that the sandbox needs a new init.
 var errInitLeft = errors.New("the init that had stayed has gone")
 
-// takeKeptInit returns the berth's init if that can serve the sandbox, and otherwise dismisses it.
+// takeKeptInit returns an init that can serve the sandbox and then stay, or nil. It dismisses the berth's if that cannot.
 func (p *process) takeKeptInit(watch *startWatch) *keptInit {
-	kept := p.berth.kept
+	e, kept := p.enclosure, p.berth.kept
 	p.berth.kept = nil
-	if !watch.initLeft && kept.mayServe(p.initKey) {
-		return kept
+	if watch.initLeft || !kept.mayServe(p.initKey) {
+		e.dismiss(kept)
+		kept = nil
+		if !watch.initLeft && e.recentRuns.isWorthStaying(p.initKey) {
+			kept = e.makeSpareInit(p.berth, p.initKey.root)
+		}
 	}
-	p.enclosure.dismiss(kept)
-	return nil
+	p.berth.cgroups.noteInit(kept)
+	return kept
 }
 
 // describeNext writes what stay reads.
@@ -154,12 +163,34 @@ func (k *keptInit) mayServe(key initKey) bool {
 	return k.suits(key) || k.suits(initKey{root: key.root})
 }
 
-// threadsIn is how many of an init's count against its cgroups' limit: see spawn, in helper/src/confine.c.
-func (k *keptInit) threadsIn(c *cgroups) int64 {
-	if k == nil || c.v2 {
+// noteInit says which init, if any, the cgroups' next sandbox shares them with.
+func (c *cgroups) noteInit(kept *keptInit) {
+	if kept != nil {
+		c.initThread.Store(kept.thread)
+	} else if c != nil {
+		c.initThread.Store(nil)
+	}
+}
+
+// initThreads is how many count against the cgroups' limit on processes.
+func (c *cgroups) initThreads() int64 {
+	if c == nil || c.initThread.Load() == nil {
 		return 0
 	}
 	return 1
+}
+
+// findInitThread is called before an init's first sandbox. It fails if anything else is in the cgroups, as the last init can be for a moment.
+func (c *cgroups) findInitThread() (thread *initThread, ok bool) {
+	if c.v2 {
+		return nil, true
+	}
+	pids, _ := readIDs(c.memoryDir() + "/cgroup.procs") // which are then too few
+	tids, _ := readIDs(c.memoryDir() + "/tasks")
+	if len(pids) != 1 || len(tids) != 1 {
+		return nil, false
+	}
+	return &initThread{pids[0], tids[0]}, true
 }
 
 func (p *berthPool) hasInitFor(key initKey) bool {
@@ -237,14 +268,18 @@ func (e *enclosure) makeSpareInit(b *berth, root *root) *keptInit {
 	err := p.describeNamespaces(q, &sandbox.Spec{MemoryMib: sandbox.DefaultMemoryMiB}, int64(b.uid))
 	q.lend(e.lastPID)
 	if err == nil {
+		err = q.cgroups(b.cgroups)
+	}
+	if err == nil {
 		p.init, err = e.spawner.branch(orderBranch, 0)
 	}
 	if err != nil {
 		return nil
 	}
 	if _, err = p.awaitStart(q); err == nil {
-		if f, err := p.init.receive(); err == nil && f.kind == frameStays {
-			return &keptInit{p.init, p.initKey, newInitUses(), p.root.mounts}
+		thread, found := b.cgroups.findInitThread()
+		if f, err := p.init.receive(); err == nil && f.kind == frameStays && found {
+			return &keptInit{p.init, p.initKey, maxInitUses - rand.IntN(maxInitUses/2), p.root.mounts, thread}
 		}
 	}
 	e.forks.excuse(err)

@@ -1,9 +1,11 @@
 package linux_test
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -11,30 +13,38 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// initOf runs a sandbox of a run, and names its init. A namespace's number alone could be used again.
-func initOf(h *runtimetest.Harness, run string) string {
-	spec := runtimetest.Command("stat", "-L", "-c", "%i %z", "/proc", "/proc/self/ns/pid")
-	spec.Run = run
-	return strings.Join(strings.Fields(h.Output(spec))[:5], " ")
+// runUnderInit returns a sandbox's init and its output.
+func runUnderInit(t *testing.T, h *runtimetest.Harness, spec *sandbox.Spec) (init any, output string) {
+	s := h.Begin(spec)
+	result := s.Wait()
+	runtimetest.RequireEnding(t, result, apiv1.Reason_completed, 0)
+	return linux.InitOf(s.Process), string(result.Stdout)
 }
 
 func TestAnInitStaysOnlyWithinARunAndNotForEver(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	h := enclose(t, linux.Config{Slots: 1})
-	initOf(h, "a") // a run's first does not stay
-	ofA := initOf(h, "a")
-	require.NotEqual(t, ofA, initOf(h, "b"))
-	uses := map[string]int{}
-	for range 600 {
-		uses[initOf(h, "a")]++
+	initOf := func(run string) any {
+		spec := runtimetest.Command("true")
+		spec.Run = run
+		init, _ := runUnderInit(t, h, spec)
+		return init
 	}
-	require.NotContains(t, uses, ofA)
+	initOf("a") // a run's first does not stay
+	ofA := initOf("a")
+	require.False(t, ofA == initOf("b"))
+	uses := map[any]int{}
+	for range 600 {
+		uses[initOf("a")]++
+	}
+	require.Zero(t, uses[ofA])
 	require.Less(t, len(uses), 300)
 	for _, count := range uses {
 		require.LessOrEqual(t, count, 256)
@@ -45,16 +55,18 @@ func TestAnInitThatHasStayedShowsNothingOfItsLastSandbox(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	h := enclose(t, linux.Config{Slots: 1})
-	look := func(args ...any) (init, seen string) {
-		spec := python("traces", args...)
+	look := func(args ...any) (init any, seen string) {
+		var now unix.Timespec
+		require.NoError(t, unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now)) // which files go by
+		spec := python("traces", append([]any{now.Nano()}, args...)...)
 		spec.MemoryMib = 4096 // so that its cgroup is not replaced for what Python leaves in the kernel's caches
-		init, seen, _ = strings.Cut(h.Output(spec), "\n")
-		return init, seen
+		return runUnderInit(t, h, spec)
 	}
+	h.Run(runtimetest.Command("true")) // a run's first init does not stay
 	after := func(program string) (stayed bool, seen string) {
 		before, _ := look()
 		spec := runtimetest.Command("python3", "-c", "import ctypes, fcntl, os, socket, time; c = ctypes.CDLL(None); "+program)
-		spec.MemoryMib, spec.OutputFiles = 8192, []string{"out"}
+		spec.MemoryMib, spec.MaxResultBytes, spec.OutputFiles = 8192, 8<<20, []string{"out"}
 		h.Output(spec)
 		init, _ := look()
 		_, seen = look("deeply")
@@ -74,8 +86,9 @@ func TestAnInitThatHasStayedShowsNothingOfItsLastSandbox(t *testing.T) {
 		"fcntl.ioctl(os.open('.', 0), 0x40086602, b'\\x40\\0\\0\\0')":               true,
 		"fcntl.flock(os.open('.', 0), fcntl.LOCK_EX); os.fork() or time.sleep(100)": true,
 		// Landlock refuses to open a file that has been made.
-		"c.syscall(446, c.syscall(444, b'\\6' + bytes(7), 8, 0), 0); c.open(b'/tmp', os.O_TMPFILE | os.O_RDWR, 0)": false,
+		"c.syscall(446, c.syscall(444, b'\\6' + bytes(7), 8, 0), 0); c.open(b'/tmp', os.O_TMPFILE | os.O_RDWR, 0)": true,
 
+		"print('x' * 4_000_000)":                                                       false,
 		"c.shmctl(c.shmget(0, 4096, 0o1600), 0, None)":                                 false,
 		"assert c.semget(1, 1, 0o1600) >= 0 and c.msgget(1, 0o1600) >= 0":              false,
 		"assert c.mq_open(b'/q', os.O_CREAT, 0o600, None) >= 0":                        false,
@@ -99,6 +112,50 @@ func TestAnInitDoesNotGrowWithItsSandboxes(t *testing.T) {
 		peaksMiB = append(peaksMiB, h.Run(spec).Usage.PeakMemoryMib)
 	}
 	require.Less(t, slices.Min(peaksMiB[90:]), slices.Max(peaksMiB[:10])+1)
+}
+
+func TestAProgramsPeakOfMemoryShowsNothingOfTheLastSandbox(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	r := open(t, linux.Config{Slots: 1, Roots: map[string]string{"static": rootWithProgram(t, "peak")}})
+	h := runtimetest.Enclose(t, r, time.Hour)
+	peakOf := func(size int) (init any, kib int) {
+		spec := runtimetest.Command("/peak", fmt.Sprint(4*size), strings.Repeat("x", size))
+		spec.Root, spec.MemoryMib = "static", 4096
+		init, output := runUnderInit(t, h, spec)
+		kib, err := strconv.Atoi(strings.TrimSpace(output))
+		require.NoError(t, err)
+		return init, kib
+	}
+	noiseKiB := 0.0
+	if isV2 := len(linux.CgroupsOf(r)) == 1; isV2 { // where a program is forked, and so has its own peak
+		noiseKiB = 256
+	}
+	first := map[any]int{}
+	for i := range 30 {
+		peakOf(i * 4000)
+		init, peak := peakOf(0)
+		first[init] = cmp.Or(first[init], peak)
+		require.InDelta(t, first[init], peak, noiseKiB)
+	}
+	require.Less(t, len(first), 30)
+}
+
+// A frozen cgroup stands in for the host's lock on cgroups, since either blocks whoever joins.
+func TestAStartUnderAKeptInitJoinsNoCgroup(t *testing.T) {
+	freezer, set := newFreezer(t)
+	h := enclose(t, linux.Config{Slots: 1})
+	t.Cleanup(func() { set("freezer.state", "THAWED") })
+	h.Run(runtimetest.Command("true")) // a run's first init does not stay
+	last := h.Begin(runtimetest.Command("sleep", "1000"))
+	set("freezer.state", "FROZEN")
+	tasks, err := os.OpenFile(freezer+"/tasks", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer tasks.Close()
+	require.NoError(t, linux.DivertEntrance(last.Process, tasks))
+	require.NoError(t, last.SetTimeout(time.Millisecond))
+	last.Wait()
+	require.Equal(t, "2\n", h.Output(runtimetest.Command("grep", "-x", "2", "/sys/fs/cgroup/memory/tasks")))
 }
 
 func TestCallsForTheLastSandboxDoNotReachTheNext(t *testing.T) {

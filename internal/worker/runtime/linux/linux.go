@@ -40,10 +40,10 @@ type Config struct {
 	// Lean sandboxes have no /proc, sockets or System V IPC. They are contained just as tightly, and
 	// take about half the memory on a host that has thousands: see journal/sandbox-memory.md.
 	Lean bool
-	// KeepInits lets an init stay for the next sandbox of its run, which saves a third of a create's CPU and lifts the mount lock's bound on
-	// their rate. It is off by default, since the next sandbox can learn a little of the last. Turn it on for many short jobs with no image,
-	// if those of one run need hide nothing from each other. See journal/kept-inits.md.
-	KeepInits bool
+	// NewInits gives every sandbox a new init and new namespaces, where by default those of a run's last sandbox may be used again.
+	// It is off since it takes more CPU, and has every start wait for the host's lock on cgroups. Turn it on if the sandboxes of one run
+	// must not share even what we know of no way to see. See journal/default-kept-inits.md.
+	NewInits bool
 	// Spares is how many unused berths and network namespaces are kept ready; 0 means the defaults. Open makes the first,
 	// unless the worker has run in Dir before.
 	// A host makes only about 1,500 a second, and each takes up to 0.5 MB of the kernel's memory.
@@ -196,7 +196,7 @@ func (r *linuxRuntime) open(config Config) (err error) {
 			return err
 		}
 	}
-	if config.KeepInits {
+	if !config.NewInits {
 		r.openLastPID()
 	}
 	if err := r.stockUp(cmp.Or(config.SpareWait, DefaultSpareWait)); err != nil {

@@ -90,7 +90,6 @@ func open(t *testing.T, config linux.Config) runtime.Runtime {
 	t.Helper()
 	config.Dir, config.Slots = cmp.Or(config.Dir, t.TempDir()), cmp.Or(config.Slots, runtimetest.Slots)
 	config.AllowNoLimits, config.AllowUntraced = true, true
-	config.KeepInits = true // a run's first init still ends, and the tests of whole clusters have the default
 	r, err := linux.Open(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, r.Close()) })

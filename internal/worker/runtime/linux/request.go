@@ -55,11 +55,7 @@ func (p *process) describeNamespaces(q *request, spec *sandbox.Spec, uid int64) 
 		q.keptView(p, p.container == nil && root.view != nil)
 		q.base(p, spec)
 	}
-	if err := q.container(p.container); err != nil {
-		return err
-	}
-	q.flag(p.enclosure.recentRuns.isWorthStaying(p.initKey))
-	return nil
+	return q.container(p.container)
 }
 
 func (p *process) describeLimits(q *request, spec *sandbox.Spec) {
@@ -82,7 +78,11 @@ func (p *process) describeSandbox(q *request, spec *sandbox.Spec) error {
 		return err
 	}
 	command := &apiv1.ExecRequest{Command: spec.Command, TimeoutS: spec.TimeoutS}
-	return p.describe(q, command, spec.Files)
+	toJoin := p.berth.cgroups
+	if toJoin.initThreads() > 0 && len(spec.Command) <= maxThreadArguments {
+		toJoin = nil
+	}
+	return p.describe(q, command, spec.Files, toJoin)
 }
 
 // stdin passes the input of a sandbox's own program as a file, so that no helper need feed it.
@@ -96,13 +96,13 @@ func (q *request) stdin(content []byte) (err error) {
 }
 
 // describe writes what start_program reads, in helper/src/program.c.
-func (p *process) describe(q *request, command *apiv1.ExecRequest, files []*apiv1.File) error {
+func (p *process) describe(q *request, command *apiv1.ExecRequest, files []*apiv1.File, toJoin *cgroups) error {
 	timeout := sandbox.Seconds(command.TimeoutS)
 	if timeout == 0 {
 		timeout = sandbox.MaxTimeout
 	}
 	q.number(timeout.Microseconds())
-	if err := q.cgroups(p.berth.cgroups); err != nil {
+	if err := q.cgroups(toJoin); err != nil {
 		return err
 	}
 	q.flag(command.Terminal != nil)

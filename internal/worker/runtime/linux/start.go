@@ -163,11 +163,11 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	if err := p.standing.traces.begin(e, uid, p.memoryBytes, p.storage(), spec.Root); err != nil {
 		return err
 	}
+	kept := p.takeKeptInit(watch)
 	p.usageBefore = p.berth.beginUsage()
 	p.stalls.begin(p.berth, spec.CpuMillis, p.usageBefore.cpu, p.storage().newDiskWait(), p.container.newImageWait())
 	p.earlierBuffers = p.berth.cgroups.bufferBytes()
 	p.root = newRootWatch(root)
-	kept := p.takeKeptInit(watch)
 	if kept != nil {
 		p.describeNext(q, spec)
 	} else {
@@ -176,7 +176,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	}
 	e.noteDrawn()
 	if err == nil {
-		err = p.berth.setPidsMax(p.maxProcesses + kept.threadsIn(p.berth.cgroups))
+		err = p.berth.setPidsMax(p.maxProcesses + p.berth.cgroups.initThreads())
 	}
 	if err == nil {
 		err = p.describeSandbox(q, spec)
@@ -188,7 +188,6 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 		p.probe.asking.Lock() // its gateway is already serving, and will read this
 		p.init, err = e.spawner.branch(orderBranch, 0)
 		p.probe.asking.Unlock()
-		p.initUsesLeft = newInitUses()
 	} else if err == nil {
 		p.init, p.initUsesLeft, p.root.mounts = kept.channel, kept.usesLeft, kept.mounts
 	}

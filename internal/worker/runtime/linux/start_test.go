@@ -40,7 +40,7 @@ func BenchmarkStart(b *testing.B) {
 		{"command", nil},
 	} {
 		b.Run(kind.name, func(b *testing.B) {
-			r, err := linux.Open(linux.Config{KeepInits: true, Dir: b.TempDir(), Slots: 128, Roots: map[string]string{"static": static, "full": full}})
+			r, err := linux.Open(linux.Config{Dir: b.TempDir(), Slots: 128, Roots: map[string]string{"static": static, "full": full}})
 			require.NoError(b, err)
 			b.Cleanup(func() { require.NoError(b, r.Close()) })
 			h := runtimetest.Enclose(b, r, time.Hour)

@@ -18,13 +18,13 @@ func (r *linuxRuntime) holdSuperblocks() (release func()) {
 	if r.lean {
 		perSandbox = 1
 	}
-	spares := min(r.spareBerths, r.berths.slots)
-	if !r.lean { // spare inits have their own
-		spares -= r.views.ahead
+	count := perSandbox * min(r.spareBerths, r.berths.slots)
+	if !r.lean { // a spare init has all but its scratch space
+		count -= (perSandbox - 1) * r.views.ahead
 	}
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
-	return makeSuperblocks(min(perSandbox*spares, int(limit.Cur)-r.berths.slots-reservedFiles))
+	return makeSuperblocks(min(count, int(limit.Cur)-r.berths.slots-reservedFiles))
 }
 
 // holdSuperblocksForImages does the same for the scratch disks that are made ahead, when the worker first has an image.

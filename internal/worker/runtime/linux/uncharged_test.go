@@ -119,14 +119,14 @@ func TestCountingABusySandboxDoesNotSpoilItsNetwork(t *testing.T) {
 	require.LessOrEqual(t, len(cookies), 2, "the pool may have made one more")
 }
 
-// rootWithPin makes a root that has only the program of testdata/pin.c.
-func rootWithPin(t *testing.T) string {
+// rootWithProgram makes a root that has only one of the C programs of testdata.
+func rootWithProgram(t *testing.T, name string) string {
 	dir, err := os.MkdirTemp("/var/tmp", "") // which is on a disk
 	require.NoError(t, err)
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	require.NoError(t, os.Chmod(dir, 0o755))
 	// scripts/test-cgroup-v2 has no compiler, and brings the program.
-	built, err := exec.Command("sh", "-c", "cp /swarmbox-pin $0 || gcc -static -o $0 testdata/pin.c", dir+"/pin").CombinedOutput()
+	built, err := exec.Command("sh", "-c", "cp /swarmbox-$1 $0 || gcc -static -o $0 testdata/$1.c", dir+"/"+name, name).CombinedOutput()
 	require.NoError(t, err, "%s", built)
 	return dir
 }
@@ -136,7 +136,7 @@ func TestAProgramIsNotBlamedForTheEventsThatItsWatchersHold(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	const watchers = 16 // of which each comes to hold 8 MiB
-	dir := rootWithPin(t)
+	dir := rootWithProgram(t, "pin")
 	name := "/" + strings.Repeat("x", unix.NAME_MAX)
 	require.NoError(t, os.WriteFile(dir+name, nil, 0o644))
 	for range watchers {
@@ -154,7 +154,7 @@ func TestAProgramIsNotBlamedForTheEventsThatItsWatchersHold(t *testing.T) {
 func TestANeighbourCannotPinTheCachedPagesOfAProgram(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	dir := rootWithPin(t)
+	dir := rootWithProgram(t, "pin")
 	large, err := os.Create(dir + "/large")
 	require.NoError(t, err)
 	defer large.Close()

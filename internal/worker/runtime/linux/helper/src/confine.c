@@ -4,6 +4,7 @@
 #include <linux/capability.h>
 #include <linux/sched.h>
 #include <linux/securebits.h>
+#include <malloc.h>
 #include <sys/resource.h>
 
 // Just below the sandboxes' own: see firstUID in ../../ids.go.
@@ -48,14 +49,9 @@ pid_t spawn(enum birth birth, const int stdio[3], void (*task)(struct request *)
     struct clone_args in_cgroup = {.flags = (birth == FORKED ? 0 : CLONE_VFORK) | CLONE_INTO_CGROUP,
                                    .exit_signal = SIGCHLD,
                                    .cgroup = cgroups.fds[0]};
-    // Each join holds the host's one lock on cgroups, which allows only about 25,000 a second. So the thread that forks an init's
-    // programs joins once, for them all. It keeps out of memory's, which is the first, and by which a sandbox's processes are listed.
-    static bool thread_has_joined;
-    const bool inherits_cgroups = is_sealed && getpid() == 1;
-    if (inherits_cgroups && !thread_has_joined) join_cgroups(cgroups.fds + 1, cgroups.count - 1);
-    thread_has_joined |= inherits_cgroups;
     const bool must_join = !cgroups.v2 && cgroups.count > 0;
     if (!must_join) announce_join();
+    if (sandbox.may_stay && (cgroups.v2 || birth == FORKED)) malloc_trim(0); // or what earlier sandboxes took would count in its peak
     pid_t pid;
     if (cgroups.v2)
         pid = syscall(SYS_clone3, &in_cgroup, sizeof in_cgroup);
@@ -65,7 +61,7 @@ pid_t spawn(enum birth birth, const int stdio[3], void (*task)(struct request *)
         pid = syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0);
     if (pid == 0) {
         if (must_join) {
-            join_cgroups(cgroups.fds, inherits_cgroups ? 1 : cgroups.count);
+            join_cgroups(cgroups.fds, cgroups.count);
             announce_join();
         }
         for (int i = 0; i < 3; i++)
@@ -163,8 +159,23 @@ void seal_thread(void) {
     is_sealed |= is_parked(REAPER); // and not in a child that has borrowed its parent's memory
 }
 
+static _Thread_local bool is_settled;
+
+// Each join takes the host's one lock on cgroups, which the removal of a cgroup can hold for long. Only under v1 can a thread join
+// without its process. The init's memory is still charged to its first thread's cgroup, and only that one can be killed for want of memory.
+void *settle_thread(void *request) {
+    const struct cgroups cgroups = take_cgroups(request);
+    if ((is_settled = !cgroups.v2)) {
+        join_cgroups(cgroups.fds, cgroups.count);
+        must(unshare(CLONE_NEWCGROUP), "make a cgroup namespace");
+        seal_thread();
+    }
+    for (int i = 0; i < cgroups.count; i++) close(cgroups.fds[i]);
+    return NULL;
+}
+
 const char *become_program(char *user) {
-    must(unshare(CLONE_NEWCGROUP), "make a cgroup namespace");
+    if (!is_settled) must(unshare(CLONE_NEWCGROUP), "make a cgroup namespace");
     seal_thread();
     close(sandbox.listeners_out);
     // Where a cgroup limits them, other processes with the same uid must not count. A worker that may not lift its own limit passes that on.

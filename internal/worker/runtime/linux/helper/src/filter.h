@@ -25,3 +25,6 @@ struct abi {
     enum brokered (*name_call)(int number);
 };
 extern const struct abi native_abi, i386_abi;
+
+// An init's two parked threads have pids that few programs reach, and that the lowest usual kernel.pid_max allows.
+enum { FIRST_PARKED_PID = 32001 };

@@ -208,6 +208,7 @@ pid_t spawn(enum birth, const int stdio[3], void (*task)(struct request *), stru
 void close_all_but_channel(void);
 void empty_bounding_set(void);
 void seal_thread(void); // unless it has a seal
+void *settle_thread(void *request); // in the cgroups that come next in it, for the programs that it forks to inherit
 // Only a container heeds user. A program's returns that user's home, or NULL elsewhere.
 const char *become_program(char *user);
 void become_clerk(char *user, enum if_unknown);
@@ -377,6 +378,7 @@ struct program {
 };
 // With an input of -1 the program has our stdin, which is empty.
 void start_program(struct program *, enum birth, int input, struct request *);
+void forget_program(void); // frees what its start has left
 enum reason watch_program(struct program *);
 void signal_program(struct program *, int signal); // and its process group, unless it has ended
 void send_ending(struct program *, enum reason, bool truncated, const struct iovec output[2]);
@@ -384,6 +386,7 @@ void send_ending(struct program *, enum reason, bool truncated, const struct iov
 // ---- listeners.c: giving each program a broker when it needs one. broker.h has the rest. ----
 
 void prepare_for_brokers(void);
+void note_sandbox_began(void); // files made since then are its own
 int broker_events(void); // in an init, a descriptor that is readable when tend_listeners has work; elsewhere -1
 bool tend_listeners(void); // false if it had none
 bool has_had_no_broker(void); // once every program has been reaped
@@ -391,9 +394,8 @@ void keep_broker(struct request *); // in a visitor
 
 // ---- stay.c: an init that serves one sandbox after another ----
 
-void prepare_to_stay(void);    // before its first
-void cover_init(int last_pid); // which is /proc/sys/kernel/ns_last_pid
-bool clear_for_next(void);     // false if something may be left
+void prepare_to_stay(struct request *); // before its first
+bool clear_for_next(void);              // false if something may be left
 // Waits for the next sandbox, and replaces the request with that one's. Returns false if there is to be none.
 bool stay(struct request *, int locks[2]);
 

@@ -43,6 +43,7 @@ static void kill_members(const char *cgroup) {
     FILE *members = fdopen(openat(weights.own, path, O_RDONLY), "r");
     if (!members) return;
     for (pid_t pid; fscanf(members, "%d", &pid) == 1 && pid > 0;) {
+        if (getpgid(pid) == getpgrp()) continue; // a helper, such as an init that has a thread here. No program can be in our group.
         victims = grow(victims, (victim_count + 1) * sizeof *victims);
         victims[victim_count++] = syscall(SYS_pidfd_open, pid, 0);
         kill(pid, SIGKILL);

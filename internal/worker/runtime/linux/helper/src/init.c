@@ -9,8 +9,6 @@
 enum { WRITABLE_ROOT = -1 };
 // The worker may only want a spare for one of its pools: see ../../spares.go.
 enum purpose { FOR_SANDBOX, FOR_NETWORK, FOR_SPARE, FOR_VIEW };
-// An init stays only after a request and a result that are smaller than this. Its heap would show their size to the next program.
-enum { MAX_BYTES_TO_STAY = 256 << 10 };
 // Most sandboxes die with their program's process group within this time, which saves looking for
 // other processes.
 enum { PROMPT_DEATH_MS = 25 };
@@ -66,7 +64,7 @@ static void enter_root(struct request *request) {
     } else {
         if (has_view) begin_view(root);
         sandbox.proc = mount_proc();
-        mount_private_directories();
+        if (!sandbox.may_stay) mount_private_directories();
     }
     close_views();
     // Later the sandbox could have moved /dev, or no helper could mount anything.
@@ -196,12 +194,15 @@ static bool run_sandbox(struct request *request, const int locks[2]) {
     if (clerk && !program.children.has_reaper) waitpid(clerk, &clerks_status, 0);
     while (waitpid(-1, NULL, __WALL) > 0) continue;
     stop_reaper(&program.children);
-    if (!sandbox.may_stay || clerks_status || program.children.has_reaper || worker_has_hung_up() ||
-        request->size + kept[0].iov_len + kept[1].iov_len > MAX_BYTES_TO_STAY)
-        return false;
+    if (!sandbox.may_stay || clerks_status || program.children.has_reaper || worker_has_hung_up()) return false;
     close_output(&output);
     if (sandbox.starting[0]) close(sandbox.starting[0]);
-    sandbox.starting[0] = kept[0].iov_len = kept[1].iov_len = truncated = 0;
+    sandbox.starting[0] = truncated = 0;
+    for (int stream = 0; stream < 2; stream++) {
+        free(kept[stream].iov_base);
+        kept[stream] = (struct iovec){0};
+    }
+    forget_program();
     forget_usage();
     await_child(0);
     return true;
@@ -229,25 +230,20 @@ void run_init(void) {
     sandbox.scratch_bytes = take_number(&request);
     sandbox.cpu_millis = take_number(&request);
     budget_bytes = take_number(&request);
+    sandbox.may_stay = purpose == FOR_SPARE;
     enter_root(&request);
-    if (take_number(&request)) prepare_to_stay();
-    if (purpose == FOR_SPARE) {
-        int last_pid = take_fd(&request);
-        cover_init(last_pid);
-        close(last_pid);
-        syscall(SYS_close_range, FIRST_LOCK_FD, LAST_LOCK_FD, 0);
-        send_frame(FRAME_OK, 0, NULL, 0);
-    }
 
     int locks[] = {FIRST_LOCK_FD, LAST_LOCK_FD};
-    bool network_is_clean;
-    for (bool has_sandbox = purpose == FOR_SANDBOX;; has_sandbox = true) {
-        bool might_stay = has_sandbox ? run_sandbox(&request, locks) : sandbox.may_stay;
-        forget_leftovers();
-        network_is_clean = !lean && network_is_unused();
-        if (!might_stay || !network_is_clean || !clear_for_next() || !stay(&request, locks)) break;
-        budget_bytes = take_number(&request);
+    if (sandbox.may_stay) {
+        for (prepare_to_stay(&request); stay(&request, locks);) {
+            budget_bytes = take_number(&request);
+            if (!run_sandbox(&request, locks) || !clear_for_next()) break;
+        }
+    } else {
+        run_sandbox(&request, locks);
     }
+    forget_leftovers();
+    bool network_is_clean = !lean && network_is_unused();
     end_parked(REAPER); // which is in the sandbox's cgroups, and so must not be the one to take our mounts apart
     send_parts(FRAME_GONE, 0, NULL, 0, network_is_clean ? network : -1);
     _exit(0);

@@ -12,6 +12,8 @@ static int events = -1; // an epoll, which visitors share
 static int listeners_in;
 static int private_proc = -1, icmp_sockets = -1;
 
+void note_sandbox_began(void) { clock_gettime(CLOCK_REALTIME_COARSE, &sandbox_began); }
+
 void prepare_for_brokers(void) {
     int ends[2];
     must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends), "socketpair");
@@ -19,7 +21,7 @@ void prepare_for_brokers(void) {
     sandbox.listeners_out = ends[1];
     events = must(epoll_create1(EPOLL_CLOEXEC), "make an epoll");
     must(epoll_ctl(events, EPOLL_CTL_ADD, listeners_in, &(struct epoll_event){EPOLLIN, {.fd = listeners_in}}), "watch for listeners");
-    clock_gettime(CLOCK_REALTIME_COARSE, &sandbox_began);
+    note_sandbox_began();
     if (rootless) private_proc = must(mount_private_proc(), "mount /proc"); // which it cannot do later
 }
 

@@ -22,6 +22,14 @@ static void exec_or_set_errno(char **command) {
     if (errno == EIO && blocks_read() == before) errno = ENOEXEC;
 }
 
+static char **command, **variables; // a child that borrows our memory leaves them there
+
+void forget_program(void) {
+    free(command);
+    free(variables);
+    environ = command = variables = NULL;
+}
+
 // Runs in the child, which may share its parent's memory.
 static void execute(struct request *request) {
     bool has_terminal = take_number(request);
@@ -32,14 +40,11 @@ static void execute(struct request *request) {
     const char *home = become_program(take_string(request));
     for (int64_t files = take_number(request); files > 0; files--) write_file(request);
     const char *directory = take_string(request);
-    static char **command, **variables; // in an init that has stayed, they are still the last program's
-    free(command);
     command = take_strings(request);
     if (!command[0]) return; // an idle sandbox has only files, and a fork may have no working directory
     // As in Docker, the user needs no right to a container's working directory, which we are in already.
     const char *way = from_working_dir(directory);
     if (strcmp(way, ".")) must(chdir(way), directory);
-    free(variables);
     environ = variables = take_strings(request);
     if (home) must(setenv("HOME", home, false), "set HOME");
     sigset_t none;
@@ -101,8 +106,9 @@ static void *spawn_sealed(void *argument) {
 // for a long command. And under cgroup v2 a program is born by clone3, which the seal refuses.
 static pid_t spawn_program(struct launch launch) {
     struct request ahead = *launch.request;
-    bool is_v2 = take_number(&ahead);
-    if (!is_v2 && ahead.size <= PIPE_BYTES && run_parked(REAPER, spawn_sealed, &launch) && await_parked(REAPER)) return launch.pid;
+    bool is_v2 = take_number(&ahead), has_cgroups = take_number(&ahead);
+    bool by_thread = getpid() == 1 ? !has_cgroups : !is_v2 && ahead.size <= PIPE_BYTES; // an init's thread is in them already
+    if (by_thread && run_parked(REAPER, spawn_sealed, &launch) && await_parked(REAPER)) return launch.pid;
     return spawn(launch.birth, launch.stdio, execute, launch.request);
 }
 

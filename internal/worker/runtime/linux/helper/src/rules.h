@@ -23,6 +23,8 @@ enum { CACHESTAT = 451, FCHMODAT2, LAST_REVIEWED_CALL = FCHMODAT2 };
 enum { SOCKET_TYPE_MASK = 0xf, ICMP_TYPES = 1, OLD_SETOPTIONS = 21 };
 enum { MAX_ATTRIBUTE_BYTES = 4064 }; // a little more than ext4 has room for
 #define ASK_PERSONALITY 0xffffffff
+#define GET_NAMESPACE_ID _IOR(0xb7, 13, __u64)
+#define GET_MOUNT_NAMESPACE_ID _IOR(0xb7, 5, __u64)
 
 // clang-format off
 #define LOAD(field)       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, field))
@@ -86,7 +88,9 @@ static size_t write_main_rules(struct filter_options options, struct sock_filter
         LOAD(nr), IF_ABOVE(LAST_REVIEWED_CALL, REFUSE(ENOSYS)),
 
         // A terminal's other line disciplines are drivers that few have looked at.
-        IF_EQUAL(__NR_ioctl, LOAD(args[1]), IF_NOT(TIOCSETD, ALLOW), REFUSE(EPERM)),
+        // The serial numbers of namespaces, which a kernel may lack, would show how old an init is.
+        IF_EQUAL(__NR_ioctl, LOAD(args[1]), IF_EQUAL(TIOCSETD, REFUSE(EPERM)),
+                 IF_NOT(GET_NAMESPACE_ID, IF_NOT(GET_MOUNT_NAMESPACE_ID, ALLOW)), REFUSE(ENOTTY)),
 #ifdef FOR_I386
         KEEP_CACHE(fadvise64, 4), KEEP_CACHE(fadvise64_64, 5),
         NO_CLOCK_OF_INIT(clock_gettime64), NO_CLOCK_OF_INIT(clock_nanosleep_time64),
@@ -178,8 +182,10 @@ static size_t write_main_rules(struct filter_options options, struct sock_filter
              ALLOW_IF(options.in_container && !options.shares_inodes, EINVAL))
 
 // An ipc namespace remembers how many objects it has had, so an init does not stay after one: see has_had_no_broker.
-// Nor after Landlock, which can refuse to open a file that O_TMPFILE has made. That takes an inode's number, and shows in no event.
 #define TELL_INIT BPF_STMT(BPF_RET | BPF_K, options.init_may_stay ? SECCOMP_RET_USER_NOTIF : SECCOMP_RET_ALLOW)
+// The kernel's serial numbers of mounts and processes would show how old an init is.
+#define HIDE_AGE(error) ALLOW_IF(!options.init_may_stay, error)
+enum { UNIQUE_MOUNT_ID = 0x4000 };
 enum { IPC_CALL_MASK = 0xffff, IPC_SEMGET = 2, IPC_MSGGET = 13, IPC_SHMGET = 23 };
 
 static size_t write_seal_rules(struct filter_options options, struct sock_filter *into) {
@@ -206,7 +212,9 @@ static size_t write_seal_rules(struct filter_options options, struct sock_filter
             LOAD(args[3]), IF_ANY(PTRACE_O_TRACEEXIT, ASK_BROKER), ALLOW),
         IF_EQUAL(__NR_shmget, TELL_INIT), IF_EQUAL(__NR_semget, TELL_INIT), IF_EQUAL(__NR_msgget, TELL_INIT),
         IF_EQUAL(__NR_mq_open, LOAD(args[1]), IF_ANY(O_CREAT, TELL_INIT), ALLOW),
-        IF_EQUAL(__NR_landlock_restrict_self, TELL_INIT),
+        IF_EQUAL(__NR_statx, LOAD(args[3]), IF_ANY(UNIQUE_MOUNT_ID, HIDE_AGE(ENOSYS)), ALLOW),
+        IF_EQUAL(__NR_name_to_handle_at, HIDE_AGE(EOPNOTSUPP)),
+        IF_EQUAL(__NR_pidfd_open, LOAD(args[0]), IF_NOT(1, IF_NOT(FIRST_PARKED_PID, IF_NOT(FIRST_PARKED_PID + 1, ALLOW))), HIDE_AGE(EPERM)),
 #ifdef FOR_I386
         IF_EQUAL(__NR_ipc, LOAD(args[0]), BPF_STMT(BPF_ALU | BPF_AND | BPF_K, IPC_CALL_MASK),
                  IF_NOT(IPC_SEMGET, IF_NOT(IPC_MSGGET, IF_NOT(IPC_SHMGET, ALLOW))), TELL_INIT),
@@ -239,7 +247,6 @@ static enum brokered name_call(int number) {
     case __NR_semget:
     case __NR_msgget:
     case __NR_mq_open:
-    case __NR_landlock_restrict_self:
         return LEAVES_TRACE;
     case __NR_splice:
         return SPLICE;

@@ -1,0 +1,37 @@
+# Kept inits as the default
+
+**The problem.** With no image the default started 3,050 sandboxes a second, fewer than 0.4.0, and *slow-not-busy* failed when a burst met that limit.
+[Kept inits](kept-inits.md) did 5,500, but were off, since [a hunt](attack-6-reuse.md) found three traces of the last sandbox.
+Every start also took the kernel's `cgroup_mutex`, which [the tenth check](independent-check-10.md) saw held for seconds.
+
+**The decision.** Those three traces are closed, and inits stay by default. `--new-inits` is the other design.
+
+## The traces
+
+| trace | options | chosen |
+|---|---|---|
+| Whether and when `/work` was replaced | Its time of birth cannot be set. New directories in the old tmpfs would show its count of inodes, which cannot be reset. A pool of untouched ones still shows an old time. Ramfs has neither, and no limit on its size. | **Each sandbox gets a new tmpfs**, mounted at its start. The inotify watches, the checks of `/work` and the rule for Landlock are gone. |
+| The init's age | `hidepid` leaves the times of `/proc` itself, and hides programs such as `ssh-agent`. | The three inodes of `/proc` that outlast a remount get new times. The filter refuses the calls that give the serial numbers of mounts, namespaces and the init's threads. An init is made ready before its first sandbox, which therefore sees what later ones do. |
+| The init's peak of memory | `clear_refs` resets it to the present size, which also depends on the past. A fork would copy the heap. | The init raises its peak by 768 KiB once, and exits if a sandbox moves it. Before a fork it gives its free heap back. |
+
+After outputs of 0 to 152 KB, the next program's `ru_maxrss` was 1,340 KiB in 60 tries of 60, and 572 in 60 of 60 if it was forked.
+
+**Not closed:** the totals of cgroups and the error counters of a network namespace, which are reused with new inits too. Most cannot be reset. Reading the network's would add three files, each summed over every CPU, to every exit.
+Whether an init is new may also still be guessed from numbers that the kernel gives out in order, such as the inode number that a listing of `/proc` shows for pid 1. That was not tried.
+
+## The lock on cgroups
+
+Under cgroup v1 the init's forking thread now sits in the memory cgroup too, so a start joins none. A thread that is not its process's first brings no memory with it, and the kernel's search for a victim passes over it.
+The worker learns its IDs before the first sandbox, and leaves it out of every list. Going by which processes have their first thread there would have let a program hide, by ending that thread.
+Under v2 a start still takes the lock, in `clone3`. So does any start with a new init, and every command.
+
+## A command's wait for that lock
+
+| option | |
+|---|---|
+| The visitor moves the command | Moving another process takes a lock on every fork of the host. |
+| A thread of the visitor joins once, and forks each command | Its sandbox can keep that thread from the CPU, and then there is no pid to report or kill. |
+| The last join is a `splice`, whose pipe tells the visitor from inside the kernel | The seal sends `splice` to the broker. |
+| **The command says when it has joined, and only then counts as started** | Chosen. The visitor's clock and the worker's `elapsed_s` both begin there. |
+
+A command that is late to say so may be blocked, or may have joined and be starved by its own sandbox. Only `/proc` tells those apart, so a look remains, but only while a join is over 250 ms late. A lean sandbox's visitor mounts one for that.
