@@ -63,6 +63,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [helpers-out-of-reach.md](helpers-out-of-reach.md) | A payload attacked its init and not the host, so helpers keep three rules |
 | [verdicts.md](verdicts.md) | A result is reported before its sandbox is gone; and what neighbours can still do to each other |
 | [keyed-commands.md](keyed-commands.md) | A command's key and output live on its worker, in a log that keeps what was last sent |
+| [frameworks.md](frameworks.md) | Providers for verifiers, NeMo Gym and SWE-ReX raise every fault of the platform |
 | [open-network.md](open-network.md) | `public`, wildcards and live changes, by a firewall in the sandbox's own namespace |
 | [sandbox-network.md](sandbox-network.md) | Listeners on the sandbox's loopback, and a hop limit that keeps it off the nodes |
 | [scratch-disks.md](scratch-disks.md) | A container writes to a sparse ext4 file, which is used again if it is clean |

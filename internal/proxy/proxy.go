@@ -114,6 +114,7 @@ func Environment(address net.Addr) []string {
 	return append(os.Environ(),
 		"E2B_API_URL="+url, "E2B_SANDBOX_URL="+url, "E2B_API_KEY=e2b_"+strings.Repeat("0", 40),
 		"SANDBOX_FUSION_ENDPOINT="+url, "SANDBOX_FUSION_URL="+url+runCodePath,
+		"SLIME_AGENT_SANDBOX_IMAGE_METADATA_KEY="+e2b.ImageMetadata,
 		"no_proxy="+direct, "NO_PROXY="+direct,
 	)
 }

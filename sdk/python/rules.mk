@@ -47,6 +47,23 @@ $(TOOLS)/harbor/installed: sdk/python/pyproject.toml
 	python='$(PYTHON_312)'; [ -z "$$python" ] || { "$$python" -m venv --clear $(@D) && \
 		$(@D)/bin/pip install -q --disable-pip-version-check harbor==0.25.0 -e sdk/python && touch $@; }
 
+# The other frameworks that need it. NeMo Gym's sandboxes use none of its dependencies, which are large.
+$(TOOLS)/frameworks/installed: sdk/python/pyproject.toml
+	python='$(PYTHON_312)'; [ -z "$$python" ] || { "$$python" -m venv --clear $(@D) && \
+		$(@D)/bin/pip install -q --disable-pip-version-check verifiers==0.5.2 renderers==0.4.1 swe-rex==1.4.0 uv -e sdk/python && \
+		$(@D)/bin/pip download -q --disable-pip-version-check -d $(@D)/wheels certifi && \
+		$(@D)/bin/pip install -q --disable-pip-version-check --no-deps nemo-gym==0.4.0 && touch $@; }
+
+# SWE-ReX's server, for the test image's Python.
+$(TOOLS)/swe-rex/installed: $(VENV)/installed | debian-image
+	rm -rf $(@D) && $(VENV)/bin/pip install -q --disable-pip-version-check --target $(@D) --only-binary :all: swe-rex==1.4.0 \
+		--python-version $$(tar tzf $(TOOLS)/debian.tar.gz | sed -n 's|.*usr/bin/python\(3\.[0-9]*\)$$|\1|p') --no-warn-conflicts && touch $@
+
+# It is not part of make test, since those packages' own dependencies often break them.
+.PHONY: frameworks
+frameworks: build $(TOOLS)/frameworks/installed $(TOOLS)/swe-rex/installed
+	@$(IN_SDK) pytest -q -n 3 tests/conformance/frameworks.py
+
 # An old compiler, since newer ones write code that refuses any protobuf library older than they are.
 PROTOC_VENV := $(TOOLS)/python-protoc
 protoc_python = $(PROTOC_VENV)/bin/python -m grpc_tools.protoc -Iswarmbox/_proto=proto/api/v1 \

@@ -24,6 +24,8 @@ const (
 	templateLabel = "e2b.template"
 	// E2B sizes a sandbox by its template. Here these keys of its metadata do.
 	cpuMetadata, memoryMetadata = "swarmbox.cpu_millis", "swarmbox.memory_mib"
+	// ImageMetadata names the image of a create that has no template.
+	ImageMetadata = "swarmbox.image"
 	// daemonVersion tells the SDKs which features to use. The next has metadata on files.
 	daemonVersion   = "0.6.1"
 	defaultTimeoutS = 300
@@ -51,6 +53,9 @@ func (c *createRequest) spec(key, baseImage string) (*apiv1.CreateRequest, error
 		return nil, sandbox.BadRequest("pausing, MCP, IAM and volumes are not served by Swarmbox: see its docs/e2b.md")
 	}
 	template := cmp.Or(c.TemplateID, baseTemplate)
+	if template == baseTemplate {
+		template = cmp.Or(c.Metadata[ImageMetadata], template)
+	}
 	spec := &apiv1.CreateRequest{
 		Run: run, Key: key, Idle: true, Env: c.EnvVars, TimeoutS: cmp.Or(c.Timeout, defaultTimeoutS),
 		Labels: map[string]string{templateLabel: template},

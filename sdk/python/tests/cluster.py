@@ -54,7 +54,7 @@ def up(*flags: str, credentials: Path | None = None) -> Iterator[Cluster]:
 @contextlib.contextmanager
 def proxied(*flags: str) -> Iterator[dict[str, str]]:
     """Run `swarmbox proxy`, and give the variables that it sets for a trainer."""
-    trainer = "env | grep -E '^(E2B|SANDBOX_FUSION)_' | xargs; cat"
+    trainer = "env | grep -E '^(E2B|SANDBOX_FUSION|SLIME)_' | xargs; cat"
     command = [str(REPOSITORY / "bin/swarmbox"), "proxy", *flags, "--", "sh", "-c", trainer]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as run:
         assert run.stdout

@@ -13,6 +13,7 @@ _CONFORMANCE = {
     "test_inspect": "Inspect",
     "test_inspect_no_image": "Inspect with no image",
     "test_e2b": "e2b",
+    "frameworks": "verifiers, NeMo Gym and SWE-ReX",
     "test_harbor": "Harbor",
     "test_mini_swe_agent": "mini-swe-agent",
     "test_run_code": "run_code",

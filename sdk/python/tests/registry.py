@@ -44,6 +44,8 @@ def extend_debian(
     with tarfile.open(fileobj=layer, mode="w") as tar:
         for path, content in files.items():
             entry = tarfile.TarInfo(path)
+            if "bin" in path.split("/"):
+                entry.mode = 0o755
             if content is None:
                 entry.type, entry.mode, entry.uid, entry.gid = tarfile.DIRTYPE, 0o755, owner, owner
             entry.size = len(content or b"")

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from ._errors import Conflict, SandboxLost
-from ._types import MAX_FROZEN_S, ExecResult, Reason, Usage
+from ._types import MAX_FROZEN_S, ExecResult, Exit, Reason, Usage
 
 _MAX_ARGUMENT_BYTES = 1 << 20  # more than Linux takes, and less than the platform does
 _FAILED_TO_START_CODE = 127
@@ -30,7 +30,7 @@ def failure_to_start(command: Sequence[str]) -> ExecResult | None:
     return None
 
 
-def check_scorable(done: ExecResult) -> None:
+def check_scorable(done: Exit) -> None:
     """Raise if a command's outcome is an operator's doing or the platform's.
 
     It is for an adapter that kills no command itself. A command that another in its sandbox kills

@@ -4,7 +4,9 @@ mini --environment-class swarmbox.mini_swe_agent.SwarmboxEnvironment ...
 """
 
 import contextlib
+import inspect
 import platform
+import traceback
 from typing import Any
 
 from minisweagent.exceptions import Submitted
@@ -33,6 +35,14 @@ class SwarmboxEnvironmentConfig(BaseModel):
     allow_network: list[str] = []
 
 
+def _from_swe_bench_runner() -> dict[str, str]:
+    """Return the image of the runner's instance. It passes that only to classes that it knows."""
+    for frame, _ in traceback.walk_stack(inspect.currentframe()):
+        if frame.f_code.co_name == "get_sb_environment":
+            return {"image": frame.f_locals["image_name"]}
+    return {}
+
+
 class SwarmboxEnvironment:
     """One sandbox, on the cluster in SWARMBOX_URL.
 
@@ -40,6 +50,8 @@ class SwarmboxEnvironment:
     """
 
     def __init__(self, **kwargs: Any) -> None:
+        if "image" not in kwargs:
+            kwargs |= _from_swe_bench_runner()
         self.config = config = SwarmboxEnvironmentConfig(**kwargs)
         job = Job(
             [],

@@ -205,6 +205,12 @@ def test_an_image_is_the_template(registry: str) -> None:
         e2b.Sandbox.create(f"{registry}/missing:test")
 
 
+def test_slime_names_an_image_in_the_metadata(registry: str) -> None:
+    metadata = {os.environ["SLIME_AGENT_SANDBOX_IMAGE_METADATA_KEY"]: f"{registry}/debian:test"}
+    with e2b.Sandbox.create(metadata=metadata) as box:
+        assert box.commands.run("whoami", user="agent").stdout == "agent\n"
+
+
 def test_snapshots_and_forks_copy_files(registry: str) -> None:
     with e2b.Sandbox.create(f"{registry}/debian:test", envs={"A": "b"}) as box:
         box.files.write("/note", "hi")

@@ -1,0 +1,116 @@
+"""A deployment for SWE-ReX. Its server runs in a sandbox, and is reached through the port proxy."""
+
+import asyncio
+import contextlib
+import dataclasses
+import logging
+import os
+import secrets
+from typing import Any
+
+from swerex.deployment.abstract import AbstractDeployment
+from swerex.deployment.hooks.abstract import CombinedDeploymentHook, DeploymentHook
+from swerex.exceptions import DeploymentNotStartedError
+from swerex.runtime.abstract import IsAliveResponse
+from swerex.runtime.remote import RemoteRuntime
+
+from ._errors import Conflict
+from ._sandbox import AsyncSandbox
+from ._trial import Trial
+from ._types import Job
+
+_PORT = 8880  # tasks often need 8000 for themselves
+_POLL_S = 0.05
+# The server logs each request, and would wait if nobody read that.
+_SERVE = f'"$@" --host 127.0.0.1 --port {_PORT} --auth-token "$0" 2>&1 | tail -c 2000'
+
+
+class SwarmboxDeployment(AbstractDeployment):  # type: ignore[misc]
+    """One sandbox, on the cluster in SWARMBOX_URL.
+
+    `job` gives its image, limits and network. `server` is SWE-ReX's command in that image.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        *,
+        server: tuple[str, ...] = ("swerex-remote",),
+        startup_timeout_s: float = 180,
+        run: str = "swe-rex",
+    ) -> None:
+        self.logger = logging.getLogger(__name__)
+        self._job, self._server, self._startup_timeout_s = job, server, startup_timeout_s
+        self._trial = Trial(run, "the job names no memory_mib")
+        self._hooks = CombinedDeploymentHook()
+        self._runtime: _Runtime | None = None
+
+    def add_hook(self, hook: DeploymentHook) -> None:
+        self._hooks.add_hook(hook)
+
+    @property
+    def runtime(self) -> RemoteRuntime:
+        if not self._runtime:
+            raise DeploymentNotStartedError
+        return self._runtime
+
+    @property
+    def sandbox(self) -> AsyncSandbox:
+        return self._trial.sandbox
+
+    async def is_alive(self, **options: Any) -> IsAliveResponse:
+        return await self.runtime.is_alive(**options)
+
+    async def start(self) -> None:
+        try:
+            self._hooks.on_custom_step("Starting the sandbox")
+            await self._trial.start(self._job, None)
+            self._hooks.on_custom_step("Starting runtime")
+            async with asyncio.timeout(self._startup_timeout_s):
+                self._runtime = await self._serve()
+        except BaseException:
+            await self.stop()
+            raise
+
+    async def stop(self) -> None:
+        self._runtime = None
+        await self._trial.stop()
+
+    async def _serve(self) -> "_Runtime":
+        sandbox, token = self._trial.sandbox, secrets.token_hex(16)
+        runtime = _Runtime(self._trial, await sandbox.url(_PORT), token)
+        server = await sandbox.spawn(["sh", "-c", _SERVE, token, *self._server])
+        ended = asyncio.create_task(server.wait())
+        try:
+            while not await runtime.is_alive():
+                await asyncio.wait([ended], timeout=_POLL_S)
+                if ended.done():
+                    said = ended.result().stdout.decode(errors="replace")
+                    raise OSError(f"SWE-ReX's server has ended: {said}")
+        finally:
+            ended.cancel()
+        return runtime
+
+
+class _Runtime(RemoteRuntime):  # type: ignore[misc]
+    def __init__(self, trial: Trial, url: str, token: str) -> None:
+        super().__init__(host=url.rstrip("/"), port=None, auth_token=token, timeout=10)
+        self._trial = trial
+
+    @property
+    def _headers(self) -> dict[str, str]:
+        token = os.environ.get("SWARMBOX_TOKEN")
+        return {**super()._headers, **({"Swarmbox-Token": token} if token else {})}
+
+    async def _request(self, *args: Any, **kwargs: Any) -> Any:
+        """The server keeps its own timers. A command beside it shows if the platform held it up."""
+        beside = await self._trial.sandbox.spawn(["cat"], open_stdin=True)
+        failed = True
+        try:
+            response = await super()._request(*args, **kwargs)
+            failed = bool(getattr(response, "exit_code", 0))
+            return response
+        finally:
+            with contextlib.suppress(Conflict):  # the agent has killed it
+                await beside.write(b"", close=True)
+            self._trial.check(dataclasses.replace(await beside.wait(), exit_code=int(failed)))

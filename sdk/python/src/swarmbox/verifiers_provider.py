@@ -1,0 +1,220 @@
+"""A runtime for verifiers, and so for prime-rl.
+
+[env.agent.runtime]
+type = "custom"
+import_path = "swarmbox.verifiers_provider.SwarmboxBackend"
+"""
+
+import asyncio
+import contextlib
+import posixpath
+import signal
+from collections.abc import AsyncIterator, Iterator
+from urllib.parse import urlsplit
+
+from verifiers.v1.errors import SandboxError
+from verifiers.v1.runtimes import (
+    CustomRuntimeConfig,
+    CustomRuntimeInfo,
+    NetworkPolicyConfig,
+    ProgramResult,
+    Runtime,
+    RuntimeBackend,
+    RuntimeProcess,
+)
+
+from ._blocking import Client
+from ._command import AsyncCommand
+from ._errors import SwarmboxError
+from ._sandbox import ExecOptions
+from ._trial import MAX_OUTPUT_BYTES, WEB_PORTS, Trial, as_text
+from ._types import Job, Output
+
+_KILL_AT_EXIT_S = 5
+
+
+class SwarmboxConfig(CustomRuntimeConfig, NetworkPolicyConfig):  # type: ignore[misc]
+    image: str = "python:3.11-slim"
+    """For a task that names none."""
+    workdir: str | None = None
+    cpu: float | None = None
+    memory: float | None = None
+    """In GiB, as `disk` is."""
+    disk: float | None = None
+    gpu: str | None = None
+    """A task that asks for one is refused."""
+    public_network: tuple[str, ...] = ("public",)
+    """What stands in for the internet. Unless the operator permits it, a rollout is refused."""
+    run: str = "verifiers"
+    sandbox_timeout_s: float = 24 * 3600
+
+
+class SwarmboxBackend(RuntimeBackend):  # type: ignore[misc]
+    """One sandbox, on the cluster in SWARMBOX_URL. A fault of the platform is a `SandboxError`."""
+
+    config_class = SwarmboxConfig
+    SUPPORTS_TASK_IMAGES = SUPPORTS_USER_SWITCHING = True
+    SUPPORTS_MEMORY_LIMIT = SUPPORTS_DISK_LIMIT = True
+
+    def __init__(self, config: SwarmboxConfig, name: str | None = None) -> None:
+        super().__init__(name)
+        self.config = config
+        self.info = CustomRuntimeInfo(**config.model_dump())
+        self._trial = Trial(config.run, "neither the task nor the runtime names its memory")
+
+    async def start(self) -> None:
+        config = self.config
+        if config.gpu:
+            raise SandboxError("Swarmbox has no GPUs")
+        self._destinations(config)  # so that a policy is refused before the set-up
+        job = Job(
+            [],
+            image=config.image,
+            labels={"name": self.name},
+            cpu_millis=round(1000 * (config.cpu or 0)),
+            memory_mib=round(1024 * (config.memory or 0)),
+            disk_mib=round(1024 * (config.disk or 0)),
+            timeout_s=config.sandbox_timeout_s,
+            allow_network=config.public_network,
+        )
+        with _as_sandbox_error():
+            await self._trial.start(job, config.workdir)
+            self.info.id = self._trial.sandbox.id
+
+    async def prepare_execution(
+        self, routes: list[str] | None, network: NetworkPolicyConfig | None = None
+    ) -> None:
+        policy = NetworkPolicyConfig() if routes is None else network or self.config
+        rules = self._destinations(policy) + [r for route in routes or [] for r in _rules(route)]
+        with _as_sandbox_error():
+            await self._trial.sandbox.set_network(list(dict.fromkeys(rules)))
+
+    async def exec(self, runtime: Runtime, argv: list[str], env: dict[str, str]) -> RuntimeProcess:
+        with _as_sandbox_error():
+            options = self._options(runtime, env)
+            command = await self._trial.sandbox.spawn(argv, open_stdin=True, **options)
+        return _Process(self._trial, command)
+
+    async def run(self, runtime: Runtime, argv: list[str], env: dict[str, str]) -> ProgramResult:
+        with _as_sandbox_error():
+            done = await self._trial.exec(argv, **self._options(runtime, env))
+        return ProgramResult(*as_text(done))
+
+    async def read(self, runtime: Runtime, path: str, max_bytes: int | None = None) -> bytes:
+        command = ["cat"] if max_bytes is None else ["head", "-c", str(max_bytes)]
+        stdout, stderr = bytearray(), bytearray()
+        with _as_sandbox_error():
+            options = self._options(runtime, {})
+            async for event in self._trial.sandbox.stream([*command, "--", path], **options):
+                if isinstance(event, Output):
+                    stdout += event.stdout
+                    stderr += event.stderr
+                    continue
+                self._trial.check(event)
+                if event.exit_code:
+                    raise SandboxError(f"read {path!r}: {stderr.decode(errors='replace')}")
+        return bytes(stdout)
+
+    async def write(self, runtime: Runtime, path: str, data: bytes) -> None:
+        with _as_sandbox_error():
+            path = posixpath.join(self.config.workdir or "", path)
+            await self._trial.sandbox.write_file(path, data, user=runtime.user or "")
+
+    async def teardown(self) -> None:
+        await self._trial.stop()
+
+    def cleanup(self) -> None:
+        """This is called as Python exits, when there is no event loop."""
+        if self._trial.is_started:
+            with Client(patience_s=_KILL_AT_EXIT_S) as client:
+                client.attach(self._trial.sandbox.id).kill()
+
+    def _options(self, runtime: Runtime, env: dict[str, str]) -> ExecOptions:
+        cwd = self.config.workdir or ""
+        return {"cwd": cwd, "env": runtime.process_env(env), "user": runtime.user or ""}
+
+    def _destinations(self, policy: NetworkPolicyConfig) -> list[str]:
+        if "*" not in policy.allow:
+            return [rule for host in policy.allow for rule in _rules(host)]
+        if policy.block:
+            raise SandboxError("Swarmbox takes a list of hosts to allow, and none to block")
+        return list(self.config.public_network)
+
+
+class _Process(RuntimeProcess):  # type: ignore[misc]
+    """Follows a command from its start, so that either stream can be read alone, or neither."""
+
+    def __init__(self, trial: Trial, command: AsyncCommand) -> None:
+        self._trial, self._command = trial, command
+        self._unread = asyncio.Queue[bytes](), asyncio.Queue[bytes]()
+        self._unread_bytes, self._was_signalled = 0, False
+        self._was_read = asyncio.Event()
+        self._following = asyncio.create_task(self._follow())
+        # One in the background ends with its sandbox, and nobody asks how.
+        self._following.add_done_callback(lambda task: task.cancelled() or task.exception())
+        self.stdout, self.stderr = map(self._read, self._unread)
+
+    async def write(self, data: bytes) -> None:
+        with _as_sandbox_error():
+            await self._command.write(data)
+
+    async def wait(self) -> int:
+        return await asyncio.shield(self._following)
+
+    async def poll(self) -> int | None:
+        return self._following.result() if self._following.done() else None
+
+    async def terminate(self) -> None:
+        await self._signal(signal.SIGTERM)
+
+    async def kill(self) -> None:
+        await self._signal(signal.SIGKILL)
+
+    async def _signal(self, number: int) -> None:
+        self._was_signalled = True
+        with _as_sandbox_error():
+            await self._command.signal(number)
+
+    async def _follow(self) -> int:
+        try:
+            with _as_sandbox_error():
+                async with contextlib.aclosing(self._command.output()) as events:
+                    while isinstance(event := await anext(events), Output):
+                        await self._keep(event)
+                if not self._was_signalled:
+                    self._trial.check(event)
+                return event.exit_code
+        finally:
+            for pieces in self._unread:
+                pieces.put_nowait(b"")
+
+    async def _keep(self, output: Output) -> None:
+        for pieces, piece in zip(self._unread, (output.stdout, output.stderr), strict=True):
+            if piece:
+                pieces.put_nowait(piece)
+                self._unread_bytes += len(piece)
+        while self._unread_bytes > MAX_OUTPUT_BYTES:  # the command waits, as it would on a pipe
+            self._was_read.clear()
+            await self._was_read.wait()
+
+    async def _read(self, pieces: asyncio.Queue[bytes]) -> AsyncIterator[bytes]:
+        while piece := await pieces.get():
+            self._unread_bytes -= len(piece)
+            self._was_read.set()
+            yield piece
+        await self.wait()  # a loss must not pass for the end of the output
+
+
+def _rules(host_or_url: str) -> list[str]:
+    url = urlsplit(host_or_url if "://" in host_or_url else f"//{host_or_url}")
+    ports = {"http": [80], "https": [443]}.get(url.scheme, list(WEB_PORTS))
+    host = f"{url.hostname}{'' if url.scheme else url.path}"  # an address may have /BITS
+    return [f"{host}:{port}" for port in ([url.port] if url.port else ports)]
+
+
+@contextlib.contextmanager
+def _as_sandbox_error() -> Iterator[None]:
+    try:
+        yield
+    except (SwarmboxError, OSError) as error:
+        raise SandboxError(str(error)) from error
