@@ -36,6 +36,7 @@ type pool struct {
 	open        context.Context
 	close       func()
 	changes     changes
+	pauses      abandonedPauses
 
 	mu           sync.Mutex // guards the schedulers too
 	turn         int

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -35,12 +34,7 @@ func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 	if err := s.checkCaller(ctx); err != nil {
 		return nil, err
 	}
-	call := &sandbox.Spec{Run: req.Run, Key: req.Key}
-	if call.Key == "" {
-		call.Key = rand.Text()
-	}
-	hash := sandbox.KeyOf(call)
-	nonce := binary.BigEndian.Uint64(hash[:])
+	nonce := sandbox.Nonce(req.Run, cmp.Or(req.Key, rand.Text()))
 	toKeep, earlier := s.killsToKeep(req.Run, nonce), &nodev1.FoundKills{}
 	if req.Partial && req.Key != "" && len(toKeep) > 1 {
 		finding, cancel := context.WithTimeout(ctx, placement.SilentAfter)
@@ -53,9 +47,9 @@ func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 		if slices.ContainsFunc(earlier.Kills, func(k *nodev1.KeptKill) bool { return k.Cell == cell }) {
 			return sandbox.Unavailable("another attempt of this call has left cell %d out, and its caller may be using the run anew; kill it with a new key", cell)
 		}
-		began, err := s.dateKill(ctx, cell, req.Partial)
+		began, err := dateIn(ctx, s, cell, req.Partial, nodev1.LedgerClient.Now, &apiv1.Empty{})
 		if err == nil {
-			failures[cell] = cancelRun(ctx, s.ledgers[cell], &nodev1.CancelRunRequest{Run: req.Run, Nonce: nonce, Began: began})
+			_, failures[cell] = tellWorkers(ctx, s.ledgers[cell], nodev1.LedgerClient.CancelRun, &nodev1.CancelRunRequest{Run: req.Run, Nonce: nonce, Began: began})
 		}
 		return err
 	})
@@ -65,7 +59,8 @@ func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 	return &apiv1.KillRunResponse{Missing: missing}, err
 }
 
-func (s *Scheduler) dateKill(ctx context.Context, cell uint32, partial bool) (*nodev1.Moment, error) {
+// dateIn makes the read that comes before a call on a whole run.
+func dateIn[Req, Date any](ctx context.Context, s *Scheduler, cell uint32, partial bool, method ledgerclient.Method[Req, *Date], req Req) (*Date, error) {
 	// A ledger whose disks hang would give a date, and then hold the cancellation.
 	for partial && s.isAbsent(cell) {
 		if s.unheardFor(cell) > datingTimeout || !ctxtime.Sleep(ctx, rewatchWait) {
@@ -74,15 +69,16 @@ func (s *Scheduler) dateKill(ctx context.Context, cell uint32, partial bool) (*n
 	}
 	ctx, cancel := context.WithTimeout(ctx, datingTimeout)
 	defer cancel()
-	return ledgerclient.Call(ctx, s.ledgers[cell], nodev1.LedgerClient.Now, &apiv1.Empty{})
+	return ledgerclient.Call(ctx, s.ledgers[cell], method, req)
 }
 
-func cancelRun(ctx context.Context, cell *ledgerclient.Cell, req *nodev1.CancelRunRequest) error {
+// tellWorkers makes a call on a whole run, which waits for all of a cell's workers.
+func tellWorkers[Req, Resp any](ctx context.Context, cell *ledgerclient.Cell, method ledgerclient.Method[Req, *Resp], req Req) (*Resp, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.CancelTimeout)
 	defer cancel()
-	_, err := ledgerclient.Hedge(ctx, cell, cancelPatience, nodev1.LedgerClient.CancelRun, req)
+	resp, err := ledgerclient.Hedge(ctx, cell, cancelPatience, method, req)
 	if late := apiv1.ErrorOf(err); late.GetCode() == apiv1.Error_conflict {
-		return sandbox.Unavailable("%s; try again", late.Message)
+		return nil, sandbox.Unavailable("%s; try again", late.Message)
 	}
-	return err
+	return resp, err
 }

@@ -65,6 +65,8 @@ const (
 	// HearCancelWithin is how far behind a worker may be with the cancellations, and still accept sandboxes. On the slowest
 	// links, one publish takes two round trips to learn that there are many, and another as long to fetch them.
 	HearCancelWithin = LostAfter
+	// FreezeWithin is how long a worker tries to pause a sandbox, before it lets it run on.
+	FreezeWithin = 8 * time.Second
 	// CancelWindow is how long after it began a request to cancel a run can still take effect.
 	CancelWindow = HarmlessCut
 	// CancelTimeout is how long its caller waits. By then every worker has heard of it, or accepts nothing that it could kill.

@@ -106,6 +106,7 @@ func (w *worker) details(b *box) *apiv1.Details {
 	details := &apiv1.Details{CpuMillis: b.cpuMillis, MemoryMib: b.memoryMiB, Tag: b.tag}
 	details.Entrypoint = sandbox.Entrypoint(b.image.GetConfig())
 	details.Network = b.process.Network()
+	w.describePause(b, details)
 	details.StartedUs, details.DeadlineUs = b.process.Lifetime()
 	if table := w.liveTable(b); table != nil {
 		details.Commands = table.Running()

@@ -46,6 +46,7 @@ type incarnation struct {
 	boxes      map[uint64]*box
 	lost       map[uint64]bool // the sandboxes that its host has lost
 	kills      kills
+	pauses     runPauses
 	snapshots  *snapshots.Table
 	published  atomic.Uint64 // the number of its latest publish
 	heardClock atomic.Int64  // the latest answer to listen
@@ -193,6 +194,7 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	}
 	req := next(time.Now())
 	req.Draining = w.draining
+	req.Pauses = inc.pauses.progress()
 	if !req.Bare {
 		req.KillingRuns = inc.kills.runs()
 	}
@@ -313,6 +315,7 @@ func (w *worker) hear(inc *incarnation, a answer) error {
 	w.disk.keepReceipt(a.resp.Receipt)
 	w.disk.suspects.keep(a.resp.Suspects)
 	w.cancelRuns(inc, a.resp.CancelledRuns)
+	w.hearPauses(inc, a.resp.PausedRuns)
 	w.ledger.Follow(a.resp.Leader)
 	w.bulkLedger.Follow(a.resp.Leader)
 	if a.resp.MoreCancels && !inc.lease.BulkOnItsWay() {

@@ -165,6 +165,7 @@ func (w *worker) noteEnd(inc *incarnation, b *box) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	b.advance(ended)
+	w.settlePause(inc, b)
 	k := &inc.kills
 	if !k.cancelled[b] {
 		return

@@ -51,6 +51,7 @@ type box struct {
 	killedUs  int64         // when it was killed, if that was before it had a process
 	execs     *execs.Table  // made by the first call that needs it
 	history   execs.History // which has its own lock
+	pause     *boxPause     // made when it is first to be paused or resumed
 }
 
 func newBox(spec *sandbox.Spec) *box {
@@ -66,7 +67,7 @@ func newBox(spec *sandbox.Spec) *box {
 }
 
 func (b *box) change(state apiv1.State) *nodev1.Change {
-	return &nodev1.Change{Seq: b.id.Seq, Key: b.key[:], SpecHash: b.specHash, Run: b.run, State: state, Labels: b.labels}
+	return &nodev1.Change{Seq: b.id.Seq, Key: b.key[:], SpecHash: b.specHash, Run: b.run, State: state, Labels: b.labels, Paused: state == apiv1.State_running && b.isPaused()}
 }
 
 // killEarly is for a sandbox that has no process yet.
@@ -112,6 +113,7 @@ func (w *worker) dropHold(b *box) {
 	}
 	w.tellLater()
 	w.desk.Release(b.ticket)
+	w.resumeWaiting(w.current)
 	if b.releaseDisk != nil {
 		b.releaseDisk()
 	}
@@ -172,12 +174,16 @@ func (w *worker) start(inc *incarnation, b *box) {
 	w.mu.Lock()
 	w.desk.Started(time.Now(), b.ticket)
 	startSecondsMetric.Observe(time.Since(b.ticket.WonAt).Seconds())
+	if process != nil && inc.pauses.wants(b) { // before any call can reach it
+		w.pauseAtStart(ctx, inc, b, process)
+	}
 	b.stopStart, killed = nil, b.killedUs != 0
 	if process != nil && b.stage < released {
 		b.process = process
 		b.advance(running)
 		inc.lease.Note(b.change(apiv1.State_running))
 		w.tellLater()
+		w.settlePause(inc, b)
 	}
 	w.mu.Unlock()
 

@@ -21,7 +21,7 @@ type object = map[string]any
 
 type sandbox struct {
 	ID, Worker, State, Reason, Run string
-	Stale                          bool
+	Stale, Paused                  bool
 	ExitCode                       int `json:"exit_code"`
 	Labels                         map[string]string
 }

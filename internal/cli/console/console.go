@@ -109,6 +109,9 @@ func (c Console) Created(sb *apiv1.Sandbox) {
 func (c Console) Sandboxes(sandboxes []*apiv1.Sandbox) {
 	table(c, sandboxes, "ID RUN WORKER STATE EXIT REASON LABELS", func(sb *apiv1.Sandbox) []any {
 		state, exit, reason := sb.State.String(), "", ""
+		if sb.Paused {
+			state += " (paused)"
+		}
 		if sb.Stale {
 			state += " (stale)"
 		}

@@ -36,6 +36,7 @@ const (
 	kindSnapshot
 	kindMemory
 	kindNetwork
+	kindPause
 )
 
 var blanks = [...]func() Record{
@@ -56,6 +57,7 @@ var blanks = [...]func() Record{
 	kindGap:      func() Record { return new(Gap) },
 	kindStall:    func() Record { return new(Stall) },
 	kindNetwork:  func() Record { return new(Network) },
+	kindPause:    func() Record { return new(Pause) },
 	kindExec:     func() Record { return new(Exec) },
 	kindSnapshot: func() Record { return new(Snapshot) },
 	kindVisit:    func() Record { return new(Visit) },

@@ -86,6 +86,8 @@ func (w *Writer) Add(record Record) {
 			w.put(BucketOf(r.ID), &Binding{ID: r.ID, Key: r.Key})
 			w.put(BucketOf(r.Worker), &Hold{Worker: r.Worker, ID: r.ID, At: r.Returned, CPUMillis: r.CPUMillis, MemoryMiB: r.MemoryMiB})
 		}
+	case *Pause:
+		w.put(BucketOf(r.ID), r)
 	case *Network:
 		w.put(BucketOf(r.ID), r)
 	case *Exec:

@@ -15,6 +15,17 @@ import (
 // swapWithinS is how long a pause has to free memory.
 const swapWithinS = 120
 
+// killTrainer waits until the cold launch has been answered, and some rollout is acting. In a small run, all may be with graders.
+func (r *run) killTrainer(life context.Context, kill func()) {
+	for r.sleepUntil(life, r.now()+0.01) == nil {
+		r.note(func() {
+			if r.launched.Load() && len(r.acting) > 0 {
+				kill()
+			}
+		})
+	}
+}
+
 // pause pauses a run whose trainer has just been killed, and resumes it.
 func (r *run) pause(ctx context.Context) error {
 	p, heldMiB := &oracle.Pause{CalledS: r.now(), Sleepers: map[int]*oracle.Sleeper{}}, 0
@@ -48,6 +59,9 @@ func (t *trainer) takeOver(ctx context.Context) error {
 	for found, err := range t.api.List(ctx, &apiv1.ListRequest{Run: t.template.Run, State: apiv1.State_running}) {
 		if err != nil {
 			return err
+		}
+		if found.Labels["grades"] != "" {
+			continue
 		}
 		i := slices.IndexFunc(t.record.Rollouts, func(o *oracle.Rollout) bool { return strconv.Itoa(o.Number) == found.Labels["rollout"] })
 		if i < 0 || t.acting[t.record.Rollouts[i].Number] == nil {

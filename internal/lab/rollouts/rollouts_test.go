@@ -22,6 +22,14 @@ func TestASmallRunGetsEveryVerdictRight(t *testing.T) {
 	for _, o := range record.Rollouts {
 		require.Equal(t, new(w.Verdict(w.Plan(o.Number))), o.Verdict, "%+v", o)
 	}
+	require.NotEmpty(t, record.Pause.Sleepers)
+	for number, sleeper := range record.Pause.Sleepers {
+		require.NotZero(t, sleeper.AnsweredS, "the new trainer did not find rollout %d", number)
+	}
+	for _, command := range record.Pause.Spanning {
+		require.Equal(t, "completed", command.Reason)
+		require.NotZero(t, command.FrozenS)
+	}
 	untimed := []string{"images.stored-over-distinct", "faults.lost-on-live-machines", "faults.keys-changed", "faults.results-changed"}
 	for _, gate := range oracle.Judge(record, nil) {
 		require.True(t, gate.Passed() || !slices.Contains(untimed, gate.Name), gate.String())

@@ -46,6 +46,8 @@ type run struct {
 	// lasting ends with the run, and not with a trainer.
 	lasting       context.Context
 	groups        atomic.Int64
+	launched      atomic.Bool // the cold launch has been answered
+	grading       sync.WaitGroup
 	livingWorkers atomic.Int64
 
 	mu      sync.Mutex
@@ -149,14 +151,15 @@ func (r *run) train(ctx context.Context, api *client.Client) {
 	t := &trainer{run: r, api: api}
 	life, kill := context.WithCancel(ctx)
 	defer kill()
-	training.Go(func() { t.launch(life) })
+	training.Go(func() { t.launch(life); kill() })
 	if r.Pause != nil && r.sleepUntil(ctx, r.Pause.AtS) == nil {
-		r.note(kill)
+		r.killTrainer(life, kill)
 		r.complain(r.pause(ctx))
 		training.Wait()
 		r.complain((&trainer{run: r, api: api, generation: 1}).takeOver(ctx))
 	}
 	training.Wait()
+	r.grading.Wait()
 	faulting.Wait()
 	r.complain(errors.Join(t.timeAlone(ctx), t.rereadResults(ctx), api.KillRun(ctx, r.template.Run)))
 }

@@ -45,6 +45,7 @@ func (t *trainer) launch(ctx context.Context) {
 			together(oracle.GroupSize, func(i int) { t.coldRollout(ctx, lane, first+i, cold.Done) })
 		}
 		cold.Wait()
+		t.launched.Store(true)
 		t.churn(ctx, lane)
 	})
 }
@@ -136,14 +137,19 @@ func (t *trainer) finish(ctx context.Context, lane int, o *oracle.Rollout, b *bo
 	if !t.leaves(ctx, o) {
 		return
 	}
-	ctx = t.lasting // what is being graded is not its trainer's any more
-	if err == nil {
-		t.repeatKey(ctx, b)
-	}
-	t.kill(ctx, b)
-	if err == nil {
-		t.grade(ctx, o, files)
-	}
+	// What is being graded is not its trainer's any more, so the next trainer does not wait for it.
+	waiting, graded := context.WithCancel(ctx)
+	t.grading.Go(func() {
+		defer graded()
+		if err == nil {
+			t.repeatKey(t.lasting, b)
+		}
+		t.kill(t.lasting, b)
+		if err == nil {
+			t.grade(t.lasting, o, files)
+		}
+	})
+	<-waiting.Done()
 }
 
 // act runs the commands, and returns a snapshot of what they left.
@@ -197,7 +203,7 @@ func (t *trainer) repeatKey(ctx context.Context, b *box) {
 func (t *trainer) grade(ctx context.Context, o *oracle.Rollout, files origin) {
 	for try := range gradeTries {
 		b := t.newBox(fmt.Sprint("grade-", o.Number, "-", try), "grade", files)
-		b.request.TimeoutS = t.Grading.TimeoutS
+		b.request.TimeoutS, b.request.Labels = t.Grading.TimeoutS, map[string]string{"grades": strconv.Itoa(o.Number)}
 		if try > 0 { // as the SDK does
 			b.request.CpuRequestMillis, b.request.MemoryRequestMib, b.request.DiskRequestMib = 0, 0, 0
 		}

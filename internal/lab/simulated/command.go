@@ -12,6 +12,7 @@ import (
 // A command prints all of its output as it ends. It reads only the stdin of its request, and any signal ends it.
 type command struct {
 	ctx      context.Context
+	process  *process
 	script   script
 	startErr error
 	timeoutS float64
@@ -23,8 +24,8 @@ type command struct {
 
 func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (runtime.Command, error) {
 	const firstPid = 3
-	c := &command{ctx: ctx, timeoutS: req.TimeoutS, started: time.Now(), signals: make(chan int, 1)}
-	err := p.whileAlive(func() error {
+	c := &command{ctx: ctx, process: p, timeoutS: req.TimeoutS, started: time.Now(), signals: make(chan int, 1)}
+	err := p.whileRunning(func() error {
 		if p.over == nil {
 			p.over = make(chan struct{})
 		}
@@ -44,10 +45,14 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (runtime.Com
 
 func (c *command) Pid() uint32 { return c.pid }
 
-func (c *command) Elapsed() time.Duration { return time.Since(c.started) }
+func (c *command) Elapsed() time.Duration {
+	ran, _, _ := c.process.ranSince(c.started)
+	return ran
+}
 
 func (c *command) Follow(emit func(*apiv1.ExecEvent) error) error {
 	out, reason, err := c.run()
+	used := c.process.usageSince(c.started)
 	for twin := range c.script.twins {
 		twin.Stop()
 	}
@@ -60,7 +65,7 @@ func (c *command) Follow(emit func(*apiv1.ExecEvent) error) error {
 	if err != nil {
 		return err
 	}
-	return emit(&apiv1.ExecEvent{Exit: &apiv1.ExecEvent_Exit{ExitCode: out.exitCode, Reason: reason, Usage: usage()}})
+	return emit(&apiv1.ExecEvent{Exit: &apiv1.ExecEvent_Exit{ExitCode: out.exitCode, Reason: reason, Usage: used}})
 }
 
 func (c *command) run() (output, apiv1.Reason, error) {
@@ -69,15 +74,31 @@ func (c *command) run() (output, apiv1.Reason, error) {
 	}
 	began, signal := time.Now(), sandbox.SIGKILL
 	lifetime, reason := c.script.within(c.timeoutS)
-	select {
-	case <-time.After(lifetime):
-		return c.script.run(lifetime), reason, nil
-	case <-c.ctx.Done():
-		return output{}, 0, c.ctx.Err()
-	case <-c.gone:
-	case signal = <-c.signals:
+	var ran time.Duration
+	for interrupted := false; ; {
+		var paused bool
+		var changed <-chan struct{}
+		if ran, paused, changed = c.process.ranSince(began); interrupted {
+			break
+		} else if ran >= lifetime {
+			return c.script.run(lifetime), reason, nil
+		}
+		var due <-chan time.Time
+		if !paused {
+			due = time.After(lifetime - ran)
+		}
+		select {
+		case <-due:
+		case <-changed:
+		case <-c.ctx.Done():
+			return output{}, 0, c.ctx.Err()
+		case <-c.gone:
+			interrupted = true
+		case signal = <-c.signals:
+			interrupted = true
+		}
 	}
-	out := c.script.run(time.Since(began))
+	out := c.script.run(ran)
 	out.exitCode = int32(128 + signal)
 	if signal == sandbox.SIGKILL {
 		return out, apiv1.Reason_killed, nil

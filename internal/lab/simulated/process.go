@@ -31,7 +31,8 @@ type process struct {
 	files    map[string]*apiv1.File // by absolute path; made when first needed
 	network  *apiv1.Network         // nil until it is set
 	commands uint32                 // how many it has had
-	over     chan struct{}          // closed at the end; made when first needed
+	pauses   pauses
+	over     chan struct{} // closed at the end; made when first needed
 }
 
 func newProcess(e *enclosure, id sandbox.ID, spec *sandbox.Spec, done func(*apiv1.Result), gone func()) *process {
@@ -112,13 +113,14 @@ func (p *process) report(result *apiv1.Result) {
 }
 
 func (p *process) result() *apiv1.Result {
-	out := p.script.run(p.ends.Sub(p.started))
+	out := p.script.run(p.ageAt(p.ends))
 	budget := runtime.OutputLimit{LeftBytes: int(p.spec.MaxResultBytes)}
 	result := &apiv1.Result{
 		ExitCode: out.exitCode, Reason: p.reason,
 		Stdout: budget.Take(out.stdout), Stderr: budget.Take(out.stderr),
 		StartedUs: p.started.UnixMicro(), EndedUs: p.ends.UnixMicro(), Usage: usage(),
 	}
+	result.Usage.FrozenS = p.pauses.longest(p.started, p.ends).Seconds()
 	for _, name := range p.spec.OutputFiles {
 		if content, ok := p.content(name); ok {
 			result.Files = append(result.Files, &apiv1.File{Path: name, Content: budget.Take(content)})
@@ -134,15 +136,15 @@ func usage() *apiv1.Usage { return &apiv1.Usage{CpuS: 0.001, PeakMemoryMib: 1} }
 func (p *process) Lifetime() (startedUs, deadlineUs int64) {
 	p.enclosure.mu.Lock()
 	defer p.enclosure.mu.Unlock()
-	return p.started.UnixMicro(), p.started.Add(p.timeout).UnixMicro()
+	return p.started.UnixMicro(), p.started.Add(p.timeout + p.pauses.total(time.Now())).UnixMicro()
 }
 
 func (p *process) SetTimeout(timeout time.Duration) error {
-	return p.whileAlive(func() error {
+	return p.whileRunning(func() error {
 		if p.reason == apiv1.Reason_killed || !time.Now().Before(p.ends) {
 			return runtime.ErrEnded
 		}
-		p.planEnd(time.Since(p.started) + timeout)
+		p.planEnd(p.ageAt(time.Now()) + timeout)
 		p.timer.Reset(time.Until(p.ends))
 		return nil
 	})
@@ -151,7 +153,7 @@ func (p *process) SetTimeout(timeout time.Duration) error {
 // planEnd is for a timeout that counts from the start.
 func (p *process) planEnd(timeout time.Duration) {
 	lifetime, reason := p.script.within(timeout.Seconds())
-	p.timeout, p.ends, p.reason = timeout, p.started.Add(lifetime), reason
+	p.timeout, p.ends, p.reason = timeout, p.started.Add(lifetime+p.pauses.total(time.Now())), reason
 }
 
 func (p *process) ReadFile(_ context.Context, req *apiv1.ReadFileRequest, emit func(*nodev1.FilePiece) error) error {
@@ -175,7 +177,7 @@ func (p *process) ReadFile(_ context.Context, req *apiv1.ReadFileRequest, emit f
 }
 
 func (p *process) WriteFile(_ context.Context, req *apiv1.WriteFileRequest) error {
-	return p.whileAlive(func() error {
+	return p.whileRunning(func() error {
 		if p.isDirectory(req.File.Path) {
 			return sandbox.BadRequest("%s: is a directory", req.File.Path)
 		}

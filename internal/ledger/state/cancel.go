@@ -60,6 +60,9 @@ func (s *State) cancelRun(req *nodev1.CancelRunRequest) {
 	cancel := &ledgerv1.Cancel{Request: req, AtMs: s.steadyMs(), Overtaken: s.latestCancels[req.Run] > req.Began.GetCancels()}
 	s.head.Cancels = append(s.head.Cancels, cancel)
 	s.indexCancel(cancel, s.Cancels())
+	if !cancel.Overtaken {
+		s.endPause(req.Run)
+	}
 }
 
 func (s *State) indexCancel(c *ledgerv1.Cancel, number uint64) {

@@ -17,7 +17,7 @@ const (
 	recordBytes                 = 63
 	resultLostFlag, expiredFlag = 1, 2
 	adoptedFlag, guessedFlag    = 4, 8
-	expiryNotedFlag             = 16
+	expiryNotedFlag, pausedFlag = 16, 32
 )
 
 // Checkpoint encodes the whole state.
@@ -163,6 +163,9 @@ func (r *record) appendTo(b []byte) []byte {
 	if r.guessed {
 		flags |= guessedFlag
 	}
+	if r.paused {
+		flags |= pausedFlag
+	}
 	return append(b, r.stateByte, r.reason, flags)
 }
 
@@ -172,6 +175,6 @@ func decodeRecord(b []byte) record {
 		run: le.Uint32(b[32:]), segment: le.Uint32(b[36:]), offset: le.Uint32(b[40:]), length: le.Uint32(b[44:]),
 		closedS: le.Uint32(b[48:]), exitCode: int32(le.Uint32(b[52:])),
 		size: le.Uint32(b[56:]), stateByte: b[60], reason: b[61], resultLost: b[62]&resultLostFlag != 0, expired: b[62]&expiredFlag != 0,
-		adopted: b[62]&adoptedFlag != 0, guessed: b[62]&guessedFlag != 0, expiryNoted: b[62]&expiryNotedFlag != 0,
+		adopted: b[62]&adoptedFlag != 0, guessed: b[62]&guessedFlag != 0, expiryNoted: b[62]&expiryNotedFlag != 0, paused: b[62]&pausedFlag != 0,
 	}
 }

@@ -25,6 +25,7 @@ func (s *State) expire(c *ledgerv1.Expire) {
 	s.expireResults(s.keptResults())
 	s.expireSpent()
 	s.expireCancels(s.Retention())
+	s.expirePauses()
 	s.expireRecordsAndRuns()
 }
 

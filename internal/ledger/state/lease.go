@@ -224,6 +224,7 @@ func (s *State) publish(c *ledgerv1.Command, now time.Time) {
 	}
 	// These fields describe the sandboxes, so they are taken only with the changes.
 	inc.Last.Settled, inc.Last.Voided, inc.Last.Cancels, inc.Last.KillingRuns = taken.Settled, taken.Voided, taken.Cancels, taken.KillingRuns
+	inc.Last.Pauses = taken.Pauses
 	inc.Last.Stalled, inc.Last.StartsLate = req.Stalled || p.ChangesDeferred, req.StartsLate || p.ChangesDeferred
 
 	s.hearWitness(inc)
@@ -257,6 +258,7 @@ func (s *State) takeChanges(inc *incarnation, req *nodev1.PublishRequest) {
 		inc.Last.Settled, inc.Last.Voided = req.Settled, req.Voided
 	}
 	s.hearKills(inc, req)
+	inc.hearPauses(req.Pauses)
 	inc.ChangesTaken = req.Number
 }
 
@@ -287,6 +289,7 @@ func (s *State) Published(req *nodev1.PublishRequest) *nodev1.PublishResponse {
 		}
 	}
 	s.tellCancels(req, resp)
+	s.tellPauses(req, resp)
 	return resp
 }
 

@@ -35,6 +35,7 @@ type record struct {
 	adopted bool
 	// A guessed loss is in the feed, but the sandbox may have read exited in an earlier life. So it has no status.
 	guessed bool
+	paused  bool
 }
 
 func (r *record) state() apiv1.State { return apiv1.State(r.stateByte) }
@@ -139,6 +140,7 @@ func (s *State) step(inc *incarnation, c *nodev1.Change) *record {
 		s.exit(inc, r, c)
 	default:
 		s.move(r, c.State)
+		r.paused = c.Paused
 	}
 	return r
 }
@@ -355,6 +357,7 @@ func (s *State) describe(inc *incarnation, r *record, now time.Time) *apiv1.Sand
 		ResultLost:   r.resultLost,
 		Labels:       inc.labelsOf(r),
 		Eviction:     r.eviction(),
+		Paused:       r.paused && r.state() == apiv1.State_running,
 	}
 }
 

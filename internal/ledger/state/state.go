@@ -178,6 +178,8 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.noteDamage(c.Damage)
 		case c.CancelRun != nil:
 			s.cancelRun(c.CancelRun)
+		case c.SetRunPaused != nil:
+			s.setRunPaused(c.SetRunPaused)
 		case c.KeepKills != nil:
 			s.keepKills(c.KeepKills)
 		case c.DropKills != nil:

@@ -57,6 +57,7 @@ func Routes(config Config) map[string]http.Handler {
 		"PUT /sandboxes/{id}/network":     rest(s.updateNetwork),
 		"POST /sandboxes/{id}/connect":    rest(s.connect),
 		"POST /v2/sandboxes/{id}/connect": rest(s.connect),
+		"POST /sandboxes/{id}/pause":      rest(s.pause),
 
 		"POST /sandboxes/{id}/snapshots": rest(s.snapshot),
 		"POST /sandboxes/{id}/fork":      rest(s.fork),

@@ -27,7 +27,7 @@ const (
 
 type listQuery struct {
 	labels       map[string]string
-	running      bool // no sandbox is ever paused
+	states       string // empty means all
 	startedAfter time.Time
 	oldestFirst  bool
 	limit        int
@@ -36,7 +36,7 @@ type listQuery struct {
 
 func parseListQuery(query url.Values) (listQuery, error) {
 	q := listQuery{labels: map[string]string{}, oldestFirst: query.Get("order") == "asc"}
-	q.running = !query.Has("state") || strings.Contains(strings.Join(query["state"], ","), "running")
+	q.states = strings.Join(query["state"], ",")
 	metadata, metadataErr := url.ParseQuery(query.Get("metadata"))
 	for name := range metadata { // the SDKs escape each name and value twice
 		key, keyErr := url.PathUnescape(name)
@@ -78,15 +78,13 @@ func (s server) list(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	page := []info{}
-	if q.running {
-		page, err = s.running(r.Context(), q.labels)
-		if err != nil {
-			return err
-		}
+	page, err := s.running(r.Context(), q.labels)
+	if err != nil {
+		return err
 	}
 	page = slices.DeleteFunc(page, func(i info) bool {
-		return i.StartedAt.Before(q.startedAfter) || q.last != nil && q.compare(i, *q.last) <= 0
+		inOtherState := q.states != "" && !strings.Contains(q.states, i.State)
+		return inOtherState || i.StartedAt.Before(q.startedAfter) || q.last != nil && q.compare(i, *q.last) <= 0
 	})
 	slices.SortFunc(page, q.compare)
 	if len(page) > q.limit {

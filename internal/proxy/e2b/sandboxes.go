@@ -50,7 +50,7 @@ type createRequest struct {
 
 func (c *createRequest) spec(key, baseImage string) (*apiv1.CreateRequest, error) {
 	if c.AutoPause || len(c.MCP)+len(c.IAM)+len(c.VolumeMounts) > 0 {
-		return nil, sandbox.BadRequest("pausing, MCP, IAM and volumes are not served by Swarmbox: see its docs/e2b.md")
+		return nil, sandbox.BadRequest("pausing at a timeout, MCP, IAM and volumes are not served by Swarmbox: see its docs/e2b.md")
 	}
 	template := cmp.Or(c.TemplateID, baseTemplate)
 	if template == baseTemplate {
@@ -99,7 +99,7 @@ func newInfo(box *apiv1.Sandbox, details *apiv1.Details) info {
 	metadata := maps.Clone(box.Labels)
 	delete(metadata, templateLabel)
 	return info{
-		SandboxID: box.Id, TemplateID: box.Labels[templateLabel], ClientID: box.Worker, EnvdVersion: daemonVersion, State: "running",
+		SandboxID: box.Id, TemplateID: box.Labels[templateLabel], ClientID: box.Worker, EnvdVersion: daemonVersion, State: stateOf(details),
 		StartedAt: time.UnixMicro(details.StartedUs).UTC(), EndAt: time.UnixMicro(details.DeadlineUs).UTC(),
 		CPUCount: (details.CpuMillis + 999) / 1000, MemoryMB: details.MemoryMib, Metadata: metadata,
 	}
@@ -169,13 +169,13 @@ func (s server) describe(ctx context.Context, box *apiv1.Sandbox) (*info, error)
 	return &described, nil
 }
 
-// connect makes a sandbox last for at least the request's timeout.
+// connect resumes a sandbox, and makes it last for at least the request's timeout.
 func (s server) connect(w http.ResponseWriter, r *http.Request) error {
 	var request struct{ Timeout float64 }
 	if err := readJSON(r, &request); err != nil {
 		return err
 	}
-	details, err := s.inspect(r.Context(), r.PathValue("id"))
+	details, err := s.resume(r.Context(), r.PathValue("id"))
 	if err != nil {
 		return err
 	}
@@ -232,8 +232,12 @@ func (s server) health(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if _, err := s.inspect(r.Context(), to.id); err != nil {
+	details, err := s.inspect(r.Context(), to.id)
+	if err != nil {
 		return err
+	}
+	if details.Paused {
+		return goneError{to.id}
 	}
 	w.WriteHeader(http.StatusNoContent)
 	return nil

@@ -93,7 +93,7 @@ func TestBothProtocolsShareThePort(t *testing.T) {
 	require.Equal(t, "r", created.Run)
 
 	_, body := curl(t, "POST", "http://"+address+"/v1/sandboxes", `{"run": "r", "cpu_millis": 1}`)
-	require.JSONEq(t, `{"id": "id", "worker": "w", "state": "accepted", "stale": false, "run": "r",
+	require.JSONEq(t, `{"id": "id", "worker": "w", "state": "accepted", "stale": false, "paused": false, "run": "r",
 		"reason": "reason_unspecified", "result_stored": false, "result_lost": false, "labels": {}}`, body)
 	_, body = curl(t, "GET", "http://"+address+"/v1/runs/a%2Fb:c/results?cursor=x", "")
 	require.JSONEq(t, `{"results": [], "caught_up": false, "lost": [], "result_lost": [], "unreadable": [], "cursor": "a/b:c|x"}`, body)

@@ -59,6 +59,7 @@ type Desk struct {
 	cfg         Config
 	used        sandbox.Resources
 	undecided   sandbox.Resources // a part of used
+	awaitedCPU  int64             // likewise; see pause.go
 	resultBytes int64
 	promised    Supplies
 	starting    []*Ticket // in the order that they won; the first has yet to start
@@ -77,6 +78,8 @@ type Ticket struct {
 	lease       *lease.Lease
 	decideBy    time.Time
 	shape       sandbox.Resources
+	pausedCPU   int64 // what it has given back of its shape
+	awaitsCPU   bool
 	resultBytes int64
 	needs       Supplies
 	waitsSince  time.Time // as its host counts it; zero unless it is starting
@@ -259,6 +262,7 @@ func (d *Desk) Started(now time.Time, t *Ticket) {
 
 // Release gives a ticket's room back.
 func (d *Desk) Release(t *Ticket) {
+	d.stopAwaitingCPU(t)
 	d.used, d.resultBytes = d.used.Minus(t.shape), d.resultBytes-t.resultBytes
 	d.promised = d.promised.minus(t.needs)
 	d.cfg.Host.promise(d.promised)
@@ -297,7 +301,7 @@ func (d *Desk) Report(c Conditions, req *nodev1.PublishRequest) {
 }
 
 func (d *Desk) free(c Conditions, withUndecided bool) sandbox.Resources {
-	free := d.cfg.Capacity.Minus(d.used)
+	free := d.cfg.Capacity.Minus(d.used).Max(sandbox.Resources{})
 	free.Slots = d.usableOf(c, free.Slots)
 	switch {
 	case d.ClosedBecause(c) != "":

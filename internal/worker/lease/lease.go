@@ -170,7 +170,7 @@ func (l *Lease) close(seq uint64, as fate) {
 // Note queues a sandbox's latest step, in place of any that is yet to be acknowledged.
 func (l *Lease) Note(change *nodev1.Change) {
 	if l.recorded[change.Seq] {
-		change = &nodev1.Change{Seq: change.Seq, State: change.State, ExitCode: change.ExitCode, Reason: change.Reason, ResultLost: change.ResultLost, Eviction: change.Eviction}
+		change = &nodev1.Change{Seq: change.Seq, State: change.State, ExitCode: change.ExitCode, Reason: change.Reason, ResultLost: change.ResultLost, Eviction: change.Eviction, Paused: change.Paused}
 	}
 	delete(l.recorded, change.Seq) // until this step is taken, if it is not the last
 	old, queued := l.news[change.Seq]

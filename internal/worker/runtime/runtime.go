@@ -105,6 +105,12 @@ type Process interface {
 	Lifetime() (startedUs, deadlineUs int64)
 	// SetTimeout moves the deadline to so long from now.
 	SetTimeout(timeout time.Duration) error
+	// Pause returns once none of its processes can run, and stops its timeouts. If it fails, the sandbox runs on. Until Resume,
+	// Exec, WriteFile, SetTimeout and Dial return sandbox.ErrPaused. Each outcome that spans a pause has that time in frozen_s.
+	// The caller makes these two calls in turn.
+	Pause(context.Context) error
+	// Resume first waits for what the pause has put in swap.
+	Resume()
 	// Network is what it may reach. SetNetwork replaces that, and resets the connections that are no longer allowed.
 	Network() *apiv1.Network
 	SetNetwork(context.Context, *apiv1.SetNetworkRequest) error

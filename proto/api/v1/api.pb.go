@@ -1700,7 +1700,9 @@ type Sandbox struct {
 	ResultLost bool              `protobuf:"varint,10,opt,name=result_lost,json=resultLost,proto3" json:"result_lost,omitempty"`
 	Labels     map[string]string `protobuf:"bytes,9,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Only with the reason evicted.
-	Eviction      *Eviction `protobuf:"bytes,600,opt,name=eviction,proto3,oneof" json:"eviction,omitempty"`
+	Eviction *Eviction `protobuf:"bytes,600,opt,name=eviction,proto3,oneof" json:"eviction,omitempty"`
+	// Only while it is running.
+	Paused        bool `protobuf:"varint,780,opt,name=paused,proto3" json:"paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1810,6 +1812,13 @@ func (x *Sandbox) GetEviction() *Eviction {
 		return x.Eviction
 	}
 	return nil
+}
+
+func (x *Sandbox) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
 }
 
 type CreateBatchRequest struct {
@@ -3711,6 +3720,9 @@ type Details struct {
 	// Its image's. A create that has a command, or is idle, does not run it.
 	Entrypoint []string `protobuf:"bytes,6,rep,name=entrypoint,proto3" json:"entrypoint,omitempty"`
 	Network    *Network `protobuf:"bytes,620,opt,name=network,proto3" json:"network,omitempty"`
+	Paused     bool     `protobuf:"varint,780,opt,name=paused,proto3" json:"paused,omitempty"`
+	// How many calls of Pause and Resume it has had.
+	PauseCalls uint32 `protobuf:"varint,781,opt,name=pause_calls,json=pauseCalls,proto3" json:"pause_calls,omitempty"`
 	// Of the request that made the sandbox.
 	Tag           []byte `protobuf:"bytes,120,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3794,6 +3806,20 @@ func (x *Details) GetNetwork() *Network {
 		return x.Network
 	}
 	return nil
+}
+
+func (x *Details) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *Details) GetPauseCalls() uint32 {
+	if x != nil {
+		return x.PauseCalls
+	}
+	return 0
 }
 
 func (x *Details) GetTag() []byte {
@@ -4554,6 +4580,183 @@ func (x *ListResponse) GetMissing() *Missing {
 	return nil
 }
 
+type PauseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Makes a retry part of the same call, so that a late copy cannot undo a later call. Each new call needs a new key, or none.
+	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// The keys of up to 8 earlier pauses and resumes that the caller has given up on. None of them takes effect after this one.
+	AbandonedKeys []string `protobuf:"bytes,3,rep,name=abandoned_keys,json=abandonedKeys,proto3" json:"abandoned_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseRequest) Reset() {
+	*x = PauseRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseRequest) ProtoMessage() {}
+
+func (x *PauseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseRequest.ProtoReflect.Descriptor instead.
+func (*PauseRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *PauseRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PauseRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *PauseRequest) GetAbandonedKeys() []string {
+	if x != nil {
+		return x.AbandonedKeys
+	}
+	return nil
+}
+
+type PauseRunRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// These two are as in PauseRequest.
+	Key           string   `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	AbandonedKeys []string `protobuf:"bytes,3,rep,name=abandoned_keys,json=abandonedKeys,proto3" json:"abandoned_keys,omitempty"`
+	// See Missing.
+	Partial       bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseRunRequest) Reset() {
+	*x = PauseRunRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseRunRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseRunRequest) ProtoMessage() {}
+
+func (x *PauseRunRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseRunRequest.ProtoReflect.Descriptor instead.
+func (*PauseRunRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *PauseRunRequest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *PauseRunRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *PauseRunRequest) GetAbandonedKeys() []string {
+	if x != nil {
+		return x.AbandonedKeys
+	}
+	return nil
+}
+
+func (x *PauseRunRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+type PauseRunResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, these cells have not had the call. Send it again, with the same key, once they are back.
+	Missing       *Missing `protobuf:"bytes,1,opt,name=missing,proto3,oneof" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseRunResponse) Reset() {
+	*x = PauseRunResponse{}
+	mi := &file_api_v1_api_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseRunResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseRunResponse) ProtoMessage() {}
+
+func (x *PauseRunResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseRunResponse.ProtoReflect.Descriptor instead.
+func (*PauseRunResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *PauseRunResponse) GetMissing() *Missing {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
 type KillRunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -4568,7 +4771,7 @@ type KillRunRequest struct {
 
 func (x *KillRunRequest) Reset() {
 	*x = KillRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4580,7 +4783,7 @@ func (x *KillRunRequest) String() string {
 func (*KillRunRequest) ProtoMessage() {}
 
 func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4593,7 +4796,7 @@ func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunRequest.ProtoReflect.Descriptor instead.
 func (*KillRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *KillRunRequest) GetRun() string {
@@ -4628,7 +4831,7 @@ type KillRunResponse struct {
 
 func (x *KillRunResponse) Reset() {
 	*x = KillRunResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4640,7 +4843,7 @@ func (x *KillRunResponse) String() string {
 func (*KillRunResponse) ProtoMessage() {}
 
 func (x *KillRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4653,7 +4856,7 @@ func (x *KillRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunResponse.ProtoReflect.Descriptor instead.
 func (*KillRunResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *KillRunResponse) GetMissing() *Missing {
@@ -4687,7 +4890,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4699,7 +4902,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4712,7 +4915,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ReadFeedRequest) GetRun() string {
@@ -4794,7 +4997,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4806,7 +5009,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4819,7 +5022,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReadFeedResponse) GetResults() []*Result {
@@ -4882,7 +5085,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4894,7 +5097,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4907,7 +5110,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Resources) GetSlots() int64 {
@@ -4941,7 +5144,7 @@ type GetFleetRequest struct {
 
 func (x *GetFleetRequest) Reset() {
 	*x = GetFleetRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4953,7 +5156,7 @@ func (x *GetFleetRequest) String() string {
 func (*GetFleetRequest) ProtoMessage() {}
 
 func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4966,7 +5169,7 @@ func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetFleetRequest) GetCellsOnly() bool {
@@ -4986,7 +5189,7 @@ type Fleet struct {
 
 func (x *Fleet) Reset() {
 	*x = Fleet{}
-	mi := &file_api_v1_api_proto_msgTypes[60]
+	mi := &file_api_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4998,7 +5201,7 @@ func (x *Fleet) String() string {
 func (*Fleet) ProtoMessage() {}
 
 func (x *Fleet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[60]
+	mi := &file_api_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5011,7 +5214,7 @@ func (x *Fleet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet.ProtoReflect.Descriptor instead.
 func (*Fleet) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Fleet) GetCells() []*Fleet_Cell {
@@ -5037,7 +5240,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[61]
+	mi := &file_api_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5049,7 +5252,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[61]
+	mi := &file_api_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5062,7 +5265,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *DrainRequest) GetWorker() string {
@@ -5081,7 +5284,7 @@ type AcceptKeyLossRequest struct {
 
 func (x *AcceptKeyLossRequest) Reset() {
 	*x = AcceptKeyLossRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[62]
+	mi := &file_api_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5093,7 +5296,7 @@ func (x *AcceptKeyLossRequest) String() string {
 func (*AcceptKeyLossRequest) ProtoMessage() {}
 
 func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[62]
+	mi := &file_api_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5106,7 +5309,7 @@ func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptKeyLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptKeyLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *AcceptKeyLossRequest) GetCell() uint32 {
@@ -5129,7 +5332,7 @@ type ExecEvent_Exit struct {
 
 func (x *ExecEvent_Exit) Reset() {
 	*x = ExecEvent_Exit{}
-	mi := &file_api_v1_api_proto_msgTypes[69]
+	mi := &file_api_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5141,7 +5344,7 @@ func (x *ExecEvent_Exit) String() string {
 func (*ExecEvent_Exit) ProtoMessage() {}
 
 func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[69]
+	mi := &file_api_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5197,7 +5400,7 @@ type ExecEvent_Attached struct {
 
 func (x *ExecEvent_Attached) Reset() {
 	*x = ExecEvent_Attached{}
-	mi := &file_api_v1_api_proto_msgTypes[70]
+	mi := &file_api_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5209,7 +5412,7 @@ func (x *ExecEvent_Attached) String() string {
 func (*ExecEvent_Attached) ProtoMessage() {}
 
 func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[70]
+	mi := &file_api_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5256,7 +5459,7 @@ type Details_Command struct {
 
 func (x *Details_Command) Reset() {
 	*x = Details_Command{}
-	mi := &file_api_v1_api_proto_msgTypes[71]
+	mi := &file_api_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5268,7 +5471,7 @@ func (x *Details_Command) String() string {
 func (*Details_Command) ProtoMessage() {}
 
 func (x *Details_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[71]
+	mi := &file_api_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5338,7 +5541,7 @@ type ExecBatchEvents_Item struct {
 
 func (x *ExecBatchEvents_Item) Reset() {
 	*x = ExecBatchEvents_Item{}
-	mi := &file_api_v1_api_proto_msgTypes[72]
+	mi := &file_api_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5350,7 +5553,7 @@ func (x *ExecBatchEvents_Item) String() string {
 func (*ExecBatchEvents_Item) ProtoMessage() {}
 
 func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[72]
+	mi := &file_api_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5409,7 +5612,7 @@ type Fleet_Worker struct {
 
 func (x *Fleet_Worker) Reset() {
 	*x = Fleet_Worker{}
-	mi := &file_api_v1_api_proto_msgTypes[73]
+	mi := &file_api_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5421,7 +5624,7 @@ func (x *Fleet_Worker) String() string {
 func (*Fleet_Worker) ProtoMessage() {}
 
 func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[73]
+	mi := &file_api_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5434,7 +5637,7 @@ func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Worker.ProtoReflect.Descriptor instead.
 func (*Fleet_Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{60, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{63, 0}
 }
 
 func (x *Fleet_Worker) GetName() string {
@@ -5551,7 +5754,7 @@ type Fleet_Cell struct {
 
 func (x *Fleet_Cell) Reset() {
 	*x = Fleet_Cell{}
-	mi := &file_api_v1_api_proto_msgTypes[74]
+	mi := &file_api_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5563,7 +5766,7 @@ func (x *Fleet_Cell) String() string {
 func (*Fleet_Cell) ProtoMessage() {}
 
 func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[74]
+	mi := &file_api_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5576,7 +5779,7 @@ func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Cell.ProtoReflect.Descriptor instead.
 func (*Fleet_Cell) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{60, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{63, 1}
 }
 
 func (x *Fleet_Cell) GetCell() uint32 {
@@ -5864,7 +6067,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06stored\x10\x02\x12\b\n" +
 	"\x04lost\x10\x03B\b\n" +
 	"\x06_errorB\a\n" +
-	"\x05_fork\"\xe1\x03\n" +
+	"\x05_fork\"\xfa\x03\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12(\n" +
@@ -5878,7 +6081,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"resultLost\x128\n" +
 	"\x06labels\x18\t \x03(\v2 .swarmbox.v1.Sandbox.LabelsEntryR\x06labels\x127\n" +
-	"\beviction\x18\xd8\x04 \x01(\v2\x15.swarmbox.v1.EvictionH\x01R\beviction\x88\x01\x01\x1a9\n" +
+	"\beviction\x18\xd8\x04 \x01(\v2\x15.swarmbox.v1.EvictionH\x01R\beviction\x88\x01\x01\x12\x17\n" +
+	"\x06paused\x18\x8c\x06 \x01(\bR\x06paused\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
@@ -6054,7 +6258,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x11SetTimeoutRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\ttimeout_s\x18\x02 \x01(\x01R\btimeoutS\x12'\n" +
-	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xc5\x03\n" +
+	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\x80\x04\n" +
 	"\aDetails\x12\x1d\n" +
 	"\n" +
 	"started_us\x18\x01 \x01(\x03R\tstartedUs\x12\x1f\n" +
@@ -6068,7 +6272,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"entrypoint\x18\x06 \x03(\tR\n" +
 	"entrypoint\x12/\n" +
-	"\anetwork\x18\xec\x04 \x01(\v2\x14.swarmbox.v1.NetworkR\anetwork\x12\x10\n" +
+	"\anetwork\x18\xec\x04 \x01(\v2\x14.swarmbox.v1.NetworkR\anetwork\x12\x17\n" +
+	"\x06paused\x18\x8c\x06 \x01(\bR\x06paused\x12 \n" +
+	"\vpause_calls\x18\x8d\x06 \x01(\rR\n" +
+	"pauseCalls\x12\x10\n" +
 	"\x03tag\x18x \x01(\fR\x03tag\x1a\x92\x01\n" +
 	"\aCommand\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
@@ -6145,6 +6352,19 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x05lag_s\x18x \x01(\x01H\x00R\x04lagS\x88\x01\x01\x124\n" +
 	"\amissing\x18\x80\x05 \x01(\v2\x14.swarmbox.v1.MissingH\x01R\amissing\x88\x01\x01B\b\n" +
 	"\x06_lag_sB\n" +
+	"\n" +
+	"\b_missing\"W\n" +
+	"\fPauseRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12%\n" +
+	"\x0eabandoned_keys\x18\x03 \x03(\tR\rabandonedKeys\"v\n" +
+	"\x0fPauseRunRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12%\n" +
+	"\x0eabandoned_keys\x18\x03 \x03(\tR\rabandonedKeys\x12\x18\n" +
+	"\apartial\x18\x04 \x01(\bR\apartial\"S\n" +
+	"\x10PauseRunResponse\x123\n" +
+	"\amissing\x18\x01 \x01(\v2\x14.swarmbox.v1.MissingH\x00R\amissing\x88\x01\x01B\n" +
 	"\n" +
 	"\b_missing\"O\n" +
 	"\x0eKillRunRequest\x12\x10\n" +
@@ -6259,7 +6479,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\tprocesses\x10\x05\x12\t\n" +
 	"\x05spool\x10\x06\x12\x0e\n" +
 	"\n" +
-	"tcp_memory\x10\a2\xc5\x11\n" +
+	"tcp_memory\x10\a2\xcd\x13\n" +
 	"\bSwarmbox\x12:\n" +
 	"\x06Create\x12\x1a.swarmbox.v1.CreateRequest\x1a\x14.swarmbox.v1.Sandbox\x12D\n" +
 	"\vCreateBatch\x12\x1f.swarmbox.v1.CreateBatchRequest\x1a\x14.swarmbox.v1.Answers\x12K\n" +
@@ -6285,7 +6505,11 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"SetTimeout\x12\x1e.swarmbox.v1.SetTimeoutRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
 	"\n" +
 	"SetNetwork\x12\x1e.swarmbox.v1.SetNetworkRequest\x1a\x14.swarmbox.v1.Network\x12B\n" +
-	"\vAbandonCall\x12\x1f.swarmbox.v1.AbandonCallRequest\x1a\x12.swarmbox.v1.Empty\x12K\n" +
+	"\vAbandonCall\x12\x1f.swarmbox.v1.AbandonCallRequest\x1a\x12.swarmbox.v1.Empty\x128\n" +
+	"\x05Pause\x12\x19.swarmbox.v1.PauseRequest\x1a\x14.swarmbox.v1.Sandbox\x129\n" +
+	"\x06Resume\x12\x19.swarmbox.v1.PauseRequest\x1a\x14.swarmbox.v1.Sandbox\x12G\n" +
+	"\bPauseRun\x12\x1c.swarmbox.v1.PauseRunRequest\x1a\x1d.swarmbox.v1.PauseRunResponse\x12H\n" +
+	"\tResumeRun\x12\x1c.swarmbox.v1.PauseRunRequest\x1a\x1d.swarmbox.v1.PauseRunResponse\x12K\n" +
 	"\x0eCreateSnapshot\x12\".swarmbox.v1.CreateSnapshotRequest\x1a\x15.swarmbox.v1.Snapshot\x12E\n" +
 	"\vGetSnapshot\x12\x1f.swarmbox.v1.GetSnapshotRequest\x1a\x15.swarmbox.v1.Snapshot\x12G\n" +
 	"\bListRuns\x12\x1c.swarmbox.v1.ListRunsRequest\x1a\x1d.swarmbox.v1.ListRunsResponse\x12;\n" +
@@ -6314,7 +6538,7 @@ func file_api_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_api_v1_api_proto_goTypes = []any{
 	(State)(0),                    // 0: swarmbox.v1.State
 	(Reason)(0),                   // 1: swarmbox.v1.Reason
@@ -6375,49 +6599,52 @@ var file_api_v1_api_proto_goTypes = []any{
 	(*ListRunsResponse)(nil),      // 56: swarmbox.v1.ListRunsResponse
 	(*ListRequest)(nil),           // 57: swarmbox.v1.ListRequest
 	(*ListResponse)(nil),          // 58: swarmbox.v1.ListResponse
-	(*KillRunRequest)(nil),        // 59: swarmbox.v1.KillRunRequest
-	(*KillRunResponse)(nil),       // 60: swarmbox.v1.KillRunResponse
-	(*ReadFeedRequest)(nil),       // 61: swarmbox.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),      // 62: swarmbox.v1.ReadFeedResponse
-	(*Resources)(nil),             // 63: swarmbox.v1.Resources
-	(*GetFleetRequest)(nil),       // 64: swarmbox.v1.GetFleetRequest
-	(*Fleet)(nil),                 // 65: swarmbox.v1.Fleet
-	(*DrainRequest)(nil),          // 66: swarmbox.v1.DrainRequest
-	(*AcceptKeyLossRequest)(nil),  // 67: swarmbox.v1.AcceptKeyLossRequest
-	nil,                           // 68: swarmbox.v1.CreateRequest.EnvEntry
-	nil,                           // 69: swarmbox.v1.CreateRequest.LabelsEntry
-	nil,                           // 70: swarmbox.v1.ImageConfig.EnvEntry
-	nil,                           // 71: swarmbox.v1.Sandbox.LabelsEntry
-	nil,                           // 72: swarmbox.v1.Result.LabelsEntry
-	nil,                           // 73: swarmbox.v1.ExecRequest.EnvEntry
-	(*ExecEvent_Exit)(nil),        // 74: swarmbox.v1.ExecEvent.Exit
-	(*ExecEvent_Attached)(nil),    // 75: swarmbox.v1.ExecEvent.Attached
-	(*Details_Command)(nil),       // 76: swarmbox.v1.Details.Command
-	(*ExecBatchEvents_Item)(nil),  // 77: swarmbox.v1.ExecBatchEvents.Item
-	(*Fleet_Worker)(nil),          // 78: swarmbox.v1.Fleet.Worker
-	(*Fleet_Cell)(nil),            // 79: swarmbox.v1.Fleet.Cell
+	(*PauseRequest)(nil),          // 59: swarmbox.v1.PauseRequest
+	(*PauseRunRequest)(nil),       // 60: swarmbox.v1.PauseRunRequest
+	(*PauseRunResponse)(nil),      // 61: swarmbox.v1.PauseRunResponse
+	(*KillRunRequest)(nil),        // 62: swarmbox.v1.KillRunRequest
+	(*KillRunResponse)(nil),       // 63: swarmbox.v1.KillRunResponse
+	(*ReadFeedRequest)(nil),       // 64: swarmbox.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),      // 65: swarmbox.v1.ReadFeedResponse
+	(*Resources)(nil),             // 66: swarmbox.v1.Resources
+	(*GetFleetRequest)(nil),       // 67: swarmbox.v1.GetFleetRequest
+	(*Fleet)(nil),                 // 68: swarmbox.v1.Fleet
+	(*DrainRequest)(nil),          // 69: swarmbox.v1.DrainRequest
+	(*AcceptKeyLossRequest)(nil),  // 70: swarmbox.v1.AcceptKeyLossRequest
+	nil,                           // 71: swarmbox.v1.CreateRequest.EnvEntry
+	nil,                           // 72: swarmbox.v1.CreateRequest.LabelsEntry
+	nil,                           // 73: swarmbox.v1.ImageConfig.EnvEntry
+	nil,                           // 74: swarmbox.v1.Sandbox.LabelsEntry
+	nil,                           // 75: swarmbox.v1.Result.LabelsEntry
+	nil,                           // 76: swarmbox.v1.ExecRequest.EnvEntry
+	(*ExecEvent_Exit)(nil),        // 77: swarmbox.v1.ExecEvent.Exit
+	(*ExecEvent_Attached)(nil),    // 78: swarmbox.v1.ExecEvent.Attached
+	(*Details_Command)(nil),       // 79: swarmbox.v1.Details.Command
+	(*ExecBatchEvents_Item)(nil),  // 80: swarmbox.v1.ExecBatchEvents.Item
+	(*Fleet_Worker)(nil),          // 81: swarmbox.v1.Fleet.Worker
+	(*Fleet_Cell)(nil),            // 82: swarmbox.v1.Fleet.Cell
 }
 var file_api_v1_api_proto_depIdxs = []int32{
 	2,   // 0: swarmbox.v1.Eviction.short_of:type_name -> swarmbox.v1.Supply
 	31,  // 1: swarmbox.v1.Eviction.usage:type_name -> swarmbox.v1.Usage
 	3,   // 2: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
 	12,  // 3: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
-	68,  // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
+	71,  // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
 	8,   // 5: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
-	69,  // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
+	72,  // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
 	10,  // 7: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	23,  // 8: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
 	10,  // 9: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	17,  // 10: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
 	15,  // 11: swarmbox.v1.ListImagesResponse.images:type_name -> swarmbox.v1.StoredImage
 	10,  // 12: swarmbox.v1.RemoveImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	70,  // 13: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
+	73,  // 13: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
 	4,   // 14: swarmbox.v1.Snapshot.state:type_name -> swarmbox.v1.Snapshot.State
 	7,   // 15: swarmbox.v1.Snapshot.error:type_name -> swarmbox.v1.Error
 	9,   // 16: swarmbox.v1.Snapshot.fork:type_name -> swarmbox.v1.CreateRequest
 	0,   // 17: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
 	1,   // 18: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
-	71,  // 19: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
+	74,  // 19: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
 	6,   // 20: swarmbox.v1.Sandbox.eviction:type_name -> swarmbox.v1.Eviction
 	9,   // 21: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
 	23,  // 22: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
@@ -6428,27 +6655,27 @@ var file_api_v1_api_proto_depIdxs = []int32{
 	24,  // 27: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
 	1,   // 28: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
 	8,   // 29: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
-	72,  // 30: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
+	75,  // 30: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
 	32,  // 31: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
 	31,  // 32: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
 	43,  // 33: swarmbox.v1.Result.commands:type_name -> swarmbox.v1.CommandRecord
-	73,  // 34: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
+	76,  // 34: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
 	34,  // 35: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
 	37,  // 36: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
-	74,  // 37: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	75,  // 38: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
+	77,  // 37: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	78,  // 38: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
 	37,  // 39: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
 	37,  // 40: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
 	37,  // 41: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
 	34,  // 42: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
 	37,  // 43: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
-	74,  // 44: swarmbox.v1.CommandRecord.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	77,  // 44: swarmbox.v1.CommandRecord.exit:type_name -> swarmbox.v1.ExecEvent.Exit
 	37,  // 45: swarmbox.v1.SetNetworkRequest.call:type_name -> swarmbox.v1.CallID
 	37,  // 46: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
-	76,  // 47: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
+	79,  // 47: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
 	45,  // 48: swarmbox.v1.Details.network:type_name -> swarmbox.v1.Network
 	33,  // 49: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
-	77,  // 50: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
+	80,  // 50: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
 	8,   // 51: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
 	37,  // 52: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
 	52,  // 53: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
@@ -6457,92 +6684,101 @@ var file_api_v1_api_proto_depIdxs = []int32{
 	0,   // 56: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
 	21,  // 57: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
 	53,  // 58: swarmbox.v1.ListResponse.missing:type_name -> swarmbox.v1.Missing
-	53,  // 59: swarmbox.v1.KillRunResponse.missing:type_name -> swarmbox.v1.Missing
-	30,  // 60: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
-	53,  // 61: swarmbox.v1.ReadFeedResponse.missing:type_name -> swarmbox.v1.Missing
-	79,  // 62: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
-	78,  // 63: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
-	1,   // 64: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
-	31,  // 65: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
-	35,  // 66: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
-	7,   // 67: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
-	63,  // 68: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
-	63,  // 69: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
-	2,   // 70: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
-	63,  // 71: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
-	63,  // 72: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
-	52,  // 73: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
-	9,   // 74: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
-	22,  // 75: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
-	22,  // 76: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
-	27,  // 77: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
-	28,  // 78: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
-	29,  // 79: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
-	27,  // 80: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
-	29,  // 81: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
-	33,  // 82: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
-	36,  // 83: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	39,  // 84: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	41,  // 85: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	42,  // 86: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	48,  // 87: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
-	50,  // 88: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	51,  // 89: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	27,  // 90: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	46,  // 91: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	44,  // 92: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
-	38,  // 93: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	18,  // 94: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
-	19,  // 95: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
-	54,  // 96: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	57,  // 97: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
-	59,  // 98: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	61,  // 99: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	61,  // 100: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
-	11,  // 101: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
-	13,  // 102: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
-	16,  // 103: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
-	64,  // 104: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	66,  // 105: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	67,  // 106: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	21,  // 107: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	25,  // 108: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	26,  // 109: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	21,  // 110: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	25,  // 111: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	21,  // 112: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	21,  // 113: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	30,  // 114: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	35,  // 115: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	35,  // 116: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	40,  // 117: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	5,   // 118: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
-	5,   // 119: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	49,  // 120: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
-	8,   // 121: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	5,   // 122: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	47,  // 123: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
-	47,  // 124: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
-	45,  // 125: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
-	5,   // 126: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
-	20,  // 127: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
-	20,  // 128: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
-	56,  // 129: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	58,  // 130: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	60,  // 131: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
-	62,  // 132: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	62,  // 133: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
-	12,  // 134: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
-	14,  // 135: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	5,   // 136: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
-	65,  // 137: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	5,   // 138: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	5,   // 139: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	107, // [107:140] is the sub-list for method output_type
-	74,  // [74:107] is the sub-list for method input_type
-	74,  // [74:74] is the sub-list for extension type_name
-	74,  // [74:74] is the sub-list for extension extendee
-	0,   // [0:74] is the sub-list for field type_name
+	53,  // 59: swarmbox.v1.PauseRunResponse.missing:type_name -> swarmbox.v1.Missing
+	53,  // 60: swarmbox.v1.KillRunResponse.missing:type_name -> swarmbox.v1.Missing
+	30,  // 61: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
+	53,  // 62: swarmbox.v1.ReadFeedResponse.missing:type_name -> swarmbox.v1.Missing
+	82,  // 63: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
+	81,  // 64: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
+	1,   // 65: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
+	31,  // 66: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
+	35,  // 67: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
+	7,   // 68: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
+	66,  // 69: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
+	66,  // 70: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
+	2,   // 71: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
+	66,  // 72: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
+	66,  // 73: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
+	52,  // 74: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
+	9,   // 75: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
+	22,  // 76: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
+	22,  // 77: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
+	27,  // 78: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
+	28,  // 79: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
+	29,  // 80: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
+	27,  // 81: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
+	29,  // 82: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
+	33,  // 83: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
+	36,  // 84: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	39,  // 85: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	41,  // 86: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	42,  // 87: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	48,  // 88: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
+	50,  // 89: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	51,  // 90: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	27,  // 91: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	46,  // 92: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	44,  // 93: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
+	38,  // 94: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	59,  // 95: swarmbox.v1.Swarmbox.Pause:input_type -> swarmbox.v1.PauseRequest
+	59,  // 96: swarmbox.v1.Swarmbox.Resume:input_type -> swarmbox.v1.PauseRequest
+	60,  // 97: swarmbox.v1.Swarmbox.PauseRun:input_type -> swarmbox.v1.PauseRunRequest
+	60,  // 98: swarmbox.v1.Swarmbox.ResumeRun:input_type -> swarmbox.v1.PauseRunRequest
+	18,  // 99: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	19,  // 100: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
+	54,  // 101: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	57,  // 102: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
+	62,  // 103: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
+	64,  // 104: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
+	64,  // 105: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	11,  // 106: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
+	13,  // 107: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
+	16,  // 108: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
+	67,  // 109: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	69,  // 110: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	70,  // 111: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	21,  // 112: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	25,  // 113: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	26,  // 114: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	21,  // 115: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	25,  // 116: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	21,  // 117: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	21,  // 118: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	30,  // 119: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	35,  // 120: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	35,  // 121: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	40,  // 122: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	5,   // 123: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
+	5,   // 124: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	49,  // 125: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
+	8,   // 126: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	5,   // 127: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	47,  // 128: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
+	47,  // 129: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
+	45,  // 130: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
+	5,   // 131: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
+	21,  // 132: swarmbox.v1.Swarmbox.Pause:output_type -> swarmbox.v1.Sandbox
+	21,  // 133: swarmbox.v1.Swarmbox.Resume:output_type -> swarmbox.v1.Sandbox
+	61,  // 134: swarmbox.v1.Swarmbox.PauseRun:output_type -> swarmbox.v1.PauseRunResponse
+	61,  // 135: swarmbox.v1.Swarmbox.ResumeRun:output_type -> swarmbox.v1.PauseRunResponse
+	20,  // 136: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
+	20,  // 137: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
+	56,  // 138: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	58,  // 139: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	63,  // 140: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
+	65,  // 141: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	65,  // 142: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	12,  // 143: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
+	14,  // 144: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	5,   // 145: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
+	68,  // 146: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	5,   // 147: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	5,   // 148: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	112, // [112:149] is the sub-list for method output_type
+	75,  // [75:112] is the sub-list for method input_type
+	75,  // [75:75] is the sub-list for extension type_name
+	75,  // [75:75] is the sub-list for extension extendee
+	0,   // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_api_proto_init() }
@@ -6561,16 +6797,17 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[50].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[51].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[53].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[55].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[57].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[73].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[56].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[58].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[60].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[76].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_api_proto_rawDesc), len(file_api_v1_api_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   75,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,10 @@ const (
 	Swarmbox_SetTimeout_FullMethodName     = "/swarmbox.v1.Swarmbox/SetTimeout"
 	Swarmbox_SetNetwork_FullMethodName     = "/swarmbox.v1.Swarmbox/SetNetwork"
 	Swarmbox_AbandonCall_FullMethodName    = "/swarmbox.v1.Swarmbox/AbandonCall"
+	Swarmbox_Pause_FullMethodName          = "/swarmbox.v1.Swarmbox/Pause"
+	Swarmbox_Resume_FullMethodName         = "/swarmbox.v1.Swarmbox/Resume"
+	Swarmbox_PauseRun_FullMethodName       = "/swarmbox.v1.Swarmbox/PauseRun"
+	Swarmbox_ResumeRun_FullMethodName      = "/swarmbox.v1.Swarmbox/ResumeRun"
 	Swarmbox_CreateSnapshot_FullMethodName = "/swarmbox.v1.Swarmbox/CreateSnapshot"
 	Swarmbox_GetSnapshot_FullMethodName    = "/swarmbox.v1.Swarmbox/GetSnapshot"
 	Swarmbox_ListRuns_FullMethodName       = "/swarmbox.v1.Swarmbox/ListRuns"
@@ -108,6 +112,17 @@ type SwarmboxClient interface {
 	// AbandonCall returns once a call that has a CallID is not running and never will. What it has
 	// already done stays done.
 	AbandonCall(ctx context.Context, in *AbandonCallRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Pause stops a live sandbox's processes and timeouts, and gives its CPU back. If its processes cannot all be stopped, it
+	// runs on, and the call gets unavailable. See docs/pausing.md.
+	Pause(ctx context.Context, in *PauseRequest, opts ...grpc.CallOption) (*Sandbox, error)
+	// Resume undoes a Pause. It is refused while the sandbox's worker lacks the CPU, and gets conflict while its run is paused.
+	Resume(ctx context.Context, in *PauseRequest, opts ...grpc.CallOption) (*Sandbox, error)
+	// PauseRun returns once every sandbox of a run is paused. Any that is created from then on is paused as it starts,
+	// until ResumeRun or KillRun. It waits for a silent worker as KillRun does.
+	PauseRun(ctx context.Context, in *PauseRunRequest, opts ...grpc.CallOption) (*PauseRunResponse, error)
+	// ResumeRun undoes a PauseRun, and leaves a sandbox that Pause has paused. It gets refused if some still wait for CPU. Those
+	// resume by themselves, ahead of any create, and a retry says when they all have.
+	ResumeRun(ctx context.Context, in *PauseRunRequest, opts ...grpc.CallOption) (*PauseRunResponse, error)
 	// CreateSnapshot makes an image of a live sandbox's files as they are at one instant. Its processes are not copied.
 	// The same sandbox and key always give the same snapshot, through any scheduler. See docs/snapshots.md.
 	CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error)
@@ -387,6 +402,46 @@ func (c *swarmboxClient) AbandonCall(ctx context.Context, in *AbandonCallRequest
 	return out, nil
 }
 
+func (c *swarmboxClient) Pause(ctx context.Context, in *PauseRequest, opts ...grpc.CallOption) (*Sandbox, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Sandbox)
+	err := c.cc.Invoke(ctx, Swarmbox_Pause_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *swarmboxClient) Resume(ctx context.Context, in *PauseRequest, opts ...grpc.CallOption) (*Sandbox, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Sandbox)
+	err := c.cc.Invoke(ctx, Swarmbox_Resume_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *swarmboxClient) PauseRun(ctx context.Context, in *PauseRunRequest, opts ...grpc.CallOption) (*PauseRunResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PauseRunResponse)
+	err := c.cc.Invoke(ctx, Swarmbox_PauseRun_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *swarmboxClient) ResumeRun(ctx context.Context, in *PauseRunRequest, opts ...grpc.CallOption) (*PauseRunResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PauseRunResponse)
+	err := c.cc.Invoke(ctx, Swarmbox_ResumeRun_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *swarmboxClient) CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Snapshot)
@@ -578,6 +633,17 @@ type SwarmboxServer interface {
 	// AbandonCall returns once a call that has a CallID is not running and never will. What it has
 	// already done stays done.
 	AbandonCall(context.Context, *AbandonCallRequest) (*Empty, error)
+	// Pause stops a live sandbox's processes and timeouts, and gives its CPU back. If its processes cannot all be stopped, it
+	// runs on, and the call gets unavailable. See docs/pausing.md.
+	Pause(context.Context, *PauseRequest) (*Sandbox, error)
+	// Resume undoes a Pause. It is refused while the sandbox's worker lacks the CPU, and gets conflict while its run is paused.
+	Resume(context.Context, *PauseRequest) (*Sandbox, error)
+	// PauseRun returns once every sandbox of a run is paused. Any that is created from then on is paused as it starts,
+	// until ResumeRun or KillRun. It waits for a silent worker as KillRun does.
+	PauseRun(context.Context, *PauseRunRequest) (*PauseRunResponse, error)
+	// ResumeRun undoes a PauseRun, and leaves a sandbox that Pause has paused. It gets refused if some still wait for CPU. Those
+	// resume by themselves, ahead of any create, and a retry says when they all have.
+	ResumeRun(context.Context, *PauseRunRequest) (*PauseRunResponse, error)
 	// CreateSnapshot makes an image of a live sandbox's files as they are at one instant. Its processes are not copied.
 	// The same sandbox and key always give the same snapshot, through any scheduler. See docs/snapshots.md.
 	CreateSnapshot(context.Context, *CreateSnapshotRequest) (*Snapshot, error)
@@ -680,6 +746,18 @@ func (UnimplementedSwarmboxServer) SetNetwork(context.Context, *SetNetworkReques
 }
 func (UnimplementedSwarmboxServer) AbandonCall(context.Context, *AbandonCallRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AbandonCall not implemented")
+}
+func (UnimplementedSwarmboxServer) Pause(context.Context, *PauseRequest) (*Sandbox, error) {
+	return nil, status.Error(codes.Unimplemented, "method Pause not implemented")
+}
+func (UnimplementedSwarmboxServer) Resume(context.Context, *PauseRequest) (*Sandbox, error) {
+	return nil, status.Error(codes.Unimplemented, "method Resume not implemented")
+}
+func (UnimplementedSwarmboxServer) PauseRun(context.Context, *PauseRunRequest) (*PauseRunResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PauseRun not implemented")
+}
+func (UnimplementedSwarmboxServer) ResumeRun(context.Context, *PauseRunRequest) (*PauseRunResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ResumeRun not implemented")
 }
 func (UnimplementedSwarmboxServer) CreateSnapshot(context.Context, *CreateSnapshotRequest) (*Snapshot, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateSnapshot not implemented")
@@ -1073,6 +1151,78 @@ func _Swarmbox_AbandonCall_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Swarmbox_Pause_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PauseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).Pause(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_Pause_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).Pause(ctx, req.(*PauseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Swarmbox_Resume_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PauseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).Resume(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_Resume_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).Resume(ctx, req.(*PauseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Swarmbox_PauseRun_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PauseRunRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).PauseRun(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_PauseRun_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).PauseRun(ctx, req.(*PauseRunRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Swarmbox_ResumeRun_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PauseRunRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).ResumeRun(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_ResumeRun_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).ResumeRun(ctx, req.(*PauseRunRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Swarmbox_CreateSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateSnapshotRequest)
 	if err := dec(in); err != nil {
@@ -1370,6 +1520,22 @@ var Swarmbox_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AbandonCall",
 			Handler:    _Swarmbox_AbandonCall_Handler,
+		},
+		{
+			MethodName: "Pause",
+			Handler:    _Swarmbox_Pause_Handler,
+		},
+		{
+			MethodName: "Resume",
+			Handler:    _Swarmbox_Resume_Handler,
+		},
+		{
+			MethodName: "PauseRun",
+			Handler:    _Swarmbox_PauseRun_Handler,
+		},
+		{
+			MethodName: "ResumeRun",
+			Handler:    _Swarmbox_ResumeRun_Handler,
 		},
 		{
 			MethodName: "CreateSnapshot",

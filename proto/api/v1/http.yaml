@@ -19,6 +19,10 @@ http:
     - {selector: swarmbox.v1.Swarmbox.SetTimeout, post: "/v1/sandboxes/{id}/timeout", body: "*"}
     - {selector: swarmbox.v1.Swarmbox.SetNetwork, put: "/v1/sandboxes/{id}/network", body: "*"}
     - {selector: swarmbox.v1.Swarmbox.AbandonCall, post: "/v1/sandboxes/{id}/abandon", body: "*"}
+    - {selector: swarmbox.v1.Swarmbox.Pause, post: "/v1/sandboxes/{id}/pause", body: "*"}
+    - {selector: swarmbox.v1.Swarmbox.Resume, post: "/v1/sandboxes/{id}/resume", body: "*"}
+    - {selector: swarmbox.v1.Swarmbox.PauseRun, post: "/v1/runs/{run}/pause", body: "*"}
+    - {selector: swarmbox.v1.Swarmbox.ResumeRun, post: "/v1/runs/{run}/resume", body: "*"}
     - {selector: swarmbox.v1.Swarmbox.ReadFile, get: "/v1/sandboxes/{id}/file"}
     - {selector: swarmbox.v1.Swarmbox.WriteFile, put: "/v1/sandboxes/{id}/file", body: file}
     - {selector: swarmbox.v1.Swarmbox.CreateSnapshot, post: "/v1/sandboxes/{id}/snapshots", body: "*"}

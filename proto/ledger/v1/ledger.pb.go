@@ -125,15 +125,16 @@ type Command struct {
 	// Goes with found. A log's generation grows when it goes on after an accepted loss.
 	Generation uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Goes with found and accept_rollback: the new life takes no worker until its mark is in the store. 0.4.0 did not set it.
-	AwaitsMark bool                 `protobuf:"varint,440,opt,name=awaits_mark,json=awaitsMark,proto3" json:"awaits_mark,omitempty"`
-	Join       *v1.JoinRequest      `protobuf:"bytes,2,opt,name=join,proto3" json:"join,omitempty"`
-	Publish    *Publish             `protobuf:"bytes,3,opt,name=publish,proto3" json:"publish,omitempty"`
-	Verdict    *Verdict             `protobuf:"bytes,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Reseat     *Reseat              `protobuf:"bytes,5,opt,name=reseat,proto3" json:"reseat,omitempty"`
-	Decide     *v1.DecideRequest    `protobuf:"bytes,6,opt,name=decide,proto3" json:"decide,omitempty"`
-	Adopt      *v1.AdoptRequest     `protobuf:"bytes,7,opt,name=adopt,proto3" json:"adopt,omitempty"`
-	Commit     *v1.CommitRequest    `protobuf:"bytes,8,opt,name=commit,proto3" json:"commit,omitempty"`
-	CancelRun  *v1.CancelRunRequest `protobuf:"bytes,9,opt,name=cancel_run,json=cancelRun,proto3" json:"cancel_run,omitempty"`
+	AwaitsMark   bool                    `protobuf:"varint,440,opt,name=awaits_mark,json=awaitsMark,proto3" json:"awaits_mark,omitempty"`
+	Join         *v1.JoinRequest         `protobuf:"bytes,2,opt,name=join,proto3" json:"join,omitempty"`
+	Publish      *Publish                `protobuf:"bytes,3,opt,name=publish,proto3" json:"publish,omitempty"`
+	Verdict      *Verdict                `protobuf:"bytes,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Reseat       *Reseat                 `protobuf:"bytes,5,opt,name=reseat,proto3" json:"reseat,omitempty"`
+	Decide       *v1.DecideRequest       `protobuf:"bytes,6,opt,name=decide,proto3" json:"decide,omitempty"`
+	Adopt        *v1.AdoptRequest        `protobuf:"bytes,7,opt,name=adopt,proto3" json:"adopt,omitempty"`
+	Commit       *v1.CommitRequest       `protobuf:"bytes,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	CancelRun    *v1.CancelRunRequest    `protobuf:"bytes,9,opt,name=cancel_run,json=cancelRun,proto3" json:"cancel_run,omitempty"`
+	SetRunPaused *v1.SetRunPausedRequest `protobuf:"bytes,780,opt,name=set_run_paused,json=setRunPaused,proto3" json:"set_run_paused,omitempty"`
 	// Gives up on the witnesses' maps of this base epoch.
 	AbandonBase uint32 `protobuf:"varint,10,opt,name=abandon_base,json=abandonBase,proto3" json:"abandon_base,omitempty"`
 	// Logged winners whose sandboxes have expired.
@@ -341,6 +342,13 @@ func (x *Command) GetCommit() *v1.CommitRequest {
 func (x *Command) GetCancelRun() *v1.CancelRunRequest {
 	if x != nil {
 		return x.CancelRun
+	}
+	return nil
+}
+
+func (x *Command) GetSetRunPaused() *v1.SetRunPausedRequest {
+	if x != nil {
+		return x.SetRunPaused
 	}
 	return nil
 }
@@ -1249,6 +1257,10 @@ type Header struct {
 	// The cancellations that some worker may yet need, after the dropped ones.
 	Cancels        []*Cancel `protobuf:"bytes,11,rep,name=cancels,proto3" json:"cancels,omitempty"`
 	CancelsDropped uint64    `protobuf:"varint,12,opt,name=cancels_dropped,json=cancelsDropped,proto3" json:"cancels_dropped,omitempty"`
+	// The runs that are paused, or have lately had a call to pause or resume them, in order of name.
+	RunPauses        []*RunPause    `protobuf:"bytes,780,rep,name=run_pauses,json=runPauses,proto3" json:"run_pauses,omitempty"`
+	PausedRuns       *v1.PausedRuns `protobuf:"bytes,781,opt,name=paused_runs,json=pausedRuns,proto3" json:"paused_runs,omitempty"`
+	LatestPauseOrder uint64         `protobuf:"varint,782,opt,name=latest_pause_order,json=latestPauseOrder,proto3" json:"latest_pause_order,omitempty"`
 	// Committed segments, numbered from segments_dropped + 1.
 	Segments        []*StoredSegment `protobuf:"bytes,13,rep,name=segments,proto3" json:"segments,omitempty"`
 	SegmentsDropped uint32           `protobuf:"varint,14,opt,name=segments_dropped,json=segmentsDropped,proto3" json:"segments_dropped,omitempty"`
@@ -1560,6 +1572,27 @@ func (x *Header) GetCancels() []*Cancel {
 func (x *Header) GetCancelsDropped() uint64 {
 	if x != nil {
 		return x.CancelsDropped
+	}
+	return 0
+}
+
+func (x *Header) GetRunPauses() []*RunPause {
+	if x != nil {
+		return x.RunPauses
+	}
+	return nil
+}
+
+func (x *Header) GetPausedRuns() *v1.PausedRuns {
+	if x != nil {
+		return x.PausedRuns
+	}
+	return nil
+}
+
+func (x *Header) GetLatestPauseOrder() uint64 {
+	if x != nil {
+		return x.LatestPauseOrder
 	}
 	return 0
 }
@@ -2115,6 +2148,77 @@ func (x *Cancel) GetOvertaken() bool {
 	return false
 }
 
+type RunPause struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// The latest, in order. The last one holds, unless the run has been killed since.
+	Calls []*RunPause_Call `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
+	// When it last had a call, or was killed while paused.
+	AtMs int64 `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	// The version of the list of paused runs in which it was last added or removed.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunPause) Reset() {
+	*x = RunPause{}
+	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunPause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunPause) ProtoMessage() {}
+
+func (x *RunPause) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunPause.ProtoReflect.Descriptor instead.
+func (*RunPause) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RunPause) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *RunPause) GetCalls() []*RunPause_Call {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *RunPause) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *RunPause) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type StoredSegment struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      *v1.Segment            `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2127,7 +2231,7 @@ type StoredSegment struct {
 
 func (x *StoredSegment) Reset() {
 	*x = StoredSegment{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2243,7 @@ func (x *StoredSegment) String() string {
 func (*StoredSegment) ProtoMessage() {}
 
 func (x *StoredSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2256,7 @@ func (x *StoredSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSegment.ProtoReflect.Descriptor instead.
 func (*StoredSegment) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredSegment) GetName() *v1.Segment {
@@ -2249,7 +2353,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2365,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2378,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Incarnation) GetWorker() *v1.WorkerInfo {
@@ -2560,7 +2664,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2676,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2689,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Arrival) GetNumber() uint64 {
@@ -2611,7 +2715,7 @@ type Labels struct {
 
 func (x *Labels) Reset() {
 	*x = Labels{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2727,7 @@ func (x *Labels) String() string {
 func (*Labels) ProtoMessage() {}
 
 func (x *Labels) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2740,7 @@ func (x *Labels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Labels.ProtoReflect.Descriptor instead.
 func (*Labels) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Labels) GetLabels() map[string]string {
@@ -2662,7 +2766,7 @@ type IncarnationCheckpoint struct {
 
 func (x *IncarnationCheckpoint) Reset() {
 	*x = IncarnationCheckpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2778,7 @@ func (x *IncarnationCheckpoint) String() string {
 func (*IncarnationCheckpoint) ProtoMessage() {}
 
 func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2791,7 @@ func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationCheckpoint.ProtoReflect.Descriptor instead.
 func (*IncarnationCheckpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IncarnationCheckpoint) GetIncarnation() *Incarnation {
@@ -2736,7 +2840,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2852,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2865,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Adoption) GetSeq() uint64 {
@@ -2799,7 +2903,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2915,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2928,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Run) GetNumber() uint32 {
@@ -2883,6 +2987,58 @@ func (x *Run) GetReopened() bool {
 	return false
 }
 
+type RunPause_Call struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Order         uint64                 `protobuf:"varint,2,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunPause_Call) Reset() {
+	*x = RunPause_Call{}
+	mi := &file_ledger_v1_ledger_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunPause_Call) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunPause_Call) ProtoMessage() {}
+
+func (x *RunPause_Call) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_ledger_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunPause_Call.ProtoReflect.Descriptor instead.
+func (*RunPause_Call) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21, 0}
+}
+
+func (x *RunPause_Call) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *RunPause_Call) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
 var File_ledger_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_v1_ledger_proto_rawDesc = "" +
@@ -2892,7 +3048,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\xd7\f\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\xa5\r\n" +
 	"\aCommand\x12\x19\n" +
 	"\avouches\x18\x8c\x01 \x01(\bR\avouches\x12\x19\n" +
 	"\aretires\x18\xc0\x02 \x01(\bR\aretires\x128\n" +
@@ -2923,7 +3079,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05adopt\x18\a \x01(\v2\x1e.swarmbox.node.v1.AdoptRequestR\x05adopt\x127\n" +
 	"\x06commit\x18\b \x01(\v2\x1f.swarmbox.node.v1.CommitRequestR\x06commit\x12A\n" +
 	"\n" +
-	"cancel_run\x18\t \x01(\v2\".swarmbox.node.v1.CancelRunRequestR\tcancelRun\x12!\n" +
+	"cancel_run\x18\t \x01(\v2\".swarmbox.node.v1.CancelRunRequestR\tcancelRun\x12L\n" +
+	"\x0eset_run_paused\x18\x8c\x06 \x01(\v2%.swarmbox.node.v1.SetRunPausedRequestR\fsetRunPaused\x12!\n" +
 	"\fabandon_base\x18\n" +
 	" \x01(\rR\vabandonBase\x121\n" +
 	"\x06forget\x18\v \x03(\v2\x19.swarmbox.node.v1.BindingR\x06forget\x122\n" +
@@ -2995,7 +3152,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xea\x10\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\x97\x12\n" +
 	"\x06Header\x12/\n" +
 	"\x03map\x18\xb8\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x1e\n" +
 	"\n" +
@@ -3044,7 +3201,12 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	" \x01(\x03R\vslowSinceMs\x12\"\n" +
 	"\rterm_began_ms\x18\x1e \x01(\x03R\vtermBeganMs\x124\n" +
 	"\acancels\x18\v \x03(\v2\x1a.swarmbox.ledger.v1.CancelR\acancels\x12'\n" +
-	"\x0fcancels_dropped\x18\f \x01(\x04R\x0ecancelsDropped\x12=\n" +
+	"\x0fcancels_dropped\x18\f \x01(\x04R\x0ecancelsDropped\x12<\n" +
+	"\n" +
+	"run_pauses\x18\x8c\x06 \x03(\v2\x1c.swarmbox.ledger.v1.RunPauseR\trunPauses\x12>\n" +
+	"\vpaused_runs\x18\x8d\x06 \x01(\v2\x1c.swarmbox.node.v1.PausedRunsR\n" +
+	"pausedRuns\x12-\n" +
+	"\x12latest_pause_order\x18\x8e\x06 \x01(\x04R\x10latestPauseOrder\x12=\n" +
 	"\bsegments\x18\r \x03(\v2!.swarmbox.ledger.v1.StoredSegmentR\bsegments\x12)\n" +
 	"\x10segments_dropped\x18\x0e \x01(\rR\x0fsegmentsDropped\x12A\n" +
 	"\x0elatest_dropped\x18\xc9\x01 \x03(\v2\x19.swarmbox.node.v1.SegmentR\rlatestDropped\x12(\n" +
@@ -3098,7 +3260,15 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06Cancel\x12<\n" +
 	"\arequest\x18\x01 \x01(\v2\".swarmbox.node.v1.CancelRunRequestR\arequest\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1c\n" +
-	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"|\n" +
+	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"\xb8\x01\n" +
+	"\bRunPause\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x127\n" +
+	"\x05calls\x18\x02 \x03(\v2!.swarmbox.ledger.v1.RunPause.CallR\x05calls\x12\x13\n" +
+	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x1a2\n" +
+	"\x04Call\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
+	"\x05order\x18\x02 \x01(\x04R\x05order\"|\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12\x18\n" +
@@ -3193,135 +3363,143 @@ func file_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_v1_ledger_proto_rawDescData
 }
 
-var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_ledger_v1_ledger_proto_goTypes = []any{
-	(*Batch)(nil),                 // 0: swarmbox.ledger.v1.Batch
-	(*Command)(nil),               // 1: swarmbox.ledger.v1.Command
-	(*Founding)(nil),              // 2: swarmbox.ledger.v1.Founding
-	(*AcceptRollback)(nil),        // 3: swarmbox.ledger.v1.AcceptRollback
-	(*ReplicaZone)(nil),           // 4: swarmbox.ledger.v1.ReplicaZone
-	(*Retentions)(nil),            // 5: swarmbox.ledger.v1.Retentions
-	(*Retain)(nil),                // 6: swarmbox.ledger.v1.Retain
-	(*Publish)(nil),               // 7: swarmbox.ledger.v1.Publish
-	(*Verdict)(nil),               // 8: swarmbox.ledger.v1.Verdict
-	(*Silence)(nil),               // 9: swarmbox.ledger.v1.Silence
-	(*Unasked)(nil),               // 10: swarmbox.ledger.v1.Unasked
-	(*Reseat)(nil),                // 11: swarmbox.ledger.v1.Reseat
-	(*Expire)(nil),                // 12: swarmbox.ledger.v1.Expire
-	(*Checkpoint)(nil),            // 13: swarmbox.ledger.v1.Checkpoint
-	(*Header)(nil),                // 14: swarmbox.ledger.v1.Header
-	(*Recovery)(nil),              // 15: swarmbox.ledger.v1.Recovery
-	(*Expiry)(nil),                // 16: swarmbox.ledger.v1.Expiry
-	(*FirstEntry)(nil),            // 17: swarmbox.ledger.v1.FirstEntry
-	(*Era)(nil),                   // 18: swarmbox.ledger.v1.Era
-	(*Mark)(nil),                  // 19: swarmbox.ledger.v1.Mark
-	(*Cancel)(nil),                // 20: swarmbox.ledger.v1.Cancel
-	(*StoredSegment)(nil),         // 21: swarmbox.ledger.v1.StoredSegment
-	(*Incarnation)(nil),           // 22: swarmbox.ledger.v1.Incarnation
-	(*Arrival)(nil),               // 23: swarmbox.ledger.v1.Arrival
-	(*Labels)(nil),                // 24: swarmbox.ledger.v1.Labels
-	(*IncarnationCheckpoint)(nil), // 25: swarmbox.ledger.v1.IncarnationCheckpoint
-	(*Adoption)(nil),              // 26: swarmbox.ledger.v1.Adoption
-	(*Run)(nil),                   // 27: swarmbox.ledger.v1.Run
-	nil,                           // 28: swarmbox.ledger.v1.Labels.LabelsEntry
-	nil,                           // 29: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	(*v1.ClusterMap)(nil),         // 30: swarmbox.node.v1.ClusterMap
-	(*v1.KeptKills)(nil),          // 31: swarmbox.node.v1.KeptKills
-	(*v1.JoinRequest)(nil),        // 32: swarmbox.node.v1.JoinRequest
-	(*v1.DecideRequest)(nil),      // 33: swarmbox.node.v1.DecideRequest
-	(*v1.AdoptRequest)(nil),       // 34: swarmbox.node.v1.AdoptRequest
-	(*v1.CommitRequest)(nil),      // 35: swarmbox.node.v1.CommitRequest
-	(*v1.CancelRunRequest)(nil),   // 36: swarmbox.node.v1.CancelRunRequest
-	(*v1.Binding)(nil),            // 37: swarmbox.node.v1.Binding
-	(*v1.IndexFile)(nil),          // 38: swarmbox.node.v1.IndexFile
-	(*v1.Damage)(nil),             // 39: swarmbox.node.v1.Damage
-	(*v1.ReindexRequest)(nil),     // 40: swarmbox.node.v1.ReindexRequest
-	(*v1.PublishRequest)(nil),     // 41: swarmbox.node.v1.PublishRequest
-	(*v1.Seat)(nil),               // 42: swarmbox.node.v1.Seat
-	(*v1.KeptKill)(nil),           // 43: swarmbox.node.v1.KeptKill
-	(*v11.Counts)(nil),            // 44: swarmbox.v1.Counts
-	(*v1.Panel)(nil),              // 45: swarmbox.node.v1.Panel
-	(*v1.Segment)(nil),            // 46: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),         // 47: swarmbox.node.v1.WorkerInfo
-	(*v1.SeqSet)(nil),             // 48: swarmbox.node.v1.SeqSet
+	(*Batch)(nil),                  // 0: swarmbox.ledger.v1.Batch
+	(*Command)(nil),                // 1: swarmbox.ledger.v1.Command
+	(*Founding)(nil),               // 2: swarmbox.ledger.v1.Founding
+	(*AcceptRollback)(nil),         // 3: swarmbox.ledger.v1.AcceptRollback
+	(*ReplicaZone)(nil),            // 4: swarmbox.ledger.v1.ReplicaZone
+	(*Retentions)(nil),             // 5: swarmbox.ledger.v1.Retentions
+	(*Retain)(nil),                 // 6: swarmbox.ledger.v1.Retain
+	(*Publish)(nil),                // 7: swarmbox.ledger.v1.Publish
+	(*Verdict)(nil),                // 8: swarmbox.ledger.v1.Verdict
+	(*Silence)(nil),                // 9: swarmbox.ledger.v1.Silence
+	(*Unasked)(nil),                // 10: swarmbox.ledger.v1.Unasked
+	(*Reseat)(nil),                 // 11: swarmbox.ledger.v1.Reseat
+	(*Expire)(nil),                 // 12: swarmbox.ledger.v1.Expire
+	(*Checkpoint)(nil),             // 13: swarmbox.ledger.v1.Checkpoint
+	(*Header)(nil),                 // 14: swarmbox.ledger.v1.Header
+	(*Recovery)(nil),               // 15: swarmbox.ledger.v1.Recovery
+	(*Expiry)(nil),                 // 16: swarmbox.ledger.v1.Expiry
+	(*FirstEntry)(nil),             // 17: swarmbox.ledger.v1.FirstEntry
+	(*Era)(nil),                    // 18: swarmbox.ledger.v1.Era
+	(*Mark)(nil),                   // 19: swarmbox.ledger.v1.Mark
+	(*Cancel)(nil),                 // 20: swarmbox.ledger.v1.Cancel
+	(*RunPause)(nil),               // 21: swarmbox.ledger.v1.RunPause
+	(*StoredSegment)(nil),          // 22: swarmbox.ledger.v1.StoredSegment
+	(*Incarnation)(nil),            // 23: swarmbox.ledger.v1.Incarnation
+	(*Arrival)(nil),                // 24: swarmbox.ledger.v1.Arrival
+	(*Labels)(nil),                 // 25: swarmbox.ledger.v1.Labels
+	(*IncarnationCheckpoint)(nil),  // 26: swarmbox.ledger.v1.IncarnationCheckpoint
+	(*Adoption)(nil),               // 27: swarmbox.ledger.v1.Adoption
+	(*Run)(nil),                    // 28: swarmbox.ledger.v1.Run
+	(*RunPause_Call)(nil),          // 29: swarmbox.ledger.v1.RunPause.Call
+	nil,                            // 30: swarmbox.ledger.v1.Labels.LabelsEntry
+	nil,                            // 31: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	(*v1.ClusterMap)(nil),          // 32: swarmbox.node.v1.ClusterMap
+	(*v1.KeptKills)(nil),           // 33: swarmbox.node.v1.KeptKills
+	(*v1.JoinRequest)(nil),         // 34: swarmbox.node.v1.JoinRequest
+	(*v1.DecideRequest)(nil),       // 35: swarmbox.node.v1.DecideRequest
+	(*v1.AdoptRequest)(nil),        // 36: swarmbox.node.v1.AdoptRequest
+	(*v1.CommitRequest)(nil),       // 37: swarmbox.node.v1.CommitRequest
+	(*v1.CancelRunRequest)(nil),    // 38: swarmbox.node.v1.CancelRunRequest
+	(*v1.SetRunPausedRequest)(nil), // 39: swarmbox.node.v1.SetRunPausedRequest
+	(*v1.Binding)(nil),             // 40: swarmbox.node.v1.Binding
+	(*v1.IndexFile)(nil),           // 41: swarmbox.node.v1.IndexFile
+	(*v1.Damage)(nil),              // 42: swarmbox.node.v1.Damage
+	(*v1.ReindexRequest)(nil),      // 43: swarmbox.node.v1.ReindexRequest
+	(*v1.PublishRequest)(nil),      // 44: swarmbox.node.v1.PublishRequest
+	(*v1.Seat)(nil),                // 45: swarmbox.node.v1.Seat
+	(*v1.KeptKill)(nil),            // 46: swarmbox.node.v1.KeptKill
+	(*v11.Counts)(nil),             // 47: swarmbox.v1.Counts
+	(*v1.Panel)(nil),               // 48: swarmbox.node.v1.Panel
+	(*v1.PausedRuns)(nil),          // 49: swarmbox.node.v1.PausedRuns
+	(*v1.Segment)(nil),             // 50: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),          // 51: swarmbox.node.v1.WorkerInfo
+	(*v1.SeqSet)(nil),              // 52: swarmbox.node.v1.SeqSet
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
 	2,  // 1: swarmbox.ledger.v1.Command.founding:type_name -> swarmbox.ledger.v1.Founding
-	30, // 2: swarmbox.ledger.v1.Command.map:type_name -> swarmbox.node.v1.ClusterMap
-	30, // 3: swarmbox.ledger.v1.Command.change_map:type_name -> swarmbox.node.v1.ClusterMap
+	32, // 2: swarmbox.ledger.v1.Command.map:type_name -> swarmbox.node.v1.ClusterMap
+	32, // 3: swarmbox.ledger.v1.Command.change_map:type_name -> swarmbox.node.v1.ClusterMap
 	6,  // 4: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
 	4,  // 5: swarmbox.ledger.v1.Command.replica_zone:type_name -> swarmbox.ledger.v1.ReplicaZone
-	31, // 6: swarmbox.ledger.v1.Command.keep_kills:type_name -> swarmbox.node.v1.KeptKills
-	31, // 7: swarmbox.ledger.v1.Command.drop_kills:type_name -> swarmbox.node.v1.KeptKills
+	33, // 6: swarmbox.ledger.v1.Command.keep_kills:type_name -> swarmbox.node.v1.KeptKills
+	33, // 7: swarmbox.ledger.v1.Command.drop_kills:type_name -> swarmbox.node.v1.KeptKills
 	3,  // 8: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
-	32, // 9: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
+	34, // 9: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
 	7,  // 10: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
 	8,  // 11: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
 	11, // 12: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
-	33, // 13: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
-	34, // 14: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
-	35, // 15: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
-	36, // 16: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
-	37, // 17: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
-	12, // 18: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
-	38, // 19: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
-	39, // 20: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
-	9,  // 21: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
-	40, // 22: swarmbox.ledger.v1.Command.partly_reindexed:type_name -> swarmbox.node.v1.ReindexRequest
-	6,  // 23: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
-	5,  // 24: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
-	5,  // 25: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
-	41, // 26: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	10, // 27: swarmbox.ledger.v1.Silence.unasked:type_name -> swarmbox.ledger.v1.Unasked
-	42, // 28: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
-	14, // 29: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
-	25, // 30: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
-	27, // 31: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	37, // 32: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
-	30, // 33: swarmbox.ledger.v1.Header.map:type_name -> swarmbox.node.v1.ClusterMap
-	43, // 34: swarmbox.ledger.v1.Header.kept_kills:type_name -> swarmbox.node.v1.KeptKill
-	5,  // 35: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
-	17, // 36: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
-	18, // 37: swarmbox.ledger.v1.Header.eras:type_name -> swarmbox.ledger.v1.Era
-	44, // 38: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	45, // 39: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
-	45, // 40: swarmbox.ledger.v1.Header.noted_panel:type_name -> swarmbox.node.v1.Panel
-	20, // 41: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
-	21, // 42: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	46, // 43: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
-	38, // 44: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	19, // 45: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	16, // 46: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
-	15, // 47: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
-	46, // 48: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
-	45, // 49: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
-	36, // 50: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	46, // 51: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	47, // 52: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	41, // 53: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	23, // 54: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	48, // 55: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
-	48, // 56: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	48, // 57: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
-	48, // 58: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	48, // 59: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
-	48, // 60: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
-	48, // 61: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
-	48, // 62: swarmbox.ledger.v1.Incarnation.unstored:type_name -> swarmbox.node.v1.SeqSet
-	48, // 63: swarmbox.ledger.v1.Incarnation.losses_read:type_name -> swarmbox.node.v1.SeqSet
-	48, // 64: swarmbox.ledger.v1.Incarnation.withheld:type_name -> swarmbox.node.v1.SeqSet
-	45, // 65: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
-	28, // 66: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	22, // 67: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	29, // 68: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	26, // 69: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	44, // 70: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	35, // 13: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
+	36, // 14: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
+	37, // 15: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
+	38, // 16: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
+	39, // 17: swarmbox.ledger.v1.Command.set_run_paused:type_name -> swarmbox.node.v1.SetRunPausedRequest
+	40, // 18: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
+	12, // 19: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
+	41, // 20: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
+	42, // 21: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
+	9,  // 22: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
+	43, // 23: swarmbox.ledger.v1.Command.partly_reindexed:type_name -> swarmbox.node.v1.ReindexRequest
+	6,  // 24: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
+	5,  // 25: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
+	5,  // 26: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
+	44, // 27: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	10, // 28: swarmbox.ledger.v1.Silence.unasked:type_name -> swarmbox.ledger.v1.Unasked
+	45, // 29: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	14, // 30: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
+	26, // 31: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
+	28, // 32: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
+	40, // 33: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	32, // 34: swarmbox.ledger.v1.Header.map:type_name -> swarmbox.node.v1.ClusterMap
+	46, // 35: swarmbox.ledger.v1.Header.kept_kills:type_name -> swarmbox.node.v1.KeptKill
+	5,  // 36: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
+	17, // 37: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
+	18, // 38: swarmbox.ledger.v1.Header.eras:type_name -> swarmbox.ledger.v1.Era
+	47, // 39: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	48, // 40: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	48, // 41: swarmbox.ledger.v1.Header.noted_panel:type_name -> swarmbox.node.v1.Panel
+	20, // 42: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
+	21, // 43: swarmbox.ledger.v1.Header.run_pauses:type_name -> swarmbox.ledger.v1.RunPause
+	49, // 44: swarmbox.ledger.v1.Header.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
+	22, // 45: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	50, // 46: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
+	41, // 47: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	19, // 48: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	16, // 49: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
+	15, // 50: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
+	50, // 51: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
+	48, // 52: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
+	38, // 53: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	29, // 54: swarmbox.ledger.v1.RunPause.calls:type_name -> swarmbox.ledger.v1.RunPause.Call
+	50, // 55: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	51, // 56: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	44, // 57: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	24, // 58: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	52, // 59: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
+	52, // 60: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	52, // 61: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
+	52, // 62: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	52, // 63: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
+	52, // 64: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
+	52, // 65: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
+	52, // 66: swarmbox.ledger.v1.Incarnation.unstored:type_name -> swarmbox.node.v1.SeqSet
+	52, // 67: swarmbox.ledger.v1.Incarnation.losses_read:type_name -> swarmbox.node.v1.SeqSet
+	52, // 68: swarmbox.ledger.v1.Incarnation.withheld:type_name -> swarmbox.node.v1.SeqSet
+	48, // 69: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
+	30, // 70: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	23, // 71: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	31, // 72: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	27, // 73: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	47, // 74: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
@@ -3330,14 +3508,14 @@ func file_ledger_v1_ledger_proto_init() {
 		return
 	}
 	file_ledger_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
-	file_ledger_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
+	file_ledger_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_v1_ledger_proto_rawDesc), len(file_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

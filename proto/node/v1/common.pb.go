@@ -102,7 +102,9 @@ type Change struct {
 	// It is a candidate that will never run, and its worker does not know whether it won its key. Only seq is set.
 	Abandoned bool `protobuf:"varint,80,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// Set if it is lost by an eviction.
-	Eviction      *v1.Eviction `protobuf:"bytes,600,opt,name=eviction,proto3" json:"eviction,omitempty"`
+	Eviction *v1.Eviction `protobuf:"bytes,600,opt,name=eviction,proto3" json:"eviction,omitempty"`
+	// Only while it is running.
+	Paused        bool `protobuf:"varint,780,opt,name=paused,proto3" json:"paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +216,13 @@ func (x *Change) GetEviction() *v1.Eviction {
 	return nil
 }
 
+func (x *Change) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
 var File_node_v1_common_proto protoreflect.FileDescriptor
 
 const file_node_v1_common_proto_rawDesc = "" +
@@ -222,7 +231,7 @@ const file_node_v1_common_proto_rawDesc = "" +
 	"\x02ID\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xbb\x03\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xd4\x03\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
@@ -235,7 +244,8 @@ const file_node_v1_common_proto_rawDesc = "" +
 	"\vresult_lost\x18\t \x01(\bR\n" +
 	"resultLost\x12\x1c\n" +
 	"\tabandoned\x18P \x01(\bR\tabandoned\x122\n" +
-	"\beviction\x18\xd8\x04 \x01(\v2\x15.swarmbox.v1.EvictionR\beviction\x1a9\n" +
+	"\beviction\x18\xd8\x04 \x01(\v2\x15.swarmbox.v1.EvictionR\beviction\x12\x17\n" +
+	"\x06paused\x18\x8c\x06 \x01(\bR\x06paused\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"

@@ -80,7 +80,7 @@ func (x AuditResponse_Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditResponse_Fate.Descriptor instead.
 func (AuditResponse_Fate) EnumDescriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{23, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type WorkerInfo struct {
@@ -557,7 +557,9 @@ type PublishRequest struct {
 	// It has yet to hand in some results or losses of its earlier incarnations.
 	EarlierNews bool `protobuf:"varint,60,opt,name=earlier_news,json=earlierNews,proto3" json:"earlier_news,omitempty"`
 	// How long its oldest result has waited to be stored, rounded down.
-	SpoolAgeS     uint32 `protobuf:"varint,640,opt,name=spool_age_s,json=spoolAgeS,proto3" json:"spool_age_s,omitempty"`
+	SpoolAgeS uint32 `protobuf:"varint,640,opt,name=spool_age_s,json=spoolAgeS,proto3" json:"spool_age_s,omitempty"`
+	// Absent until some run has been paused.
+	Pauses        *PauseProgress `protobuf:"bytes,780,opt,name=pauses,proto3" json:"pauses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +804,13 @@ func (x *PublishRequest) GetSpoolAgeS() uint32 {
 	return 0
 }
 
+func (x *PublishRequest) GetPauses() *PauseProgress {
+	if x != nil {
+		return x.Pauses
+	}
+	return nil
+}
+
 type PublishResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in the map.
@@ -835,6 +844,8 @@ type PublishResponse struct {
 	ChangesDeferred bool `protobuf:"varint,16,opt,name=changes_deferred,json=changesDeferred,proto3" json:"changes_deferred,omitempty"`
 	// Cancellations follow those in this answer. The worker asks for them with a bulk publish.
 	MoreCancels bool `protobuf:"varint,70,opt,name=more_cancels,json=moreCancels,proto3" json:"more_cancels,omitempty"`
+	// Only if the worker has an older version.
+	PausedRuns *PausedRuns `protobuf:"bytes,780,opt,name=paused_runs,json=pausedRuns,proto3" json:"paused_runs,omitempty"`
 	// As in Digest.
 	SteadyMs      int64 `protobuf:"varint,180,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -995,6 +1006,13 @@ func (x *PublishResponse) GetMoreCancels() bool {
 		return x.MoreCancels
 	}
 	return false
+}
+
+func (x *PublishResponse) GetPausedRuns() *PausedRuns {
+	if x != nil {
+		return x.PausedRuns
+	}
+	return nil
 }
 
 func (x *PublishResponse) GetSteadyMs() int64 {
@@ -2019,6 +2037,317 @@ func (x *CancelRunRequest) GetBegan() *Moment {
 	return nil
 }
 
+type SetRunPausedRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Run    string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Paused bool                   `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
+	// The same in every attempt of one call.
+	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Of a run's calls, the one with the highest order holds, in every cell.
+	Order uint64 `protobuf:"varint,4,opt,name=order,proto3" json:"order,omitempty"`
+	// PauseDate.clock_ms when this attempt began.
+	BeganMs int64 `protobuf:"varint,5,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
+	// The nonces of calls that are to count as earlier ones, should they still come.
+	Abandoned     []uint64 `protobuf:"fixed64,6,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRunPausedRequest) Reset() {
+	*x = SetRunPausedRequest{}
+	mi := &file_node_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRunPausedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRunPausedRequest) ProtoMessage() {}
+
+func (x *SetRunPausedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRunPausedRequest.ProtoReflect.Descriptor instead.
+func (*SetRunPausedRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SetRunPausedRequest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *SetRunPausedRequest) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *SetRunPausedRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *SetRunPausedRequest) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *SetRunPausedRequest) GetBeganMs() int64 {
+	if x != nil {
+		return x.BeganMs
+	}
+	return 0
+}
+
+func (x *SetRunPausedRequest) GetAbandoned() []uint64 {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
+type PauseDate struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ClockMs int64                  `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// The highest of any call on any run.
+	LatestOrder uint64 `protobuf:"varint,2,opt,name=latest_order,json=latestOrder,proto3" json:"latest_order,omitempty"`
+	// The call's own, if an earlier attempt has reached this cell.
+	Order         uint64 `protobuf:"varint,3,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseDate) Reset() {
+	*x = PauseDate{}
+	mi := &file_node_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseDate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseDate) ProtoMessage() {}
+
+func (x *PauseDate) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseDate.ProtoReflect.Descriptor instead.
+func (*PauseDate) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *PauseDate) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *PauseDate) GetLatestOrder() uint64 {
+	if x != nil {
+		return x.LatestOrder
+	}
+	return 0
+}
+
+func (x *PauseDate) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+type SetRunPausedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Some sandbox would not freeze, or waits for CPU. Its worker goes on trying.
+	HeldUp        bool `protobuf:"varint,1,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRunPausedResponse) Reset() {
+	*x = SetRunPausedResponse{}
+	mi := &file_node_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRunPausedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRunPausedResponse) ProtoMessage() {}
+
+func (x *SetRunPausedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRunPausedResponse.ProtoReflect.Descriptor instead.
+func (*SetRunPausedResponse) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SetRunPausedResponse) GetHeldUp() bool {
+	if x != nil {
+		return x.HeldUp
+	}
+	return false
+}
+
+// PausedRuns is all that a worker needs to know, whichever versions it has missed.
+type PausedRuns struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Each is a sandbox.RunHash.
+	Runs          []uint64 `protobuf:"fixed64,2,rep,packed,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PausedRuns) Reset() {
+	*x = PausedRuns{}
+	mi := &file_node_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PausedRuns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PausedRuns) ProtoMessage() {}
+
+func (x *PausedRuns) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PausedRuns.ProtoReflect.Descriptor instead.
+func (*PausedRuns) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *PausedRuns) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PausedRuns) GetRuns() []uint64 {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+type PauseProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of PausedRuns that the worker has.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The runs that have a sandbox which it is pausing or resuming, and those that have one which is held up.
+	BusyRuns      []uint64 `protobuf:"fixed64,2,rep,packed,name=busy_runs,json=busyRuns,proto3" json:"busy_runs,omitempty"`
+	HeldUpRuns    []uint64 `protobuf:"fixed64,3,rep,packed,name=held_up_runs,json=heldUpRuns,proto3" json:"held_up_runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseProgress) Reset() {
+	*x = PauseProgress{}
+	mi := &file_node_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseProgress) ProtoMessage() {}
+
+func (x *PauseProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseProgress.ProtoReflect.Descriptor instead.
+func (*PauseProgress) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *PauseProgress) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PauseProgress) GetBusyRuns() []uint64 {
+	if x != nil {
+		return x.BusyRuns
+	}
+	return nil
+}
+
+func (x *PauseProgress) GetHeldUpRuns() []uint64 {
+	if x != nil {
+		return x.HeldUpRuns
+	}
+	return nil
+}
+
 type DecideRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -2036,7 +2365,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[19]
+	mi := &file_node_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2377,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[19]
+	mi := &file_node_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2390,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DecideRequest) GetEpoch() uint32 {
@@ -2110,7 +2439,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[20]
+	mi := &file_node_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2451,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[20]
+	mi := &file_node_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2464,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DecideResponse) GetWinners() []*Binding {
@@ -2163,7 +2492,7 @@ type BindingsRequest struct {
 
 func (x *BindingsRequest) Reset() {
 	*x = BindingsRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[21]
+	mi := &file_node_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2504,7 @@ func (x *BindingsRequest) String() string {
 func (*BindingsRequest) ProtoMessage() {}
 
 func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[21]
+	mi := &file_node_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2517,7 @@ func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindingsRequest.ProtoReflect.Descriptor instead.
 func (*BindingsRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BindingsRequest) GetPublished() bool {
@@ -2216,7 +2545,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[22]
+	mi := &file_node_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2557,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[22]
+	mi := &file_node_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2570,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AuditRequest) GetIds() []*ID {
@@ -2274,7 +2603,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[23]
+	mi := &file_node_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2615,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[23]
+	mi := &file_node_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2628,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditResponse) GetFates() []AuditResponse_Fate {
@@ -2341,7 +2670,7 @@ type AdoptRequest struct {
 
 func (x *AdoptRequest) Reset() {
 	*x = AdoptRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[24]
+	mi := &file_node_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2682,7 @@ func (x *AdoptRequest) String() string {
 func (*AdoptRequest) ProtoMessage() {}
 
 func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[24]
+	mi := &file_node_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2695,7 @@ func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptRequest.ProtoReflect.Descriptor instead.
 func (*AdoptRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AdoptRequest) GetWinners() []*Binding {
@@ -2402,7 +2731,7 @@ type ReindexRequest struct {
 
 func (x *ReindexRequest) Reset() {
 	*x = ReindexRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	mi := &file_node_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2743,7 @@ func (x *ReindexRequest) String() string {
 func (*ReindexRequest) ProtoMessage() {}
 
 func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	mi := &file_node_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2756,7 @@ func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReindexRequest.ProtoReflect.Descriptor instead.
 func (*ReindexRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReindexRequest) GetLife() uint64 {
@@ -2483,7 +2812,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_v1_ledger_proto_msgTypes[26]
+	mi := &file_node_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2824,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[26]
+	mi := &file_node_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2837,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Damage) GetIds() []*ID {
@@ -2550,7 +2879,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[27]
+	mi := &file_node_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2891,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[27]
+	mi := &file_node_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2904,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AnnounceRequest) GetZone() string {
@@ -2689,7 +3018,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[28]
+	mi := &file_node_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +3030,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[28]
+	mi := &file_node_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +3043,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AnnounceResponse) GetDrawCellId() bool {
@@ -2833,7 +3162,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[29]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +3174,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[29]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +3187,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CommitRequest) GetSegment() *Segment {
@@ -2915,7 +3244,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[30]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3256,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[30]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3269,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CommitResponse) GetTooOld() bool {
@@ -2980,7 +3309,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[31]
+	mi := &file_node_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3321,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[31]
+	mi := &file_node_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3334,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FeedRequest) GetRun() string {
@@ -3081,7 +3410,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[32]
+	mi := &file_node_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3422,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[32]
+	mi := &file_node_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3435,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TailRequest) GetAfter() uint64 {
@@ -3159,7 +3488,7 @@ type FeedEntry struct {
 
 func (x *FeedEntry) Reset() {
 	*x = FeedEntry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[33]
+	mi := &file_node_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3171,7 +3500,7 @@ func (x *FeedEntry) String() string {
 func (*FeedEntry) ProtoMessage() {}
 
 func (x *FeedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[33]
+	mi := &file_node_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3184,7 +3513,7 @@ func (x *FeedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEntry.ProtoReflect.Descriptor instead.
 func (*FeedEntry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FeedEntry) GetPosition() uint64 {
@@ -3250,7 +3579,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3591,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3604,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FeedResponse) GetEnds() []uint64 {
@@ -3366,7 +3695,7 @@ type IndexFile struct {
 
 func (x *IndexFile) Reset() {
 	*x = IndexFile{}
-	mi := &file_node_v1_ledger_proto_msgTypes[35]
+	mi := &file_node_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3707,7 @@ func (x *IndexFile) String() string {
 func (*IndexFile) ProtoMessage() {}
 
 func (x *IndexFile) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[35]
+	mi := &file_node_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3720,7 @@ func (x *IndexFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexFile.ProtoReflect.Descriptor instead.
 func (*IndexFile) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *IndexFile) GetAfter() uint64 {
@@ -3454,7 +3783,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_ledger_proto_msgTypes[36]
+	mi := &file_node_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3466,7 +3795,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[36]
+	mi := &file_node_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3836,7 @@ type Digest_Want struct {
 
 func (x *Digest_Want) Reset() {
 	*x = Digest_Want{}
-	mi := &file_node_v1_ledger_proto_msgTypes[37]
+	mi := &file_node_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3848,7 @@ func (x *Digest_Want) String() string {
 func (*Digest_Want) ProtoMessage() {}
 
 func (x *Digest_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[37]
+	mi := &file_node_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3567,7 +3896,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[39]
+	mi := &file_node_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3908,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[39]
+	mi := &file_node_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,7 +3921,7 @@ func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Entry.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *CommitRequest_Entry) GetIncarnation() uint32 {
@@ -3656,7 +3985,7 @@ type FeedResponse_Chunk struct {
 
 func (x *FeedResponse_Chunk) Reset() {
 	*x = FeedResponse_Chunk{}
-	mi := &file_node_v1_ledger_proto_msgTypes[40]
+	mi := &file_node_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3997,7 @@ func (x *FeedResponse_Chunk) String() string {
 func (*FeedResponse_Chunk) ProtoMessage() {}
 
 func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[40]
+	mi := &file_node_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +4010,7 @@ func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse_Chunk.ProtoReflect.Descriptor instead.
 func (*FeedResponse_Chunk) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *FeedResponse_Chunk) GetCopies() []*Extent {
@@ -3745,7 +4074,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\acancels\x18\x02 \x01(\x04R\acancels\x12-\n" +
 	"\x05panel\x18\x03 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1b\n" +
 	"\tfirst_seq\x18\x04 \x01(\x04R\bfirstSeq\x12/\n" +
-	"\x13result_retention_ms\x18\xc4\x04 \x01(\x03R\x11resultRetentionMs\"\xfe\a\n" +
+	"\x13result_retention_ms\x18\xc4\x04 \x01(\x03R\x11resultRetentionMs\"\xb8\b\n" +
 	"\x0ePublishRequest\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
@@ -3780,7 +4109,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wanted\x12/\n" +
 	"\bshort_of\x18\xd8\x04 \x01(\x0e2\x13.swarmbox.v1.SupplyR\ashortOf\x12!\n" +
 	"\fearlier_news\x18< \x01(\bR\vearlierNews\x12\x1f\n" +
-	"\vspool_age_s\x18\x80\x05 \x01(\rR\tspoolAgeSJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\xda\x04\n" +
+	"\vspool_age_s\x18\x80\x05 \x01(\rR\tspoolAgeS\x128\n" +
+	"\x06pauses\x18\x8c\x06 \x01(\v2\x1f.swarmbox.node.v1.PauseProgressR\x06pausesJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\x9a\x05\n" +
 	"\x0fPublishResponse\x12$\n" +
 	"\rfeature_level\x18\xb8\x03 \x01(\rR\ffeatureLevel\x12 \n" +
 	"\vmap_version\x18\xb4\x06 \x01(\x04R\n" +
@@ -3803,7 +4133,9 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\acancels\x18\x06 \x01(\x04R\acancels\x12\x1b\n" +
 	"\tlinger_ms\x18\a \x01(\rR\blingerMs\x12)\n" +
 	"\x10changes_deferred\x18\x10 \x01(\bR\x0fchangesDeferred\x12!\n" +
-	"\fmore_cancels\x18F \x01(\bR\vmoreCancels\x12\x1c\n" +
+	"\fmore_cancels\x18F \x01(\bR\vmoreCancels\x12>\n" +
+	"\vpaused_runs\x18\x8c\x06 \x01(\v2\x1c.swarmbox.node.v1.PausedRunsR\n" +
+	"pausedRuns\x12\x1c\n" +
 	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\"\x1a\n" +
 	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa9\t\n" +
 	"\x06Digest\x124\n" +
@@ -3895,7 +4227,29 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x10CancelRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12.\n" +
-	"\x05began\x18\x03 \x01(\v2\x18.swarmbox.node.v1.MomentR\x05began\"\x9c\x01\n" +
+	"\x05began\x18\x03 \x01(\v2\x18.swarmbox.node.v1.MomentR\x05began\"\xa4\x01\n" +
+	"\x13SetRunPausedRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
+	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x14\n" +
+	"\x05order\x18\x04 \x01(\x04R\x05order\x12\x19\n" +
+	"\bbegan_ms\x18\x05 \x01(\x03R\abeganMs\x12\x1c\n" +
+	"\tabandoned\x18\x06 \x03(\x06R\tabandoned\"_\n" +
+	"\tPauseDate\x12\x19\n" +
+	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12!\n" +
+	"\flatest_order\x18\x02 \x01(\x04R\vlatestOrder\x12\x14\n" +
+	"\x05order\x18\x03 \x01(\x04R\x05order\"/\n" +
+	"\x14SetRunPausedResponse\x12\x17\n" +
+	"\aheld_up\x18\x01 \x01(\bR\x06heldUp\":\n" +
+	"\n" +
+	"PausedRuns\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04runs\x18\x02 \x03(\x06R\x04runs\"h\n" +
+	"\rPauseProgress\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\tbusy_runs\x18\x02 \x03(\x06R\bbusyRuns\x12 \n" +
+	"\fheld_up_runs\x18\x03 \x03(\x06R\n" +
+	"heldUpRuns\"\x9c\x01\n" +
 	"\rDecideRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x129\n" +
 	"\n" +
@@ -4031,7 +4385,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
 	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
 	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
-	"\x04ends\x18\a \x03(\rR\x04ends2\x88\x12\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends2\xb8\x13\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12>\n" +
@@ -4042,7 +4396,9 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04List\x12\x1d.swarmbox.node.v1.ListRequest\x1a\x1e.swarmbox.node.v1.ListResponse\x12G\n" +
 	"\bListRuns\x12\x1c.swarmbox.v1.ListRunsRequest\x1a\x1d.swarmbox.v1.ListRunsResponse\x123\n" +
 	"\x03Now\x12\x12.swarmbox.v1.Empty\x1a\x18.swarmbox.node.v1.Moment\x12C\n" +
-	"\tCancelRun\x12\".swarmbox.node.v1.CancelRunRequest\x1a\x12.swarmbox.v1.Empty\x12<\n" +
+	"\tCancelRun\x12\".swarmbox.node.v1.CancelRunRequest\x1a\x12.swarmbox.v1.Empty\x12O\n" +
+	"\tDatePause\x12%.swarmbox.node.v1.SetRunPausedRequest\x1a\x1b.swarmbox.node.v1.PauseDate\x12]\n" +
+	"\fSetRunPaused\x12%.swarmbox.node.v1.SetRunPausedRequest\x1a&.swarmbox.node.v1.SetRunPausedResponse\x12<\n" +
 	"\tKeepKills\x12\x1b.swarmbox.node.v1.KeptKills\x1a\x12.swarmbox.v1.Empty\x12L\n" +
 	"\tTakeKills\x12\".swarmbox.node.v1.TakeKillsRequest\x1a\x1b.swarmbox.node.v1.KeptKills\x12<\n" +
 	"\tDropKills\x12\x1b.swarmbox.node.v1.KeptKills\x1a\x12.swarmbox.v1.Empty\x12F\n" +
@@ -4082,203 +4438,214 @@ func file_node_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_node_v1_ledger_proto_goTypes = []any{
-	(AuditResponse_Fate)(0),     // 0: swarmbox.node.v1.AuditResponse.Fate
-	(*WorkerInfo)(nil),          // 1: swarmbox.node.v1.WorkerInfo
-	(*JoinRequest)(nil),         // 2: swarmbox.node.v1.JoinRequest
-	(*JoinResponse)(nil),        // 3: swarmbox.node.v1.JoinResponse
-	(*PublishRequest)(nil),      // 4: swarmbox.node.v1.PublishRequest
-	(*PublishResponse)(nil),     // 5: swarmbox.node.v1.PublishResponse
-	(*WatchRequest)(nil),        // 6: swarmbox.node.v1.WatchRequest
-	(*Digest)(nil),              // 7: swarmbox.node.v1.Digest
-	(*StatusRequest)(nil),       // 8: swarmbox.node.v1.StatusRequest
-	(*Status)(nil),              // 9: swarmbox.node.v1.Status
-	(*StatusResponse)(nil),      // 10: swarmbox.node.v1.StatusResponse
-	(*KeptKill)(nil),            // 11: swarmbox.node.v1.KeptKill
-	(*FoundKills)(nil),          // 12: swarmbox.node.v1.FoundKills
-	(*KeptKills)(nil),           // 13: swarmbox.node.v1.KeptKills
-	(*TakeKillsRequest)(nil),    // 14: swarmbox.node.v1.TakeKillsRequest
-	(*KeysKeptResponse)(nil),    // 15: swarmbox.node.v1.KeysKeptResponse
-	(*ListRequest)(nil),         // 16: swarmbox.node.v1.ListRequest
-	(*ListResponse)(nil),        // 17: swarmbox.node.v1.ListResponse
-	(*Moment)(nil),              // 18: swarmbox.node.v1.Moment
-	(*CancelRunRequest)(nil),    // 19: swarmbox.node.v1.CancelRunRequest
-	(*DecideRequest)(nil),       // 20: swarmbox.node.v1.DecideRequest
-	(*DecideResponse)(nil),      // 21: swarmbox.node.v1.DecideResponse
-	(*BindingsRequest)(nil),     // 22: swarmbox.node.v1.BindingsRequest
-	(*AuditRequest)(nil),        // 23: swarmbox.node.v1.AuditRequest
-	(*AuditResponse)(nil),       // 24: swarmbox.node.v1.AuditResponse
-	(*AdoptRequest)(nil),        // 25: swarmbox.node.v1.AdoptRequest
-	(*ReindexRequest)(nil),      // 26: swarmbox.node.v1.ReindexRequest
-	(*Damage)(nil),              // 27: swarmbox.node.v1.Damage
-	(*AnnounceRequest)(nil),     // 28: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),    // 29: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),       // 30: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),      // 31: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),         // 32: swarmbox.node.v1.FeedRequest
-	(*TailRequest)(nil),         // 33: swarmbox.node.v1.TailRequest
-	(*FeedEntry)(nil),           // 34: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),        // 35: swarmbox.node.v1.FeedResponse
-	(*IndexFile)(nil),           // 36: swarmbox.node.v1.IndexFile
-	(*Digest_Column)(nil),       // 37: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),         // 38: swarmbox.node.v1.Digest.Want
-	nil,                         // 39: swarmbox.node.v1.Digest.ShortOfEntry
-	(*CommitRequest_Entry)(nil), // 40: swarmbox.node.v1.CommitRequest.Entry
-	(*FeedResponse_Chunk)(nil),  // 41: swarmbox.node.v1.FeedResponse.Chunk
-	(*v1.Resources)(nil),        // 42: swarmbox.v1.Resources
-	(*Panel)(nil),               // 43: swarmbox.node.v1.Panel
-	(*ClusterMap)(nil),          // 44: swarmbox.node.v1.ClusterMap
-	(*Change)(nil),              // 45: swarmbox.node.v1.Change
-	(*SeqSet)(nil),              // 46: swarmbox.node.v1.SeqSet
-	(v1.Supply)(0),              // 47: swarmbox.v1.Supply
-	(*v1.Counts)(nil),           // 48: swarmbox.v1.Counts
-	(*ID)(nil),                  // 49: swarmbox.node.v1.ID
-	(*v1.Sandbox)(nil),          // 50: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),            // 51: swarmbox.v1.Error
-	(*Extent)(nil),              // 52: swarmbox.node.v1.Extent
-	(v1.State)(0),               // 53: swarmbox.v1.State
-	(*Binding)(nil),             // 54: swarmbox.node.v1.Binding
-	(*Segment)(nil),             // 55: swarmbox.node.v1.Segment
-	(*Notes)(nil),               // 56: swarmbox.node.v1.Notes
-	(*v1.Empty)(nil),            // 57: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),  // 58: swarmbox.v1.ListRunsRequest
-	(*FoundRequest)(nil),        // 59: swarmbox.node.v1.FoundRequest
-	(*MapNews)(nil),             // 60: swarmbox.node.v1.MapNews
-	(*Segments)(nil),            // 61: swarmbox.node.v1.Segments
-	(*v1.ListRunsResponse)(nil), // 62: swarmbox.v1.ListRunsResponse
-	(*CopyChunk)(nil),           // 63: swarmbox.node.v1.CopyChunk
-	(*CellDescription)(nil),     // 64: swarmbox.node.v1.CellDescription
+	(AuditResponse_Fate)(0),      // 0: swarmbox.node.v1.AuditResponse.Fate
+	(*WorkerInfo)(nil),           // 1: swarmbox.node.v1.WorkerInfo
+	(*JoinRequest)(nil),          // 2: swarmbox.node.v1.JoinRequest
+	(*JoinResponse)(nil),         // 3: swarmbox.node.v1.JoinResponse
+	(*PublishRequest)(nil),       // 4: swarmbox.node.v1.PublishRequest
+	(*PublishResponse)(nil),      // 5: swarmbox.node.v1.PublishResponse
+	(*WatchRequest)(nil),         // 6: swarmbox.node.v1.WatchRequest
+	(*Digest)(nil),               // 7: swarmbox.node.v1.Digest
+	(*StatusRequest)(nil),        // 8: swarmbox.node.v1.StatusRequest
+	(*Status)(nil),               // 9: swarmbox.node.v1.Status
+	(*StatusResponse)(nil),       // 10: swarmbox.node.v1.StatusResponse
+	(*KeptKill)(nil),             // 11: swarmbox.node.v1.KeptKill
+	(*FoundKills)(nil),           // 12: swarmbox.node.v1.FoundKills
+	(*KeptKills)(nil),            // 13: swarmbox.node.v1.KeptKills
+	(*TakeKillsRequest)(nil),     // 14: swarmbox.node.v1.TakeKillsRequest
+	(*KeysKeptResponse)(nil),     // 15: swarmbox.node.v1.KeysKeptResponse
+	(*ListRequest)(nil),          // 16: swarmbox.node.v1.ListRequest
+	(*ListResponse)(nil),         // 17: swarmbox.node.v1.ListResponse
+	(*Moment)(nil),               // 18: swarmbox.node.v1.Moment
+	(*CancelRunRequest)(nil),     // 19: swarmbox.node.v1.CancelRunRequest
+	(*SetRunPausedRequest)(nil),  // 20: swarmbox.node.v1.SetRunPausedRequest
+	(*PauseDate)(nil),            // 21: swarmbox.node.v1.PauseDate
+	(*SetRunPausedResponse)(nil), // 22: swarmbox.node.v1.SetRunPausedResponse
+	(*PausedRuns)(nil),           // 23: swarmbox.node.v1.PausedRuns
+	(*PauseProgress)(nil),        // 24: swarmbox.node.v1.PauseProgress
+	(*DecideRequest)(nil),        // 25: swarmbox.node.v1.DecideRequest
+	(*DecideResponse)(nil),       // 26: swarmbox.node.v1.DecideResponse
+	(*BindingsRequest)(nil),      // 27: swarmbox.node.v1.BindingsRequest
+	(*AuditRequest)(nil),         // 28: swarmbox.node.v1.AuditRequest
+	(*AuditResponse)(nil),        // 29: swarmbox.node.v1.AuditResponse
+	(*AdoptRequest)(nil),         // 30: swarmbox.node.v1.AdoptRequest
+	(*ReindexRequest)(nil),       // 31: swarmbox.node.v1.ReindexRequest
+	(*Damage)(nil),               // 32: swarmbox.node.v1.Damage
+	(*AnnounceRequest)(nil),      // 33: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),     // 34: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),        // 35: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),       // 36: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),          // 37: swarmbox.node.v1.FeedRequest
+	(*TailRequest)(nil),          // 38: swarmbox.node.v1.TailRequest
+	(*FeedEntry)(nil),            // 39: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),         // 40: swarmbox.node.v1.FeedResponse
+	(*IndexFile)(nil),            // 41: swarmbox.node.v1.IndexFile
+	(*Digest_Column)(nil),        // 42: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),          // 43: swarmbox.node.v1.Digest.Want
+	nil,                          // 44: swarmbox.node.v1.Digest.ShortOfEntry
+	(*CommitRequest_Entry)(nil),  // 45: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),   // 46: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.Resources)(nil),         // 47: swarmbox.v1.Resources
+	(*Panel)(nil),                // 48: swarmbox.node.v1.Panel
+	(*ClusterMap)(nil),           // 49: swarmbox.node.v1.ClusterMap
+	(*Change)(nil),               // 50: swarmbox.node.v1.Change
+	(*SeqSet)(nil),               // 51: swarmbox.node.v1.SeqSet
+	(v1.Supply)(0),               // 52: swarmbox.v1.Supply
+	(*v1.Counts)(nil),            // 53: swarmbox.v1.Counts
+	(*ID)(nil),                   // 54: swarmbox.node.v1.ID
+	(*v1.Sandbox)(nil),           // 55: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),             // 56: swarmbox.v1.Error
+	(*Extent)(nil),               // 57: swarmbox.node.v1.Extent
+	(v1.State)(0),                // 58: swarmbox.v1.State
+	(*Binding)(nil),              // 59: swarmbox.node.v1.Binding
+	(*Segment)(nil),              // 60: swarmbox.node.v1.Segment
+	(*Notes)(nil),                // 61: swarmbox.node.v1.Notes
+	(*v1.Empty)(nil),             // 62: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),   // 63: swarmbox.v1.ListRunsRequest
+	(*FoundRequest)(nil),         // 64: swarmbox.node.v1.FoundRequest
+	(*MapNews)(nil),              // 65: swarmbox.node.v1.MapNews
+	(*Segments)(nil),             // 66: swarmbox.node.v1.Segments
+	(*v1.ListRunsResponse)(nil),  // 67: swarmbox.v1.ListRunsResponse
+	(*CopyChunk)(nil),            // 68: swarmbox.node.v1.CopyChunk
+	(*CellDescription)(nil),      // 69: swarmbox.node.v1.CellDescription
 }
 var file_node_v1_ledger_proto_depIdxs = []int32{
-	42, // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	47, // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	1,  // 1: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	43, // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
-	44, // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
-	43, // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
-	45, // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	46, // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
-	42, // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	42, // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	47, // 9: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
-	43, // 10: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	1,  // 11: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	37, // 12: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	37, // 13: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	37, // 14: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	43, // 15: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	44, // 16: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
-	48, // 17: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	38, // 18: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
-	39, // 19: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
-	1,  // 20: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	49, // 21: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	50, // 22: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	51, // 23: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	52, // 24: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	9,  // 25: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	11, // 26: swarmbox.node.v1.FoundKills.kills:type_name -> swarmbox.node.v1.KeptKill
-	11, // 27: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
-	11, // 28: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
-	53, // 29: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	49, // 30: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	50, // 31: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	18, // 32: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
-	54, // 33: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	54, // 34: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	43, // 35: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	49, // 36: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	0,  // 37: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	54, // 38: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	55, // 39: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	49, // 40: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	49, // 41: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	55, // 42: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	40, // 43: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	56, // 44: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	52, // 45: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	49, // 46: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	49, // 47: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	34, // 48: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	41, // 49: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	55, // 50: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	42, // 51: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	47, // 52: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
-	45, // 53: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	52, // 54: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	2,  // 55: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	4,  // 56: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	4,  // 57: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
-	57, // 58: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	6,  // 59: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	8,  // 60: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	16, // 61: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	58, // 62: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	57, // 63: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	19, // 64: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	13, // 65: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
-	14, // 66: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
-	13, // 67: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
-	13, // 68: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
-	57, // 69: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
-	20, // 70: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	22, // 71: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	23, // 72: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	25, // 73: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	57, // 74: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	57, // 75: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	59, // 76: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	60, // 77: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
-	44, // 78: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
-	44, // 79: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
-	28, // 80: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	30, // 81: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	32, // 82: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	33, // 83: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	36, // 84: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	27, // 85: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	61, // 86: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	26, // 87: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	57, // 88: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	3,  // 89: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	5,  // 90: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	57, // 91: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
-	18, // 92: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	7,  // 93: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	10, // 94: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	17, // 95: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	62, // 96: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	18, // 97: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	57, // 98: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	57, // 99: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
-	13, // 100: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
-	57, // 101: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
-	12, // 102: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
-	15, // 103: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
-	21, // 104: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	63, // 105: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	24, // 106: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	57, // 107: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	57, // 108: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	64, // 109: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	57, // 110: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	60, // 111: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
-	57, // 112: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
-	57, // 113: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
-	29, // 114: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	31, // 115: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	35, // 116: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	35, // 117: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	57, // 118: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	57, // 119: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	61, // 120: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	61, // 121: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	56, // 122: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	89, // [89:123] is the sub-list for method output_type
-	55, // [55:89] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	48, // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
+	49, // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
+	48, // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
+	50, // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	51, // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
+	47, // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	47, // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	52, // 9: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
+	24, // 10: swarmbox.node.v1.PublishRequest.pauses:type_name -> swarmbox.node.v1.PauseProgress
+	48, // 11: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	23, // 12: swarmbox.node.v1.PublishResponse.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
+	1,  // 13: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
+	42, // 14: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	42, // 15: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	42, // 16: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	48, // 17: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	49, // 18: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
+	53, // 19: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	43, // 20: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	44, // 21: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
+	1,  // 22: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
+	54, // 23: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	55, // 24: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	56, // 25: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	57, // 26: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	9,  // 27: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	11, // 28: swarmbox.node.v1.FoundKills.kills:type_name -> swarmbox.node.v1.KeptKill
+	11, // 29: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
+	11, // 30: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
+	58, // 31: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	54, // 32: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	55, // 33: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	18, // 34: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
+	59, // 35: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	59, // 36: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	48, // 37: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	54, // 38: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	0,  // 39: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	59, // 40: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	60, // 41: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	54, // 42: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	54, // 43: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	60, // 44: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	45, // 45: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	61, // 46: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	57, // 47: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	54, // 48: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	54, // 49: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	39, // 50: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	46, // 51: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	60, // 52: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	47, // 53: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	52, // 54: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
+	50, // 55: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	57, // 56: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	2,  // 57: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	4,  // 58: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	4,  // 59: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
+	62, // 60: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	6,  // 61: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	8,  // 62: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	16, // 63: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	63, // 64: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	62, // 65: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	19, // 66: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	20, // 67: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	20, // 68: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	13, // 69: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
+	14, // 70: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
+	13, // 71: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
+	13, // 72: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
+	62, // 73: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
+	25, // 74: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	27, // 75: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	28, // 76: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	30, // 77: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	62, // 78: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	62, // 79: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	64, // 80: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	65, // 81: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
+	49, // 82: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
+	49, // 83: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
+	33, // 84: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	35, // 85: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	37, // 86: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	38, // 87: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	41, // 88: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	32, // 89: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	66, // 90: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	31, // 91: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	62, // 92: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	3,  // 93: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	5,  // 94: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	62, // 95: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
+	18, // 96: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	7,  // 97: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	10, // 98: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	17, // 99: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	67, // 100: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	18, // 101: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	62, // 102: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	21, // 103: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
+	22, // 104: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
+	62, // 105: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	13, // 106: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	62, // 107: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	12, // 108: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
+	15, // 109: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	26, // 110: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	68, // 111: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	29, // 112: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	62, // 113: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	62, // 114: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	69, // 115: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	62, // 116: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	65, // 117: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	62, // 118: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
+	62, // 119: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
+	34, // 120: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	36, // 121: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	40, // 122: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	40, // 123: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	62, // 124: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	62, // 125: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	66, // 126: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	66, // 127: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	61, // 128: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	93, // [93:129] is the sub-list for method output_type
+	57, // [57:93] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_ledger_proto_init() }
@@ -4297,7 +4664,7 @@ func file_node_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_ledger_proto_rawDesc), len(file_node_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,8 @@ const (
 	Ledger_ListRuns_FullMethodName      = "/swarmbox.node.v1.Ledger/ListRuns"
 	Ledger_Now_FullMethodName           = "/swarmbox.node.v1.Ledger/Now"
 	Ledger_CancelRun_FullMethodName     = "/swarmbox.node.v1.Ledger/CancelRun"
+	Ledger_DatePause_FullMethodName     = "/swarmbox.node.v1.Ledger/DatePause"
+	Ledger_SetRunPaused_FullMethodName  = "/swarmbox.node.v1.Ledger/SetRunPaused"
 	Ledger_KeepKills_FullMethodName     = "/swarmbox.node.v1.Ledger/KeepKills"
 	Ledger_TakeKills_FullMethodName     = "/swarmbox.node.v1.Ledger/TakeKills"
 	Ledger_DropKills_FullMethodName     = "/swarmbox.node.v1.Ledger/DropKills"
@@ -81,6 +83,11 @@ type LedgerClient interface {
 	// CancelRun returns once every worker has killed the run's sandboxes, or been given up. It gives
 	// conflict if the request came too late, and will never take effect.
 	CancelRun(ctx context.Context, in *CancelRunRequest, opts ...grpc.CallOption) (*v1.Empty, error)
+	// DatePause is read in every cell before a SetRunPaused, to put that in order. See ledger/state/pause.go.
+	DatePause(ctx context.Context, in *SetRunPausedRequest, opts ...grpc.CallOption) (*PauseDate, error)
+	// SetRunPaused returns once every worker has done as it says, or been given up, or a later call has replaced it. It gives
+	// conflict if the request came too late.
+	SetRunPaused(ctx context.Context, in *SetRunPausedRequest, opts ...grpc.CallOption) (*SetRunPausedResponse, error)
 	// KeepKills logs cancellations for cells that are out of reach. TakeKills lends some of those to a scheduler to carry
 	// out, and DropKills says that it has.
 	KeepKills(ctx context.Context, in *KeptKills, opts ...grpc.CallOption) (*v1.Empty, error)
@@ -240,6 +247,26 @@ func (c *ledgerClient) CancelRun(ctx context.Context, in *CancelRunRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.Empty)
 	err := c.cc.Invoke(ctx, Ledger_CancelRun_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) DatePause(ctx context.Context, in *SetRunPausedRequest, opts ...grpc.CallOption) (*PauseDate, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PauseDate)
+	err := c.cc.Invoke(ctx, Ledger_DatePause_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) SetRunPaused(ctx context.Context, in *SetRunPausedRequest, opts ...grpc.CallOption) (*SetRunPausedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetRunPausedResponse)
+	err := c.cc.Invoke(ctx, Ledger_SetRunPaused_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -518,6 +545,11 @@ type LedgerServer interface {
 	// CancelRun returns once every worker has killed the run's sandboxes, or been given up. It gives
 	// conflict if the request came too late, and will never take effect.
 	CancelRun(context.Context, *CancelRunRequest) (*v1.Empty, error)
+	// DatePause is read in every cell before a SetRunPaused, to put that in order. See ledger/state/pause.go.
+	DatePause(context.Context, *SetRunPausedRequest) (*PauseDate, error)
+	// SetRunPaused returns once every worker has done as it says, or been given up, or a later call has replaced it. It gives
+	// conflict if the request came too late.
+	SetRunPaused(context.Context, *SetRunPausedRequest) (*SetRunPausedResponse, error)
 	// KeepKills logs cancellations for cells that are out of reach. TakeKills lends some of those to a scheduler to carry
 	// out, and DropKills says that it has.
 	KeepKills(context.Context, *KeptKills) (*v1.Empty, error)
@@ -603,6 +635,12 @@ func (UnimplementedLedgerServer) Now(context.Context, *v1.Empty) (*Moment, error
 }
 func (UnimplementedLedgerServer) CancelRun(context.Context, *CancelRunRequest) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelRun not implemented")
+}
+func (UnimplementedLedgerServer) DatePause(context.Context, *SetRunPausedRequest) (*PauseDate, error) {
+	return nil, status.Error(codes.Unimplemented, "method DatePause not implemented")
+}
+func (UnimplementedLedgerServer) SetRunPaused(context.Context, *SetRunPausedRequest) (*SetRunPausedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetRunPaused not implemented")
 }
 func (UnimplementedLedgerServer) KeepKills(context.Context, *KeptKills) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method KeepKills not implemented")
@@ -866,6 +904,42 @@ func _Ledger_CancelRun_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).CancelRun(ctx, req.(*CancelRunRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_DatePause_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetRunPausedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).DatePause(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_DatePause_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).DatePause(ctx, req.(*SetRunPausedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_SetRunPaused_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetRunPausedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).SetRunPaused(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_SetRunPaused_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).SetRunPaused(ctx, req.(*SetRunPausedRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1337,6 +1411,14 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CancelRun",
 			Handler:    _Ledger_CancelRun_Handler,
+		},
+		{
+			MethodName: "DatePause",
+			Handler:    _Ledger_DatePause_Handler,
+		},
+		{
+			MethodName: "SetRunPaused",
+			Handler:    _Ledger_SetRunPaused_Handler,
 		},
 		{
 			MethodName: "KeepKills",

@@ -310,6 +310,85 @@ func (x *PlaceResponse) GetLast() bool {
 	return false
 }
 
+type SetPausedRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Paused bool                   `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
+	// The same in every attempt of one call.
+	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Details.pause_calls when this attempt began.
+	CallsBefore uint32 `protobuf:"varint,4,opt,name=calls_before,json=callsBefore,proto3" json:"calls_before,omitempty"`
+	// The nonces of calls that are to count as earlier ones, should they still come.
+	Abandoned     []uint64 `protobuf:"fixed64,5,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPausedRequest) Reset() {
+	*x = SetPausedRequest{}
+	mi := &file_node_v1_worker_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPausedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPausedRequest) ProtoMessage() {}
+
+func (x *SetPausedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_worker_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPausedRequest.ProtoReflect.Descriptor instead.
+func (*SetPausedRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_worker_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SetPausedRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SetPausedRequest) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *SetPausedRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *SetPausedRequest) GetCallsBefore() uint32 {
+	if x != nil {
+		return x.CallsBefore
+	}
+	return 0
+}
+
+func (x *SetPausedRequest) GetAbandoned() []uint64 {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
 // Traffic is a piece of a connection. The caller's first names the port, and the worker's first is empty.
 type Traffic struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -324,7 +403,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_node_v1_worker_proto_msgTypes[3]
+	mi := &file_node_v1_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +415,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_worker_proto_msgTypes[3]
+	mi := &file_node_v1_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +428,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_node_v1_worker_proto_rawDescGZIP(), []int{3}
+	return file_node_v1_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Traffic) GetId() string {
@@ -393,7 +472,7 @@ type FilePiece struct {
 
 func (x *FilePiece) Reset() {
 	*x = FilePiece{}
-	mi := &file_node_v1_worker_proto_msgTypes[4]
+	mi := &file_node_v1_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +484,7 @@ func (x *FilePiece) String() string {
 func (*FilePiece) ProtoMessage() {}
 
 func (x *FilePiece) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_worker_proto_msgTypes[4]
+	mi := &file_node_v1_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +497,7 @@ func (x *FilePiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilePiece.ProtoReflect.Descriptor instead.
 func (*FilePiece) Descriptor() ([]byte, []int) {
-	return file_node_v1_worker_proto_rawDescGZIP(), []int{4}
+	return file_node_v1_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FilePiece) GetSize() uint64 {
@@ -473,7 +552,13 @@ const file_node_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"\x06STARTS\x10\x02\x12\n" +
 	"\n" +
-	"\x06CLAIMS\x10\x03J\x04\b\x04\x10\x05\"S\n" +
+	"\x06CLAIMS\x10\x03J\x04\b\x04\x10\x05\"\x91\x01\n" +
+	"\x10SetPausedRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
+	"\fcalls_before\x18\x04 \x01(\rR\vcallsBefore\x12\x1c\n" +
+	"\tabandoned\x18\x05 \x03(\x06R\tabandoned\"S\n" +
 	"\aTraffic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
@@ -484,7 +569,7 @@ const file_node_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"executable\x18\x02 \x01(\bR\n" +
 	"executable\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\fR\acontent2\x8b\v\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent2\xd2\v\n" +
 	"\x06Worker\x12J\n" +
 	"\x05Place\x12\x1e.swarmbox.node.v1.PlaceRequest\x1a\x1f.swarmbox.node.v1.PlaceResponse0\x01\x127\n" +
 	"\x04Kill\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x12.swarmbox.v1.Empty\x12>\n" +
@@ -503,7 +588,8 @@ const file_node_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"SetTimeout\x12\x1e.swarmbox.v1.SetTimeoutRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
 	"\n" +
-	"SetNetwork\x12\x1e.swarmbox.v1.SetNetworkRequest\x1a\x14.swarmbox.v1.Network\x12G\n" +
+	"SetNetwork\x12\x1e.swarmbox.v1.SetNetworkRequest\x1a\x14.swarmbox.v1.Network\x12E\n" +
+	"\tSetPaused\x12\".swarmbox.node.v1.SetPausedRequest\x1a\x14.swarmbox.v1.Sandbox\x12G\n" +
 	"\bReadFile\x12\x1c.swarmbox.v1.ReadFileRequest\x1a\x1b.swarmbox.node.v1.FilePiece0\x01\x12>\n" +
 	"\tWriteFile\x12\x1d.swarmbox.v1.WriteFileRequest\x1a\x12.swarmbox.v1.Empty\x12U\n" +
 	"\x0eCreateSnapshot\x12\".swarmbox.v1.CreateSnapshotRequest\x1a\x1f.swarmbox.node.v1.FoundSnapshot\x12V\n" +
@@ -525,94 +611,98 @@ func file_node_v1_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_node_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_node_v1_worker_proto_goTypes = []any{
 	(PlaceResponse_Behind)(0),        // 0: swarmbox.node.v1.PlaceResponse.Behind
 	(*PlaceRequest)(nil),             // 1: swarmbox.node.v1.PlaceRequest
 	(*Placement)(nil),                // 2: swarmbox.node.v1.Placement
 	(*PlaceResponse)(nil),            // 3: swarmbox.node.v1.PlaceResponse
-	(*Traffic)(nil),                  // 4: swarmbox.node.v1.Traffic
-	(*FilePiece)(nil),                // 5: swarmbox.node.v1.FilePiece
-	(*v1.CreateRequest)(nil),         // 6: swarmbox.v1.CreateRequest
-	(*Panel)(nil),                    // 7: swarmbox.node.v1.Panel
-	(*Binding)(nil),                  // 8: swarmbox.node.v1.Binding
-	(*v1.Error)(nil),                 // 9: swarmbox.v1.Error
-	(*v1.Resources)(nil),             // 10: swarmbox.v1.Resources
-	(*v1.SandboxRequest)(nil),        // 11: swarmbox.v1.SandboxRequest
-	(*StatusRequest)(nil),            // 12: swarmbox.node.v1.StatusRequest
-	(*v1.ExecRequest)(nil),           // 13: swarmbox.v1.ExecRequest
-	(*v1.AttachExecRequest)(nil),     // 14: swarmbox.v1.AttachExecRequest
-	(*v1.WriteStdinRequest)(nil),     // 15: swarmbox.v1.WriteStdinRequest
-	(*v1.SignalExecRequest)(nil),     // 16: swarmbox.v1.SignalExecRequest
-	(*v1.ResizeTerminalRequest)(nil), // 17: swarmbox.v1.ResizeTerminalRequest
-	(*v1.AbandonCallRequest)(nil),    // 18: swarmbox.v1.AbandonCallRequest
-	(*v1.SetTimeoutRequest)(nil),     // 19: swarmbox.v1.SetTimeoutRequest
-	(*v1.SetNetworkRequest)(nil),     // 20: swarmbox.v1.SetNetworkRequest
-	(*v1.ReadFileRequest)(nil),       // 21: swarmbox.v1.ReadFileRequest
-	(*v1.WriteFileRequest)(nil),      // 22: swarmbox.v1.WriteFileRequest
-	(*v1.CreateSnapshotRequest)(nil), // 23: swarmbox.v1.CreateSnapshotRequest
-	(*FindSnapshotRequest)(nil),      // 24: swarmbox.node.v1.FindSnapshotRequest
-	(*v1.DrainRequest)(nil),          // 25: swarmbox.v1.DrainRequest
-	(*ReadLayerRequest)(nil),         // 26: swarmbox.node.v1.ReadLayerRequest
-	(*v1.Empty)(nil),                 // 27: swarmbox.v1.Empty
-	(*StatusResponse)(nil),           // 28: swarmbox.node.v1.StatusResponse
-	(*v1.ExecEvent)(nil),             // 29: swarmbox.v1.ExecEvent
-	(*v1.WriteStdinResponse)(nil),    // 30: swarmbox.v1.WriteStdinResponse
-	(*v1.Details)(nil),               // 31: swarmbox.v1.Details
-	(*v1.Network)(nil),               // 32: swarmbox.v1.Network
-	(*FoundSnapshot)(nil),            // 33: swarmbox.node.v1.FoundSnapshot
-	(*ReadLayerResponse)(nil),        // 34: swarmbox.node.v1.ReadLayerResponse
+	(*SetPausedRequest)(nil),         // 4: swarmbox.node.v1.SetPausedRequest
+	(*Traffic)(nil),                  // 5: swarmbox.node.v1.Traffic
+	(*FilePiece)(nil),                // 6: swarmbox.node.v1.FilePiece
+	(*v1.CreateRequest)(nil),         // 7: swarmbox.v1.CreateRequest
+	(*Panel)(nil),                    // 8: swarmbox.node.v1.Panel
+	(*Binding)(nil),                  // 9: swarmbox.node.v1.Binding
+	(*v1.Error)(nil),                 // 10: swarmbox.v1.Error
+	(*v1.Resources)(nil),             // 11: swarmbox.v1.Resources
+	(*v1.SandboxRequest)(nil),        // 12: swarmbox.v1.SandboxRequest
+	(*StatusRequest)(nil),            // 13: swarmbox.node.v1.StatusRequest
+	(*v1.ExecRequest)(nil),           // 14: swarmbox.v1.ExecRequest
+	(*v1.AttachExecRequest)(nil),     // 15: swarmbox.v1.AttachExecRequest
+	(*v1.WriteStdinRequest)(nil),     // 16: swarmbox.v1.WriteStdinRequest
+	(*v1.SignalExecRequest)(nil),     // 17: swarmbox.v1.SignalExecRequest
+	(*v1.ResizeTerminalRequest)(nil), // 18: swarmbox.v1.ResizeTerminalRequest
+	(*v1.AbandonCallRequest)(nil),    // 19: swarmbox.v1.AbandonCallRequest
+	(*v1.SetTimeoutRequest)(nil),     // 20: swarmbox.v1.SetTimeoutRequest
+	(*v1.SetNetworkRequest)(nil),     // 21: swarmbox.v1.SetNetworkRequest
+	(*v1.ReadFileRequest)(nil),       // 22: swarmbox.v1.ReadFileRequest
+	(*v1.WriteFileRequest)(nil),      // 23: swarmbox.v1.WriteFileRequest
+	(*v1.CreateSnapshotRequest)(nil), // 24: swarmbox.v1.CreateSnapshotRequest
+	(*FindSnapshotRequest)(nil),      // 25: swarmbox.node.v1.FindSnapshotRequest
+	(*v1.DrainRequest)(nil),          // 26: swarmbox.v1.DrainRequest
+	(*ReadLayerRequest)(nil),         // 27: swarmbox.node.v1.ReadLayerRequest
+	(*v1.Empty)(nil),                 // 28: swarmbox.v1.Empty
+	(*StatusResponse)(nil),           // 29: swarmbox.node.v1.StatusResponse
+	(*v1.ExecEvent)(nil),             // 30: swarmbox.v1.ExecEvent
+	(*v1.WriteStdinResponse)(nil),    // 31: swarmbox.v1.WriteStdinResponse
+	(*v1.Details)(nil),               // 32: swarmbox.v1.Details
+	(*v1.Network)(nil),               // 33: swarmbox.v1.Network
+	(*v1.Sandbox)(nil),               // 34: swarmbox.v1.Sandbox
+	(*FoundSnapshot)(nil),            // 35: swarmbox.node.v1.FoundSnapshot
+	(*ReadLayerResponse)(nil),        // 36: swarmbox.node.v1.ReadLayerResponse
 }
 var file_node_v1_worker_proto_depIdxs = []int32{
-	6,  // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
-	7,  // 1: swarmbox.node.v1.PlaceRequest.panel:type_name -> swarmbox.node.v1.Panel
-	8,  // 2: swarmbox.node.v1.Placement.winner:type_name -> swarmbox.node.v1.Binding
-	9,  // 3: swarmbox.node.v1.Placement.fetching_image:type_name -> swarmbox.v1.Error
+	7,  // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
+	8,  // 1: swarmbox.node.v1.PlaceRequest.panel:type_name -> swarmbox.node.v1.Panel
+	9,  // 2: swarmbox.node.v1.Placement.winner:type_name -> swarmbox.node.v1.Binding
+	10, // 3: swarmbox.node.v1.Placement.fetching_image:type_name -> swarmbox.v1.Error
 	2,  // 4: swarmbox.node.v1.PlaceResponse.placements:type_name -> swarmbox.node.v1.Placement
-	10, // 5: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
+	11, // 5: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
 	0,  // 6: swarmbox.node.v1.PlaceResponse.behind:type_name -> swarmbox.node.v1.PlaceResponse.Behind
 	1,  // 7: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	11, // 8: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	11, // 9: swarmbox.node.v1.Worker.AwaitResult:input_type -> swarmbox.v1.SandboxRequest
-	12, // 10: swarmbox.node.v1.Worker.Fenced:input_type -> swarmbox.node.v1.StatusRequest
-	13, // 11: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	14, // 12: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	15, // 13: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	16, // 14: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	17, // 15: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	18, // 16: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	11, // 17: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	19, // 18: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	20, // 19: swarmbox.node.v1.Worker.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
-	21, // 20: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	22, // 21: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	23, // 22: swarmbox.node.v1.Worker.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
-	24, // 23: swarmbox.node.v1.Worker.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
-	4,  // 24: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
-	25, // 25: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	26, // 26: swarmbox.node.v1.Worker.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
-	3,  // 27: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	27, // 28: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	27, // 29: swarmbox.node.v1.Worker.AwaitResult:output_type -> swarmbox.v1.Empty
-	28, // 30: swarmbox.node.v1.Worker.Fenced:output_type -> swarmbox.node.v1.StatusResponse
-	29, // 31: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	29, // 32: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	30, // 33: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	27, // 34: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	27, // 35: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	27, // 36: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
-	31, // 37: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	31, // 38: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	32, // 39: swarmbox.node.v1.Worker.SetNetwork:output_type -> swarmbox.v1.Network
-	5,  // 40: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	27, // 41: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	33, // 42: swarmbox.node.v1.Worker.CreateSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
-	33, // 43: swarmbox.node.v1.Worker.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
-	4,  // 44: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	27, // 45: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	34, // 46: swarmbox.node.v1.Worker.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
-	27, // [27:47] is the sub-list for method output_type
-	7,  // [7:27] is the sub-list for method input_type
+	12, // 8: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	12, // 9: swarmbox.node.v1.Worker.AwaitResult:input_type -> swarmbox.v1.SandboxRequest
+	13, // 10: swarmbox.node.v1.Worker.Fenced:input_type -> swarmbox.node.v1.StatusRequest
+	14, // 11: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	15, // 12: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	16, // 13: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	17, // 14: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	18, // 15: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	19, // 16: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	12, // 17: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	20, // 18: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	21, // 19: swarmbox.node.v1.Worker.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
+	4,  // 20: swarmbox.node.v1.Worker.SetPaused:input_type -> swarmbox.node.v1.SetPausedRequest
+	22, // 21: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	23, // 22: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	24, // 23: swarmbox.node.v1.Worker.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	25, // 24: swarmbox.node.v1.Worker.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
+	5,  // 25: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
+	26, // 26: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	27, // 27: swarmbox.node.v1.Worker.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
+	3,  // 28: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	28, // 29: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	28, // 30: swarmbox.node.v1.Worker.AwaitResult:output_type -> swarmbox.v1.Empty
+	29, // 31: swarmbox.node.v1.Worker.Fenced:output_type -> swarmbox.node.v1.StatusResponse
+	30, // 32: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	30, // 33: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	31, // 34: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	28, // 35: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	28, // 36: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	28, // 37: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
+	32, // 38: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	32, // 39: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	33, // 40: swarmbox.node.v1.Worker.SetNetwork:output_type -> swarmbox.v1.Network
+	34, // 41: swarmbox.node.v1.Worker.SetPaused:output_type -> swarmbox.v1.Sandbox
+	6,  // 42: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	28, // 43: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	35, // 44: swarmbox.node.v1.Worker.CreateSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	35, // 45: swarmbox.node.v1.Worker.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	5,  // 46: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	28, // 47: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	36, // 48: swarmbox.node.v1.Worker.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
+	28, // [28:49] is the sub-list for method output_type
+	7,  // [7:28] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -634,7 +724,7 @@ func file_node_v1_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_worker_proto_rawDesc), len(file_node_v1_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,6 +35,7 @@ const (
 	Worker_Inspect_FullMethodName        = "/swarmbox.node.v1.Worker/Inspect"
 	Worker_SetTimeout_FullMethodName     = "/swarmbox.node.v1.Worker/SetTimeout"
 	Worker_SetNetwork_FullMethodName     = "/swarmbox.node.v1.Worker/SetNetwork"
+	Worker_SetPaused_FullMethodName      = "/swarmbox.node.v1.Worker/SetPaused"
 	Worker_ReadFile_FullMethodName       = "/swarmbox.node.v1.Worker/ReadFile"
 	Worker_WriteFile_FullMethodName      = "/swarmbox.node.v1.Worker/WriteFile"
 	Worker_CreateSnapshot_FullMethodName = "/swarmbox.node.v1.Worker/CreateSnapshot"
@@ -66,6 +67,8 @@ type WorkerClient interface {
 	Inspect(ctx context.Context, in *v1.SandboxRequest, opts ...grpc.CallOption) (*v1.Details, error)
 	SetTimeout(ctx context.Context, in *v1.SetTimeoutRequest, opts ...grpc.CallOption) (*v1.Details, error)
 	SetNetwork(ctx context.Context, in *v1.SetNetworkRequest, opts ...grpc.CallOption) (*v1.Network, error)
+	// SetPaused answers with the status that the worker is about to publish.
+	SetPaused(ctx context.Context, in *SetPausedRequest, opts ...grpc.CallOption) (*v1.Sandbox, error)
 	ReadFile(ctx context.Context, in *v1.ReadFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FilePiece], error)
 	WriteFile(ctx context.Context, in *v1.WriteFileRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	CreateSnapshot(ctx context.Context, in *v1.CreateSnapshotRequest, opts ...grpc.CallOption) (*FoundSnapshot, error)
@@ -243,6 +246,16 @@ func (c *workerClient) SetNetwork(ctx context.Context, in *v1.SetNetworkRequest,
 	return out, nil
 }
 
+func (c *workerClient) SetPaused(ctx context.Context, in *SetPausedRequest, opts ...grpc.CallOption) (*v1.Sandbox, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Sandbox)
+	err := c.cc.Invoke(ctx, Worker_SetPaused_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *workerClient) ReadFile(ctx context.Context, in *v1.ReadFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FilePiece], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Worker_ServiceDesc.Streams[3], Worker_ReadFile_FullMethodName, cOpts...)
@@ -347,6 +360,8 @@ type WorkerServer interface {
 	Inspect(context.Context, *v1.SandboxRequest) (*v1.Details, error)
 	SetTimeout(context.Context, *v1.SetTimeoutRequest) (*v1.Details, error)
 	SetNetwork(context.Context, *v1.SetNetworkRequest) (*v1.Network, error)
+	// SetPaused answers with the status that the worker is about to publish.
+	SetPaused(context.Context, *SetPausedRequest) (*v1.Sandbox, error)
 	ReadFile(*v1.ReadFileRequest, grpc.ServerStreamingServer[FilePiece]) error
 	WriteFile(context.Context, *v1.WriteFileRequest) (*v1.Empty, error)
 	CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*FoundSnapshot, error)
@@ -405,6 +420,9 @@ func (UnimplementedWorkerServer) SetTimeout(context.Context, *v1.SetTimeoutReque
 }
 func (UnimplementedWorkerServer) SetNetwork(context.Context, *v1.SetNetworkRequest) (*v1.Network, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetNetwork not implemented")
+}
+func (UnimplementedWorkerServer) SetPaused(context.Context, *SetPausedRequest) (*v1.Sandbox, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetPaused not implemented")
 }
 func (UnimplementedWorkerServer) ReadFile(*v1.ReadFileRequest, grpc.ServerStreamingServer[FilePiece]) error {
 	return status.Error(codes.Unimplemented, "method ReadFile not implemented")
@@ -661,6 +679,24 @@ func _Worker_SetNetwork_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Worker_SetPaused_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetPausedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WorkerServer).SetPaused(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Worker_SetPaused_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServer).SetPaused(ctx, req.(*SetPausedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Worker_ReadFile_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(v1.ReadFileRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -815,6 +851,10 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetNetwork",
 			Handler:    _Worker_SetNetwork_Handler,
+		},
+		{
+			MethodName: "SetPaused",
+			Handler:    _Worker_SetPaused_Handler,
 		},
 		{
 			MethodName: "WriteFile",

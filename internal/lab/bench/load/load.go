@@ -109,6 +109,9 @@ func (g *Generator) Run(ctx context.Context, start time.Time, calm <-chan struct
 	calls, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	g.calls.Go(func() { g.followUp(calls, g.offered) })
+	for n := range g.Workload.Pausers {
+		g.calls.Go(func() { g.pauseAgainAndAgain(calls, n) })
+	}
 	if g.Workload.NetworkChangers > 0 {
 		g.calls.Go(func() { g.changeNetworks(calls) })
 	}

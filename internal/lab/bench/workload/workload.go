@@ -40,6 +40,8 @@ type Workload struct {
 	StatusReads  StatusReads `json:"status_reads"`
 	Kills        Kills       `json:"kills"`
 	Execs        Execs       `json:"execs,omitzero"`
+	// Pausers is how many further sandboxes are paused and resumed throughout, half of them by their runs.
+	Pausers uint16 `json:"pausers,omitzero"`
 	// NetworkChangers is how many further sandboxes open and close their networks throughout.
 	NetworkChangers uint16  `json:"network_changers,omitzero"`
 	Faults          []Fault `json:"faults"`

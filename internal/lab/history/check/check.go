@@ -98,6 +98,7 @@ type bucket struct {
 	number    int
 	sandboxes map[string]*sandbox
 	networks  []*history.Network
+	pauses    []*history.Pause
 	commands  map[string]map[string]*command // by the sandbox's key, and then their own
 	bindings  []*history.Binding
 	holds     map[string][]*history.Hold
@@ -130,6 +131,8 @@ func (b *bucket) add(record history.Record) {
 		} else {
 			b.command(r.Key).addProc(r)
 		}
+	case *history.Pause:
+		b.pauses = append(b.pauses, r)
 	case *history.Network:
 		b.networks = append(b.networks, r)
 	case *history.Exec:
@@ -174,6 +177,7 @@ func (j *judge) bucket(b *bucket) {
 		j.commands(uses, b.commands[key.key])
 		delete(b.commands, key.key)
 	}
+	j.pausesHold(b.pauses)
 	j.networks(b.networks)
 	for _, strays := range b.commands {
 		j.commands(nil, strays)

@@ -129,6 +129,7 @@ const (
 	snapshotForward
 	snapshotExplained
 	snapshotInTime
+	pauseHolds
 	networkHolds
 	keyExpiry
 	keyFreed
@@ -186,6 +187,7 @@ var rules = [ruleCount]struct{ name, promise string }{
 	execOnce:             {"exec.once", "a command's key starts at most one process, in its own sandbox"},
 	execOutput:           {"exec.output", "a command's output and exit code are its process's, whole and once, from any offset"},
 	execAnswered:         {"exec.answered", "a command completes, unless its sandbox ends"},
+	pauseHolds:           {"pause.holds", "a sandbox stands still from a confirmed pause until its resume, runs after that, and its command says so"},
 	networkHolds:         {"network.holds", "a sandbox reaches what the last confirmed change allows, and no more, on open connections either"},
 	execInTime:           {"exec.in-time", "a command adds at most 10 s while its worker and any scheduler are well"},
 	snapshotOnce:         {"snapshot.once", "a sandbox and a key give one snapshot"},

@@ -223,7 +223,7 @@ func (c *cgroups) renew() error {
 // reusable reports whether a berth's cgroups are there already, and as an ordinary sandbox leaves them.
 func (c *cgroups) reusable() bool {
 	kills, err := c.outOfMemoryKills()
-	return err == nil && kills == 0 && c.refusedForks() == 0 && !slices.ContainsFunc(c.dirs, func(dir string) bool { return checkVacant(dir) != nil })
+	return err == nil && kills == 0 && c.refusedForks() == 0 && !c.wasLeftFrozen() && !slices.ContainsFunc(c.dirs, func(dir string) bool { return checkVacant(dir) != nil })
 }
 
 // members returns the processes of a berth's sandbox.

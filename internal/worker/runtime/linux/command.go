@@ -40,7 +40,10 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 	if err := p.container.checkUser(req.User); err != nil {
 		return nil, err
 	}
-	defer p.suspension.admit()()
+	if err := p.suspension.admit(); err != nil {
+		return nil, err
+	}
+	defer p.suspension.leave()
 	kills, err := p.vouch()
 	if err != nil {
 		return nil, err
@@ -77,7 +80,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 		return nil, refuseCommand(failed)
 	}
 	c.pid, c.startErr = uint32(started.number()), err
-	c.startedAwake = p.enclosure.awake.now()
+	c.startedAwake = p.runningTime()
 	c.timeout = p.stalls.watch(c.channel, cmp.Or(sandbox.Seconds(req.TimeoutS), sandbox.MaxTimeout))
 	c.cpuBudget = newCPUBudget(req.CpuTimeS)
 	c.stopBudget = c.limitCPUTime()
@@ -129,7 +132,7 @@ func (c *command) Elapsed() time.Duration {
 	if !c.process.wouldScoreTimeout(c.delaysBefore) {
 		return 0
 	}
-	return c.process.enclosure.awake.now() - c.startedAwake - c.process.stalls.since(c.timeout)
+	return c.process.runningTime() - c.startedAwake - c.process.stalls.since(c.timeout)
 }
 
 func (c *command) Follow(emit func(*apiv1.ExecEvent) error) error {

@@ -42,7 +42,10 @@ func (p *process) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) er
 	if err := p.container.checkUser(req.User); err != nil {
 		return err
 	}
-	defer p.suspension.admit()()
+	if err := p.suspension.admit(); err != nil {
+		return err
+	}
+	defer p.suspension.leave()
 	q := newRequest()
 	defer q.close()
 	q.number(visitWriteFile)

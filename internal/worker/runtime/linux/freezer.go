@@ -53,6 +53,22 @@ var unifiedDir = sync.OnceValues(func() (string, error) {
 	return dir, nil
 })
 
+// freezerTurns bounds the threads that wait for the host's one lock on cgroups, as when a run is paused.
+var freezerTurns = make(chan struct{}, 2)
+
+func takeFreezerTurn() (leave func()) {
+	freezerTurns <- struct{}{}
+	return func() { <-freezerTurns }
+}
+
+// wasLeftFrozen reports whether a worker died while the last sandbox of these cgroups was frozen.
+func (c *cgroups) wasLeftFrozen() bool { return c.v2 && isToldToFreeze(c.cpuDir()) }
+
+func isToldToFreeze(dir string) bool {
+	wanted, _ := os.ReadFile(dir + "/cgroup.freeze") // one that is gone holds nothing
+	return string(wanted) == "1\n"
+}
+
 // A freezer stops the processes of one sandbox.
 type freezer struct {
 	cgroups *cgroups
@@ -82,8 +98,8 @@ func (f *freezer) check(before stillness) error {
 }
 
 // freeze returns once no process can run. The caller must thaw, even if it fails.
-func (f *freezer) freeze(ctx context.Context) (stillness, error) {
-	for began, pause := time.Now(), firstFreezePoll; time.Since(began) < freezeWithin; pause = min(2*pause, freezeWithin/16) {
+func (f *freezer) freeze(ctx context.Context, patience time.Duration) (stillness, error) {
+	for began, pause := time.Now(), firstFreezePoll; time.Since(began) < patience; pause = min(2*pause, freezeWithin/16) {
 		still, err := f.look()
 		if err != nil || len(still.pids) == 0 {
 			return still, err
@@ -94,6 +110,9 @@ func (f *freezer) freeze(ctx context.Context) (stillness, error) {
 		if err := f.gather(still.pids); err != nil {
 			return still, err
 		}
+		if pause == firstFreezePoll { // the wait for the host's locks is not the sandbox's
+			began = time.Now()
+		}
 		if !ctxtime.Sleep(ctx, pause) {
 			return still, context.Cause(ctx)
 		}
@@ -103,6 +122,7 @@ func (f *freezer) freeze(ctx context.Context) (stillness, error) {
 
 // gather tells the processes to freeze.
 func (f *freezer) gather(pids []int) error {
+	defer takeFreezerTurn()()
 	if f.cgroups.v2 {
 		f.dir = f.cgroups.cpuDir()
 		return f.set("cgroup.freeze", 1)
@@ -143,16 +163,13 @@ func (f *freezer) outsiders(pids []int) []int {
 
 // holds reports whether all the processes have stopped. The kernel never says so while one waits for its frozen broker.
 func (f *freezer) holds(pids []int) bool {
-	if f.dir == "" || len(f.outsiders(pids)) > 0 {
-		return false
-	}
-	if wanted, _ := os.ReadFile(f.dir + "/cgroup.freeze"); string(wanted) != "1\n" {
+	if f.dir == "" || len(f.outsiders(pids)) > 0 || !isToldToFreeze(f.dir) {
 		return false
 	}
 	if events, _ := os.ReadFile(f.dir + "/cgroup.events"); strings.Contains(string(events), "frozen 1") {
 		return true
 	}
-	threads := f.cgroups.threads()
+	threads, _ := readIDs(f.dir + "/cgroup.threads") // or else they are not known to be still
 	return len(threads) > 0 && !slices.ContainsFunc(threads, func(tid int) bool {
 		place, _ := os.ReadFile(fmt.Sprint("/proc/", tid, "/wchan"))
 		return !slices.ContainsFunc(stillPlaces, func(still string) bool { return strings.Contains(string(place), still) })
@@ -163,6 +180,7 @@ func (f *freezer) thaw() error {
 	if f.dir == "" {
 		return nil
 	}
+	defer takeFreezerTurn()()
 	if err := f.set("cgroup.freeze", 0); err != nil && exists(f.dir) {
 		return err
 	}

@@ -13,3 +13,9 @@ func WhileFrozen(p runtime.Process, do func()) error {
 		return nil
 	})
 }
+
+// MemoryUsedBytes is what a sandbox's cgroup has in memory.
+func MemoryUsedBytes(p runtime.Process) int64 {
+	used, _ := p.(*process).berth.cgroups.memoryUsedBytes()
+	return used
+}

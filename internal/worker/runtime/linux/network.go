@@ -24,6 +24,9 @@ func (p *process) Dial(ctx context.Context, port uint16) (tunnel.End, error) {
 	if p.enclosure.lean {
 		return nil, sandbox.BadRequest("%v", errLeanHasNoNetwork)
 	}
+	if p.suspension.pause.Load() != nil {
+		return nil, sandbox.ErrPaused
+	}
 	release := func() { p.dialled.Add(-1) }
 	if p.dialled.Add(1) > maxDialled {
 		release()

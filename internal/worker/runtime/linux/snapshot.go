@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"os"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
@@ -18,21 +15,6 @@ import (
 // A sandbox that would not freeze runs for firstFreezeRest before the next of freezeTries, and then twice as long each time.
 const freezeTries, firstFreezeRest = 8, 4 * time.Millisecond
 
-// suspension is what a sandbox has for being frozen.
-type suspension struct {
-	// gate is held while it is frozen. Whatever adds a process or a timeout holds it for reading.
-	gate    sync.RWMutex
-	freezer freezer
-	// keepsFiles says that its scratch disk outlives it, until ReadLastFiles.
-	keepsFiles bool
-}
-
-// admit waits until the sandbox is not frozen, and keeps it so until leave is called.
-func (s *suspension) admit() (leave func()) {
-	s.gate.RLock()
-	return s.gate.RUnlock
-}
-
 func (c *container) openUpper() (*os.File, error) { return os.Open(c.disk.path() + "/upper") }
 
 func (p *process) ReadFiles(ctx context.Context, read runtime.FilesReader) error {
@@ -41,12 +23,19 @@ func (p *process) ReadFiles(ctx context.Context, read runtime.FilesReader) error
 
 // whileStill repeats whileFrozen until nothing has run meanwhile. It fails if the sandbox has ended or is lost.
 func (p *process) whileStill(ctx context.Context, do func(context.Context) error) error {
+	return p.tryFreezing(ctx, freezeTries, func(ctx context.Context, _ int) error {
+		return p.whileFrozen(ctx, func() error { return do(ctx) })
+	})
+}
+
+// tryFreezing repeats an attempt for as long as some process would not stop. It may have been waiting for one that had.
+func (p *process) tryFreezing(ctx context.Context, tries int, attempt func(ctx context.Context, try int) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(p.live, func() { cancel(context.Cause(p.live)) })()
 	var err error
-	for try := range freezeTries {
-		err = p.whileFrozen(ctx, func() error { return do(ctx) })
+	for try := range tries {
+		err = attempt(ctx, try)
 		if !errors.Is(err, errNotStill) || !ctxtime.Sleep(ctx, firstFreezeRest<<try) {
 			break
 		}
@@ -74,61 +63,4 @@ func (p *process) readUpper(ctx context.Context, read runtime.FilesReader) error
 	}
 	defer upper.Close()
 	return read(ctx, upper)
-}
-
-// leaveBerth is called once the sandbox has no processes. It waits for a thaw, since the berth's next sandbox must not be frozen.
-func (p *process) leaveBerth() {
-	p.suspension.gate.Lock()
-	p.suspension.freezer.close()
-	p.suspension.gate.Unlock()
-	if !p.suspension.keepsFiles {
-		p.storage().close(p.standing.loss() == nil)
-	}
-}
-
-// whileFrozen calls do while none of the sandbox's processes can run. That counts in frozen_s, and against no timeout.
-// ctx must end with the sandbox.
-func (p *process) whileFrozen(ctx context.Context, do func() error) error {
-	p.suspension.gate.Lock()
-	defer p.suspension.gate.Unlock()
-	if p.live.Err() != nil { // and its berth may be another's
-		return context.Cause(p.live)
-	}
-	f := &p.suspension.freezer
-	f.cgroups = p.berth.cgroups
-	defer p.stalls.suspendTimeouts()()
-	p.beginOwnFreeze()
-	still, err := f.freeze(ctx)
-	stoppedAny := err != nil || len(still.pids) > 0
-	if err == nil {
-		err = do()
-		err = cmp.Or(f.check(still), err)
-	}
-	if err := f.thaw(); err != nil {
-		p.lose(fmt.Errorf("it could not be thawed: %w", err))
-	}
-	p.endOwnFreeze(stoppedAny)
-	return err
-}
-
-// suspendTimeouts puts every timeout out of reach, however long the worker may be paused. resume leaves each later by the time between.
-func (m *stallMeter) suspendTimeouts() (resume func()) {
-	m.mu.Lock()
-	timeouts, began := slices.Clone(m.timeouts), time.Now()
-	m.mu.Unlock()
-	extend := func(by time.Duration) {
-		for _, t := range timeouts {
-			_ = t.helper.order(orderExtend, by.Microseconds()) // its program may have ended
-		}
-	}
-	extend(sandbox.MaxTimeout)
-	return func() {
-		length := time.Since(began)
-		m.mu.Lock()
-		for _, t := range timeouts {
-			t.began = t.began.Add(length)
-		}
-		m.mu.Unlock()
-		extend(length - sandbox.MaxTimeout)
-	}
 }

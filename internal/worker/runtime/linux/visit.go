@@ -134,12 +134,15 @@ func (p *process) explain(err error) error {
 func (p *process) Lifetime() (startedUs, deadlineUs int64) {
 	p.timing.Lock()
 	defer p.timing.Unlock()
-	return p.startedUs, p.deadlineUs
+	return p.startedUs, p.deadlineUs + p.suspension.pausedFor().Microseconds()
 }
 
 // SetTimeout waits for the init's answer, since the old deadline may pass first.
 func (p *process) SetTimeout(timeout time.Duration) error {
-	defer p.suspension.admit()()
+	if err := p.suspension.admit(); err != nil {
+		return err
+	}
+	defer p.suspension.leave()
 	p.timing.Lock()
 	defer p.timing.Unlock()
 	p.stalls.restart(p.timeout, timeout)

@@ -26,7 +26,7 @@ func Contract(t *testing.T, open func(t *testing.T) runtime.Runtime) {
 		"result": testResult, "stdin and files": testInputs, "truncation": testTruncation,
 		"timeout": testTimeout, "kill": testKill, "many at once": testMany, "close": testClose,
 		"exec": testExec, "exec cut short": testExecCutShort, "files": testFiles,
-		"idle": testIdle, "set timeout": testSetTimeout, "start cancelled": testStartCancelled,
+		"idle": testIdle, "set timeout": testSetTimeout, "start cancelled": testStartCancelled, "pause": testPause,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

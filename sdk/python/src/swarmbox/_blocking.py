@@ -191,6 +191,9 @@ class Sandbox(_Block[AsyncSandbox]):
     url = _blocking(AsyncSandbox.url)
     set_timeout = _blocking(AsyncSandbox.set_timeout)
     set_network = _blocking(AsyncSandbox.set_network)
+    pause = _blocking(AsyncSandbox.pause)
+    resume = _blocking(AsyncSandbox.resume)
+    is_paused = _blocking(AsyncSandbox.is_paused)
     refused_destinations = _blocking(AsyncSandbox.refused_destinations)
     read_file = _blocking(AsyncSandbox.read_file)
     write_file = _blocking(AsyncSandbox.write_file)
@@ -213,6 +216,8 @@ class Run(_Block[AsyncRun]):
 
     flush = _blocking(AsyncRun.flush)
     cancel = _blocking(AsyncRun.cancel)
+    pause = _blocking(AsyncRun.pause)
+    resume = _blocking(AsyncRun.resume)
 
     @property
     def name(self) -> str:

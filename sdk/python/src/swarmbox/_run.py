@@ -12,6 +12,7 @@ from ._errors import Unavailable
 from ._jobs import Ready
 from ._kill import kill_run
 from ._offers import MAX_BATCH_JOBS
+from ._pause import set_run_paused
 from ._progress import Progress
 from ._proto import api_pb2 as pb
 from ._request import Request, RequestMaker, Sealer
@@ -86,6 +87,18 @@ class AsyncRun(Block):
     async def cancel(self) -> None:
         """Drop the jobs that have not started, and kill every live sandbox of the run."""
         await self._transport.finish(self._kill())
+
+    async def pause(self, *, partial: bool = False) -> list[int]:
+        """Pause every sandbox of the run, and each that is created in it, until `resume`.
+
+        A job that spans a pause of over 0.8 s is run again, which counts against `max_reruns`.
+        With `partial`, this goes on without the cells that are out of reach, and returns those.
+        """
+        return await set_run_paused(self._transport, "PauseRun", self.name, partial)
+
+    async def resume(self, *, partial: bool = False) -> list[int]:
+        """Undo `pause`, whichever process called that, and wait until there is CPU for them all."""
+        return await set_run_paused(self._transport, "ResumeRun", self.name, partial)
 
     async def _leave(self) -> None:
         await self._kill()

@@ -23,6 +23,7 @@ from ._errors import (
 )
 from ._execs import Execs
 from ._inside import Inside
+from ._pause import set_paused
 from ._proto import api_pb2 as pb
 from ._scheduler import Manner
 from ._shell import AsyncShell
@@ -198,6 +199,23 @@ class AsyncSandbox(Block):
         async with self._inside.changing(self.id) as call:
             request = pb.SetNetworkRequest(id=self.id, allow_network=allow_network, call=call)
             await self._transport.call("SetNetwork", request, pb.Network)
+
+    async def pause(self) -> None:
+        """Stop its processes and its timeouts, and give its CPU back.
+
+        New commands and writes wait for the resume, as for room. A command that spans a pause of
+        over 0.8 s goes on, but is not `scorable`.
+        """
+        async with self._inside.calling(self.id):
+            await set_paused(self._transport, "Pause", self.id)
+
+    async def resume(self) -> None:
+        """Undo `pause`. Like a start, this waits while its worker has no CPU for it."""
+        async with self._inside.calling(self.id):
+            await set_paused(self._transport, "Resume", self.id)
+
+    async def is_paused(self) -> bool:
+        return (await self._get()).paused
 
     async def refused_destinations(self) -> list[str]:
         """Return the first destinations that its network has kept it from."""

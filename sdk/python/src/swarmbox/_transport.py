@@ -41,6 +41,8 @@ class Transport:
         self.undo_at_close: dict[object, Callable[[], Coroutine[None, None, None]]] = {}
         self._starts: set[asyncio.Future[None]] = set()
         self.budget = Budget()
+        self.abandoned_pauses: dict[tuple[str, str], list[str]] = {}
+        """See `_pause.py`."""
         self._addresses = addresses
         self._credentials = credentials
         self._connected = False

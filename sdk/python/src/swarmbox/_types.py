@@ -263,11 +263,13 @@ class Status:
     state: State
     worker: str
     labels: dict[str, str]
+    paused: bool = False
 
 
 def from_status(sandbox: pb.Sandbox) -> Status:
     labels = {name: value for name, value in sandbox.labels.items() if name != TRY_LABEL}
-    return Status(sandbox.id, State(pb.State.Name(sandbox.state)), sandbox.worker, labels)
+    state = State(pb.State.Name(sandbox.state))
+    return Status(sandbox.id, state, sandbox.worker, labels, sandbox.paused)
 
 
 def from_exit(ending: pb.ExecEvent.Exit) -> Exit:

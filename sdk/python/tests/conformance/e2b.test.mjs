@@ -79,8 +79,16 @@ test("an image is the template", async (t) => {
   assert.equal((await box.commands.run("whoami", { user: "agent" })).stdout, "agent\n");
 });
 
+test("pause and resume", async (t) => {
+  const box = await create(t);
+  assert.equal(await box.pause(), true);
+  assert.equal(await box.isRunning(), false);
+  await box.connect();
+  assert.equal((await box.commands.run("echo back")).stdout, "back\n");
+});
+
 test("what is not served says so", async (t) => {
   const box = await create(t);
-  await assert.rejects(box.pause(), /not served by Swarmbox/);
+  await assert.rejects(box.getMetrics(), /not served by Swarmbox/);
   await assert.rejects(box.files.watchDir(".", () => {}), /not served by Swarmbox/);
 });

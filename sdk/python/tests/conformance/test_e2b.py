@@ -238,9 +238,24 @@ async def test_asyncio() -> None:
         assert (await box.commands.run("cat note")).stdout == "hi"
 
 
+def test_pause_and_resume(box: e2b.Sandbox) -> None:
+    def listed(state: e2b.SandboxState) -> list[str]:
+        found = e2b.Sandbox.list(e2b.SandboxQuery(state=[state])).next_items()
+        return [info.sandbox_id for info in found]
+
+    server = box.commands.run("sleep 1000", background=True)
+    server.disconnect()
+    assert box.pause() and not box.pause()
+    assert box.get_info().state == e2b.SandboxState.PAUSED and not box.is_running()
+    assert box.sandbox_id in listed(e2b.SandboxState.PAUSED)
+    assert box.sandbox_id not in listed(e2b.SandboxState.RUNNING)
+    resumed = e2b.Sandbox.connect(box.sandbox_id)
+    assert resumed.is_running() and resumed.commands.run(f"kill -0 {server.pid}").exit_code == 0
+
+
 def test_what_is_not_served_says_so(box: e2b.Sandbox) -> None:
     for call in (
-        box.pause,
+        lambda: box.pause(keep_memory=False),
         box.get_metrics,
         lambda: box.create_snapshot("named"),
         lambda: box.files.watch_dir("."),

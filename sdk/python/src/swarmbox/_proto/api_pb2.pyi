@@ -345,7 +345,7 @@ class Snapshot(_message.Message):
     def __init__(self, image: _Optional[str] = ..., state: _Optional[_Union[Snapshot.State, str]] = ..., sandbox: _Optional[str] = ..., digest: _Optional[str] = ..., expires_us: _Optional[int] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., fork: _Optional[_Union[CreateRequest, _Mapping]] = ...) -> None: ...
 
 class Sandbox(_message.Message):
-    __slots__ = ("id", "worker", "state", "stale", "run", "exit_code", "reason", "result_stored", "result_lost", "labels", "eviction")
+    __slots__ = ("id", "worker", "state", "stale", "run", "exit_code", "reason", "result_stored", "result_lost", "labels", "eviction", "paused")
     class LabelsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -364,6 +364,7 @@ class Sandbox(_message.Message):
     RESULT_LOST_FIELD_NUMBER: _ClassVar[int]
     LABELS_FIELD_NUMBER: _ClassVar[int]
     EVICTION_FIELD_NUMBER: _ClassVar[int]
+    PAUSED_FIELD_NUMBER: _ClassVar[int]
     id: str
     worker: str
     state: State
@@ -375,7 +376,8 @@ class Sandbox(_message.Message):
     result_lost: bool
     labels: _containers.ScalarMap[str, str]
     eviction: Eviction
-    def __init__(self, id: _Optional[str] = ..., worker: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., stale: bool = ..., run: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., result_stored: bool = ..., result_lost: bool = ..., labels: _Optional[_Mapping[str, str]] = ..., eviction: _Optional[_Union[Eviction, _Mapping]] = ...) -> None: ...
+    paused: bool
+    def __init__(self, id: _Optional[str] = ..., worker: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., stale: bool = ..., run: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., result_stored: bool = ..., result_lost: bool = ..., labels: _Optional[_Mapping[str, str]] = ..., eviction: _Optional[_Union[Eviction, _Mapping]] = ..., paused: bool = ...) -> None: ...
 
 class CreateBatchRequest(_message.Message):
     __slots__ = ("requests", "void", "date")
@@ -732,7 +734,7 @@ class SetTimeoutRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., timeout_s: _Optional[float] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
 
 class Details(_message.Message):
-    __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands", "entrypoint", "network", "tag")
+    __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands", "entrypoint", "network", "paused", "pause_calls", "tag")
     class Command(_message.Message):
         __slots__ = ("key", "pid", "command", "cwd", "terminal", "elapsed_s")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -755,6 +757,8 @@ class Details(_message.Message):
     COMMANDS_FIELD_NUMBER: _ClassVar[int]
     ENTRYPOINT_FIELD_NUMBER: _ClassVar[int]
     NETWORK_FIELD_NUMBER: _ClassVar[int]
+    PAUSED_FIELD_NUMBER: _ClassVar[int]
+    PAUSE_CALLS_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     started_us: int
     deadline_us: int
@@ -763,8 +767,10 @@ class Details(_message.Message):
     commands: _containers.RepeatedCompositeFieldContainer[Details.Command]
     entrypoint: _containers.RepeatedScalarFieldContainer[str]
     network: Network
+    paused: bool
+    pause_calls: int
     tag: bytes
-    def __init__(self, started_us: _Optional[int] = ..., deadline_us: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., commands: _Optional[_Iterable[_Union[Details.Command, _Mapping]]] = ..., entrypoint: _Optional[_Iterable[str]] = ..., network: _Optional[_Union[Network, _Mapping]] = ..., tag: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, started_us: _Optional[int] = ..., deadline_us: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., commands: _Optional[_Iterable[_Union[Details.Command, _Mapping]]] = ..., entrypoint: _Optional[_Iterable[str]] = ..., network: _Optional[_Union[Network, _Mapping]] = ..., paused: bool = ..., pause_calls: _Optional[int] = ..., tag: _Optional[bytes] = ...) -> None: ...
 
 class ExecBatchRequest(_message.Message):
     __slots__ = ("requests",)
@@ -900,6 +906,34 @@ class ListResponse(_message.Message):
     lag_s: float
     missing: Missing
     def __init__(self, sandboxes: _Optional[_Iterable[_Union[Sandbox, _Mapping]]] = ..., cursor: _Optional[str] = ..., stale: bool = ..., lag_s: _Optional[float] = ..., missing: _Optional[_Union[Missing, _Mapping]] = ...) -> None: ...
+
+class PauseRequest(_message.Message):
+    __slots__ = ("id", "key", "abandoned_keys")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    ABANDONED_KEYS_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    key: str
+    abandoned_keys: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., abandoned_keys: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class PauseRunRequest(_message.Message):
+    __slots__ = ("run", "key", "abandoned_keys", "partial")
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    ABANDONED_KEYS_FIELD_NUMBER: _ClassVar[int]
+    PARTIAL_FIELD_NUMBER: _ClassVar[int]
+    run: str
+    key: str
+    abandoned_keys: _containers.RepeatedScalarFieldContainer[str]
+    partial: bool
+    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., abandoned_keys: _Optional[_Iterable[str]] = ..., partial: bool = ...) -> None: ...
+
+class PauseRunResponse(_message.Message):
+    __slots__ = ("missing",)
+    MISSING_FIELD_NUMBER: _ClassVar[int]
+    missing: Missing
+    def __init__(self, missing: _Optional[_Union[Missing, _Mapping]] = ...) -> None: ...
 
 class KillRunRequest(_message.Message):
     __slots__ = ("run", "key", "partial")

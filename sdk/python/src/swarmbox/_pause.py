@@ -1,0 +1,45 @@
+"""Pauses and resumes. Each names those that were given up on, so that none lands after it."""
+
+import asyncio
+import contextlib
+import secrets
+from collections.abc import Iterator
+from typing import Literal
+
+from ._errors import Refused, Unavailable
+from ._proto import api_pb2 as pb
+from ._scheduler import Manner
+from ._transport import Transport
+
+_OF_A_SANDBOX = Manner(wait_s=8)  # for which its worker tries to freeze it
+_OF_A_RUN = Manner(wait_s=20)  # it waits for a silent worker to be lost
+_MAX_ABANDONED = 8  # the platform's limit
+
+
+@contextlib.contextmanager
+def _keys(transport: Transport, subject: tuple[str, str]) -> Iterator[tuple[str, list[str]]]:
+    key, abandoned = secrets.token_hex(16), transport.abandoned_pauses.get(subject, [])
+    try:
+        yield key, abandoned
+    except (asyncio.CancelledError, Refused, Unavailable):
+        transport.abandoned_pauses[subject] = [*abandoned, key][-_MAX_ABANDONED:]
+        raise
+    if transport.abandoned_pauses.get(subject) is abandoned:
+        del transport.abandoned_pauses[subject]
+
+
+async def set_paused(
+    transport: Transport, method: Literal["Pause", "Resume"], sandbox_id: str
+) -> None:
+    with _keys(transport, ("sandbox", sandbox_id)) as (key, abandoned):
+        request = pb.PauseRequest(id=sandbox_id, key=key, abandoned_keys=abandoned)
+        await transport.call(method, request, pb.Sandbox, _OF_A_SANDBOX)
+
+
+async def set_run_paused(
+    transport: Transport, method: Literal["PauseRun", "ResumeRun"], run: str, partial: bool
+) -> list[int]:
+    with _keys(transport, ("run", run)) as (key, abandoned):
+        request = pb.PauseRunRequest(run=run, key=key, abandoned_keys=abandoned, partial=partial)
+        reply = await transport.call(method, request, pb.PauseRunResponse, _OF_A_RUN)
+    return list(reply.missing.cells)
