@@ -26,5 +26,5 @@ The first mend of the third asked all the collectors that the worker knew. With 
 ## Open
 
 - A start that is already under way when the device fills still waits behind it.
-- A snapshot whose first image has a damaged layer reads `stored` even if no collector knows a name for that. Its readers are `lost` until the image is pulled again.
+- A snapshot whose first image had a damaged layer read `stored` even if no collector knew a name for that. This has since been [mended](snapshots.md#making-lost-final).
 - Not tried: a neighbour's wait counted as `starved`, layers' descriptors, cells with separate stores, and a collector that is short of disk. `later.go`, the rules for credentials and the deletion of 0.4.0's images were only read.

@@ -34,6 +34,21 @@ Keeping them through a fence or a restart would lose fewer, but `lost` would the
 
 The name is a hash of the key beside the sandbox's ID, so a retry needs no witness: only one worker can ever take it. Its checksum lets a mistyped name get 404, where any other unknown name must be called lost.
 
+## Making `lost` final
+
+That price was too high, and there were four more ways to a wrong state.
+
+| wrong | why | now |
+|---|---|---|
+| `lost`, then `stored` | A record was written late, or a layer was put back. | A collector writes a tombstone before it says `lost`, and a sweep then deletes the record. |
+| `lost`, then `pending` | A name that a live sandbox had yet to take was unknown to all. | 404. |
+| `stored`, with a layer gone | The worker answered from its memory. | Only the store is believed. In its outage the answer is 503. |
+| `stored`, then `pending` | The worker had missed an answer, and the store was slow. | A worker says whether it has asked for the record. If so, the store must answer. |
+| `stored`, over a damaged base | Only a snapshot's own layers were looked at. | All are. It is lost once every live collector of its cell, and of its puller's, lacks a name for the layer. |
+
+A tombstone alone would let one reader say `stored` just before another wrote it. The store has no conditional write, so the one who misses the record writes a *doubt* and looks again, and the one who finds it looks for a doubt.
+If both see each other, the answer is 503 for a minute. A tombstone that the store itself delays for longer still turns `stored` into `lost`, which is the safe direction.
+
 ## What was wrong at first
 
 - An expired snapshot gave a create `expired`, which clients take to be about the key. It gives 400, as a missing image does.

@@ -61,6 +61,9 @@ func (s *Scheduler) noteSnapshot(name string, found *nodev1.FoundSnapshot, err e
 	defer s.snapshots.mu.Unlock()
 	k := s.snapshots.entry(name)
 	k.err, k.answeredAt = apiv1.ErrorOf(err), time.Now()
+	if k.found.GetError() != nil { // which is final, and this answer may be older
+		return
+	}
 	if err == nil {
 		k.found = &nodev1.FoundSnapshot{State: found.State, Image: found.Image, Error: found.Error}
 	} else if k.isStored() {
@@ -77,7 +80,7 @@ func (s *Scheduler) lookUpSnapshot(name string) (*knownSnapshot, <-chan struct{}
 	if k.asking == nil && !k.isFresh() {
 		k.asking = make(chan struct{})
 		go func() {
-			found, err := s.findSnapshot(context.Background(), name)
+			found, err := s.findForForks(name)
 			s.noteSnapshot(name, found, err)
 			c.mu.Lock()
 			defer c.mu.Unlock()
@@ -89,6 +92,17 @@ func (s *Scheduler) lookUpSnapshot(name string) (*knownSnapshot, <-chan struct{}
 		return k, nil
 	}
 	return k, k.asking
+}
+
+// findForForks goes by the worker's word if the store is slow, since that worker can run forks without it.
+func (s *Scheduler) findForForks(name string) (*nodev1.FoundSnapshot, error) {
+	found, err := s.findSnapshot(context.Background(), name)
+	if found.GetState() == apiv1.Snapshot_stored {
+		ctx, cancel := context.WithTimeout(context.Background(), holderPatience)
+		defer cancel()
+		found, _ = s.confirm(ctx, name, found)
+	}
+	return found, err
 }
 
 // pinSnapshots is pinImages for forks. It begins the look-ups, and finish waits for them.

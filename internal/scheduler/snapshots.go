@@ -5,6 +5,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
@@ -16,6 +17,7 @@ import (
 
 // No ledger keeps snapshots. One is pending while its worker says so, and stored once the store has its record. It is lost if the store
 // has no record after its worker has let go of it, so the worker or the ledger must be asked before the store.
+// A collector leaves a tombstone before it says lost, and only the store is believed that a snapshot is stored, so no state is taken back.
 
 const (
 	// holderPatience is how long a silent worker keeps a stored snapshot from being found.
@@ -35,11 +37,14 @@ func (s *Scheduler) CreateSnapshot(ctx context.Context, req *apiv1.CreateSnapsho
 	found, err := ask(ctx, s, fileTimeout, nodev1.WorkerClient.CreateSnapshot, req)
 	if code := apiv1.ErrorOf(err).GetCode(); code == apiv1.Error_conflict || code == apiv1.Error_lost || code == apiv1.Error_expired {
 		ended := err // and this may be a retry
-		if found, err = s.pollSnapshot(ctx, name, maxWaitS, isTaken); found.GetError() != nil {
+		if found, err = s.pollSnapshot(ctx, name, maxWaitS, isTaken); found.GetError() != nil || apiv1.ErrorOf(err).GetCode() == apiv1.Error_not_found {
 			err = ended
 		} else if err == nil && !isTaken(found) {
 			err = sandbox.Unavailable("%s is still being taken", name)
 		}
+	}
+	if err == nil {
+		found, err = s.confirm(ctx, name, found)
 	}
 	if err != nil {
 		return nil, err
@@ -51,18 +56,28 @@ func (s *Scheduler) CreateSnapshot(ctx context.Context, req *apiv1.CreateSnapsho
 // GetSnapshot implements the API.
 func (s *Scheduler) GetSnapshot(ctx context.Context, req *apiv1.GetSnapshotRequest) (*apiv1.Snapshot, error) {
 	found, err := s.pollSnapshot(ctx, req.Image, req.WaitS, func(now *nodev1.FoundSnapshot) bool { return now.State != apiv1.Snapshot_pending })
+	if err == nil {
+		found, err = s.confirm(ctx, req.Image, found)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if found.State == apiv1.Snapshot_pending && isTaken(found) { // its worker may have missed an answer, and others have seen it stored
-		ctx, cancel := context.WithTimeout(ctx, holderPatience)
-		defer cancel()
-		id, _ := sandbox.ParseSnapshot(req.Image) // it has been found
-		if stored, _ := s.askStore(ctx, id.Cell, &nodev1.FindSnapshotRequest{Name: req.Image}); stored.GetImage() != nil {
-			found = stored
-		}
-	}
+	s.noteSnapshot(req.Image, found, nil)
 	return describeSnapshot(req.Image, found)
+}
+
+// confirm checks a worker's word against the store, if that may have told someone of a later state.
+func (s *Scheduler) confirm(ctx context.Context, name string, held *nodev1.FoundSnapshot) (*nodev1.FoundSnapshot, error) {
+	if !held.MayBeStored || whyUnusable(name, held) != nil {
+		return held, nil
+	}
+	id, _ := sandbox.ParseSnapshot(name) // it has been found
+	stored, err := s.askStore(ctx, id.Cell, &nodev1.FindSnapshotRequest{Name: name, Abandoned: held.State == apiv1.Snapshot_stored})
+	if err != nil || !isTaken(stored) {
+		return held, err
+	}
+	stored.Fork = held.Fork
+	return stored, nil
 }
 
 func (s *Scheduler) prepareSnapshot(ctx context.Context, req *apiv1.PrepareImageRequest) (*apiv1.Image, error) {
@@ -131,7 +146,7 @@ func (s *Scheduler) findSnapshot(ctx context.Context, name string) (*nodev1.Foun
 	defer cancel()
 	req, early := &nodev1.FindSnapshotRequest{Name: name}, make(chan *nodev1.FoundSnapshot, 1)
 	defer time.AfterFunc(holderPatience, func() {
-		if stored, _ := s.askStore(ctx, id.Cell, req); stored.GetImage() != nil {
+		if stored, _ := s.askStore(ctx, id.Cell, req); stored != nil && isTaken(stored) {
 			early <- stored
 			cancel()
 		}
@@ -148,18 +163,21 @@ func (s *Scheduler) askHolderThenStore(ctx context.Context, id sandbox.ID, req *
 	if holderErr == nil && (held.State == apiv1.Snapshot_pending || held.Image.GetFile() != nil || whyUnusable(req.Name, held) != nil) {
 		return held, nil
 	}
+	if apiv1.ErrorOf(holderErr).GetCode() == apiv1.Error_not_found {
+		return nil, holderErr
+	}
 	stored, err := s.askStore(ctx, id.Cell, req)
-	if err != nil || stored.Image != nil {
+	if err != nil || isTaken(stored) {
 		return stored, err
 	}
 	if holderErr != nil {
 		return nil, sandbox.Unavailable("%s is not stored, and its worker cannot be reached: %s", req.Name, apiv1.ErrorOf(holderErr).Message)
 	}
-	why := sandbox.Lost("%s was lost with its worker, before it had been stored", req.Name)
 	if s.statuses(ctx, []string{id.String()}, readPatience)[0].Error.GetCode() == apiv1.Error_expired {
-		why = sandbox.Expired("%s is gone: it has passed its retention, or was lost long ago", req.Name)
+		why := sandbox.Expired("%s is gone: it has passed its retention, or was lost long ago", req.Name)
+		return &nodev1.FoundSnapshot{State: apiv1.Snapshot_lost, Error: why}, nil
 	}
-	return &nodev1.FoundSnapshot{State: apiv1.Snapshot_lost, Error: why}, nil
+	return s.askStore(ctx, id.Cell, &nodev1.FindSnapshotRequest{Name: req.Name, Abandoned: true})
 }
 
 // askHolder asks the incarnation that took a snapshot. One that has ended knows nothing.
@@ -179,8 +197,27 @@ func (s *Scheduler) askHolder(ctx context.Context, id sandbox.ID, req *nodev1.Fi
 	return nodev1.NewWorkerClient(s.peers.Conn(rpc.Target{Address: address, Cell: id.Cell, Worker: name})).FindSnapshot(ctx, req)
 }
 
-// askStore asks one more of a cell's collectors whenever one has failed or is slow.
+// askStore calls a snapshot with a damaged first image lost only once every live collector that might mend it has said that it cannot.
 func (s *Scheduler) askStore(ctx context.Context, cell uint32, req *nodev1.FindSnapshotRequest) (*nodev1.FoundSnapshot, error) {
+	found, err := s.askCollectors(ctx, cell, req)
+	if !found.GetNeedsMender() {
+		return found, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for _, cell := range slices.Compact([]uint32{cell, found.Image.GetPuller().GetCell()}) {
+		for _, address := range s.view.Collectors(cell) {
+			other, err := nodev1.NewCollectorClient(s.peers.Conn(rpc.Target{Address: address, Cell: cell})).FindSnapshot(ctx, req)
+			if err != nil || isTaken(other) && !other.NeedsMender {
+				return other, err
+			}
+		}
+	}
+	return s.askCollectors(ctx, cell, &nodev1.FindSnapshotRequest{Name: req.Name, NoOtherMender: true})
+}
+
+// askCollectors asks one more of a cell's collectors whenever one has failed or is slow.
+func (s *Scheduler) askCollectors(ctx context.Context, cell uint32, req *nodev1.FindSnapshotRequest) (*nodev1.FoundSnapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	collectors := s.view.Collectors(cell)

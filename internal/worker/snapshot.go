@@ -62,5 +62,9 @@ func (w *worker) FindSnapshot(_ context.Context, req *nodev1.FindSnapshotRequest
 	if err != nil {
 		return nil, err
 	}
-	return table.Find(source, req.Name), nil
+	found := table.Find(source, req.Name)
+	if found.State == apiv1.Snapshot_state_unspecified && source != nil { // and it may yet be, so it is not lost
+		return nil, sandbox.NotFound("%s has not been taken", req.Name)
+	}
+	return found, nil
 }

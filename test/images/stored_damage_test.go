@@ -11,6 +11,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -53,4 +54,61 @@ func TestASnapshotThatTheStoreHasDamagedIsLostAndSoIsItsReader(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, apiv1.Snapshot_lost, found.State)
 	require.Equal(t, "note", l.output(t, shell(image, "cat /note")), "the only slot is free again")
+}
+
+func (l lab) stateOf(t *testing.T, snapshot string) apiv1.Snapshot_State {
+	t.Helper()
+	found, err := l.WaitSnapshot(t.Context(), snapshot)
+	require.NoError(t, err)
+	return found.State
+}
+
+// hide takes some of the store's objects away for a while.
+func (l lab) hide(t *testing.T, pattern string) (putBack func()) {
+	paths := files(t, l.cluster.DefaultStore(), pattern)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		require.NoError(t, os.Rename(path, path+".hidden"))
+	}
+	return func() {
+		for _, path := range paths {
+			require.NoError(t, os.Rename(path+".hidden", path))
+		}
+	}
+}
+
+func TestASnapshotIsLostForGoodWithItsFirstImage(t *testing.T) {
+	l := start(t, workers(1, 2))
+	large, _ := randomLayer("large", 10)
+	image := l.push(t, "base:v1", v1.Config{}, busybox(t), large)
+	snapshot := l.open(t, &apiv1.CreateRequest{Image: image}).snapshot("").Image
+	require.Equal(t, apiv1.Snapshot_stored, l.stateOf(t, snapshot))
+
+	l.restart(t, cluster.Collector) // which forgets the image's name
+	part := files(t, l.cluster.DefaultStore(), "layer-*-1")[0]
+	require.NoError(t, os.Remove(part[:len(part)-1]+"0"))
+	require.Equal(t, apiv1.Snapshot_lost, l.stateOf(t, snapshot), "although its worker remembers that it stored it")
+
+	l.output(t, shell(l.push(t, "base:v2", v1.Config{User: "0"}, busybox(t), large), "true")) // which mends the layer
+	require.Equal(t, apiv1.Snapshot_lost, l.stateOf(t, snapshot))
+}
+
+func TestASnapshotThatHasReadLostNeverReadsStored(t *testing.T) {
+	l := start(t, workers(1, 2))
+	parent := l.open(t, &apiv1.CreateRequest{Image: l.busybox(t, "busybox", "note")})
+	id, err := sandbox.ParseID(parent.id)
+	require.NoError(t, err)
+	_, err = l.GetSnapshot(t.Context(), sandbox.SnapshotName(id, "key"))
+	require.ErrorIs(t, err, client.ErrNotFound, "it is yet to be taken")
+	snapshot := parent.snapshot("key").Image
+	require.Equal(t, apiv1.Snapshot_stored, l.stateOf(t, snapshot))
+
+	writeLate := l.hide(t, "record-root-*")
+	l.restart(t, cluster.Worker)
+	require.Equal(t, apiv1.Snapshot_lost, l.stateOf(t, snapshot))
+	writeLate()
+	l.restart(t, cluster.Scheduler)
+	require.Equal(t, apiv1.Snapshot_lost, l.stateOf(t, snapshot))
+	_, err = l.Create(t.Context(), shell(snapshot, "true"))
+	require.ErrorIs(t, err, client.ErrLost)
 }

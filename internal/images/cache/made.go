@@ -138,13 +138,13 @@ func (c *Cache) inheritNeeds(e *entry) {
 }
 
 // Store puts the layers of an image in the store, and then a root that keeps them there until some time.
-// It goes on trying until ctx ends, unless the request is at fault.
-func (c *Cache) Store(ctx context.Context, image *nodev1.Image, root string, until time.Time) error {
+// It goes on trying until ctx ends, unless the request is at fault. It calls beforeRoot whenever the root is about to be written.
+func (c *Cache) Store(ctx context.Context, image *nodev1.Image, root string, until time.Time, beforeRoot func()) error {
 	req := &nodev1.KeepImageRequest{Root: root, Image: image, UntilS: until.Unix()}
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		collectors := joined(collectorsOf(image), c.ranked(c.Self.Address, ownCollectors))
 		err := c.callAny(ctx, collectors, sandbox.MaxTimeout, func(ctx context.Context, collector nodev1.CollectorClient) error {
-			return c.storeThrough(ctx, collector, req)
+			return c.storeThrough(ctx, collector, req, beforeRoot)
 		})
 		if err == nil || codeOf(err) == apiv1.Error_bad_request || !ctxtime.Sleep(ctx, pause/2+rand.N(pause)) {
 			return err
@@ -152,21 +152,25 @@ func (c *Cache) Store(ctx context.Context, image *nodev1.Image, root string, unt
 	}
 }
 
-func (c *Cache) storeThrough(ctx context.Context, collector nodev1.CollectorClient, req *nodev1.KeepImageRequest) error {
-	for range 2 {
-		keepCtx, cancel := context.WithTimeout(ctx, keepTimeout)
-		resp, err := collector.KeepImage(keepCtx, req)
-		cancel()
-		if err != nil || len(resp.Missing) == 0 {
-			return err
-		}
-		for _, name := range resp.Missing {
-			if err := c.upload(ctx, collector, name, req.Image); err != nil {
-				return err
-			}
-		}
+func (c *Cache) storeThrough(ctx context.Context, collector nodev1.CollectorClient, req *nodev1.KeepImageRequest, beforeRoot func()) error {
+	keep := func(dryRun bool) ([]*nodev1.ImageLayer, error) {
+		ctx, cancel := context.WithTimeout(ctx, keepTimeout)
+		defer cancel()
+		resp, err := collector.KeepImage(ctx, &nodev1.KeepImageRequest{Root: req.Root, Image: req.Image, UntilS: req.UntilS, DryRun: dryRun})
+		return resp.GetMissing(), err
 	}
-	return errors.New("the store lacks layers that it has taken")
+	missing, err := keep(true)
+	for i := 0; err == nil && i < len(missing); i++ {
+		err = c.upload(ctx, collector, missing[i], req.Image)
+	}
+	if err != nil {
+		return err
+	}
+	beforeRoot()
+	if missing, err = keep(false); len(missing) > 0 {
+		return errors.New("the store lacks layers that it has taken")
+	}
+	return err
 }
 
 // upload first fetches whatever this worker lacks of the layer, which may be of a snapshot that another made.

@@ -145,12 +145,19 @@ func (l *Library) KeepImage(ctx context.Context, req *nodev1.KeepImageRequest) (
 		return nil, sandbox.BadRequest("the root %s has another image", req.Root)
 	}
 	missing, err := l.shelf.adopt(ctx, manifest.Layers)
-	for _, suffix := range rootCopies {
-		if err == nil && len(missing) == 0 {
-			err = l.shelf.writeRecord(ctx, rootPrefix+req.Root+suffix, &nodev1.ImageRecord{Image: req.Image, UntilS: req.UntilS})
-		}
+	if err == nil && len(missing) == 0 && !req.DryRun {
+		err = l.shelf.writeCopies(ctx, rootPrefix+req.Root, &nodev1.ImageRecord{Image: req.Image, UntilS: req.UntilS})
 	}
 	return &nodev1.KeepImageResponse{Missing: missing}, unavailable(err)
+}
+
+func (s *shelf) writeCopies(ctx context.Context, name string, record *nodev1.ImageRecord) error {
+	for _, suffix := range rootCopies {
+		if err := s.writeRecord(ctx, name+suffix, record); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // KeepRoot is KeepImage for an image that should be in the store already.

@@ -53,10 +53,7 @@ func (l *Library) UseImage(ctx context.Context, req *nodev1.UseImageRequest) (re
 	if req.Failed == nil {
 		err = l.shelf.hold(ctx, layersOf(req.File))
 	} else if _, err = images.CheckRead(req.Failed); err == nil && l.verify(ctx, req.Failed.Layer, req.Failed.Ranges) == errDamaged {
-		if req.Failed.Layer.MadeHere {
-			err = l.shelf.noteFailedRead(ctx, req.Failed)
-		}
-		if err == nil && !l.repair(req.Failed.Layer) {
+		if err = l.shelf.noteFailedRead(ctx, req.Failed); err == nil && !l.repair(req.Failed.Layer) {
 			return nil, sandbox.Lost("%v", errDamaged)
 		}
 	}

@@ -122,6 +122,9 @@ func (w *sweeper) sweep(ctx context.Context) error {
 			litter = append(litter, name)
 		}
 	}
+	if err := each(ctx, buriedRoots(records), w.remove); err != nil {
+		return err
+	}
 	marked, dead, err := w.mark(ctx, records, layers)
 	if err != nil {
 		return err

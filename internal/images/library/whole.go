@@ -2,35 +2,52 @@ package library
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// HasLost reports whether the store is up, and lacks a layer of an image that no registry can give again.
-// It reads only the chunks that a worker has failed to.
-func (l *Library) HasLost(ctx context.Context, image *nodev1.Image) (bool, error) {
+// A condition is how an image's layers are in the store. The worst is the greatest.
+type condition int
+
+const (
+	// intact also stands for a layer that is being converted again.
+	intact condition = iota
+	// needsMender means that a registry's layer is damaged, and this collector knows no name that has it.
+	needsMender
+	beyondRepair
+)
+
+// conditionOf fails if the store is down. It reads only the chunks that a worker has failed to.
+func (l *Library) conditionOf(ctx context.Context, image *nodev1.Image) (condition, error) {
+	layers := layersOf(image.File)
+	conditions := make([]condition, len(layers))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(layersAtOnce)
-	for _, layer := range layersOf(image.File) {
-		if layer.MadeHere {
-			group.Go(func() error {
-				failed, err := l.shelf.failedRead(ctx, layer)
-				if err != nil {
-					return err
-				}
-				if err := l.shelf.checkEnd(ctx, layer); err != errDamaged && failed == nil {
-					return err
-				}
-				return l.verify(ctx, layer, failed)
-			})
-		}
+	for i, layer := range layers {
+		group.Go(func() error {
+			failed, err := l.shelf.failedRead(ctx, layer)
+			if err != nil {
+				return err
+			}
+			if err := l.shelf.checkEnd(ctx, layer); err != errDamaged && failed == nil {
+				return err
+			}
+			switch err := l.verify(ctx, layer, failed); {
+			case err != errDamaged:
+				return err
+			case layer.MadeHere:
+				conditions[i] = beyondRepair
+			case !l.repair(layer):
+				conditions[i] = needsMender
+			}
+			return nil
+		})
 	}
-	if err := group.Wait(); err != errDamaged {
-		return false, unavailable(err)
-	}
-	return true, nil
+	err := group.Wait()
+	return slices.Max(append(conditions, intact)), err
 }
 
 // failedPart names an object beside a layer's parts, which says where that was last found damaged. So every collector knows where to look.

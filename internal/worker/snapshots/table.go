@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,6 +59,8 @@ type snapshot struct {
 	keep  time.Duration
 	taken chan struct{} // closed once it has an image or an error
 
+	mayBeStored atomic.Bool
+
 	state apiv1.Snapshot_State
 	image *nodev1.Image
 	err   *apiv1.Error
@@ -68,7 +71,7 @@ func newSnapshot(name string, keep time.Duration) *snapshot {
 }
 
 func (s *snapshot) found() *nodev1.FoundSnapshot {
-	return &nodev1.FoundSnapshot{State: s.state, Image: s.image, Error: s.err}
+	return &nodev1.FoundSnapshot{State: s.state, Image: s.image, Error: s.err, MayBeStored: s.mayBeStored.Load()}
 }
 
 // NewTable returns a table that works until ctx ends.

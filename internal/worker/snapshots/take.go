@@ -100,7 +100,7 @@ func (t *Table) take(s *snapshot, parent *nodev1.Image, read func(*changes) erro
 		defer func() { <-t.pending }()
 		defer pendingMetric.Dec()
 		defer release()
-		switch err := t.Images.Store(t.ctx, image, sandbox.SnapshotRoot(s.name), expires.Add(expiredFor)); {
+		switch err := t.Images.Store(t.ctx, image, sandbox.SnapshotRoot(s.name), expires.Add(expiredFor), func() { s.mayBeStored.Store(true) }); {
 		case err == nil:
 			t.settle(s, nil)
 		case t.ctx.Err() == nil:

@@ -1180,7 +1180,9 @@ type KeepImageRequest struct {
 	Root  string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Image *Image                 `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
 	// In seconds since 1970.
-	UntilS        int64 `protobuf:"varint,3,opt,name=until_s,json=untilS,proto3" json:"until_s,omitempty"`
+	UntilS int64 `protobuf:"varint,3,opt,name=until_s,json=untilS,proto3" json:"until_s,omitempty"`
+	// Only say what is missing.
+	DryRun        bool `protobuf:"varint,760,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1234,6 +1236,13 @@ func (x *KeepImageRequest) GetUntilS() int64 {
 		return x.UntilS
 	}
 	return 0
+}
+
+func (x *KeepImageRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
 }
 
 type KeepImageResponse struct {
@@ -1293,7 +1302,9 @@ type ImageRecord struct {
 	// The SHA-256 of any layers that it keeps besides the image's.
 	Held [][]byte `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
 	// The name that stands for the image, if this is a name's record.
-	Name          string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	// What became of a snapshot, if this is its tombstone.
+	Error         *v1.Error `protobuf:"bytes,760,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1361,6 +1372,13 @@ func (x *ImageRecord) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *ImageRecord) GetError() *v1.Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
 }
 
 // ChunksNeeded goes from the process that serves images to its worker, and comes back once the chunks are on the disk.
@@ -1550,19 +1568,21 @@ const file_node_v1_images_proto_rawDesc = "" +
 	"collectors\"[\n" +
 	"\x11StoreLayerRequest\x122\n" +
 	"\x05layer\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.ImageLayerR\x05layer\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"n\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x88\x01\n" +
 	"\x10KeepImageRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12-\n" +
 	"\x05image\x18\x02 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12\x17\n" +
-	"\auntil_s\x18\x03 \x01(\x03R\x06untilS\"K\n" +
+	"\auntil_s\x18\x03 \x01(\x03R\x06untilS\x12\x18\n" +
+	"\adry_run\x18\xf8\x05 \x01(\bR\x06dryRun\"K\n" +
 	"\x11KeepImageResponse\x126\n" +
-	"\amissing\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.ImageLayerR\amissing\"\x94\x01\n" +
+	"\amissing\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.ImageLayerR\amissing\"\xbf\x01\n" +
 	"\vImageRecord\x12-\n" +
 	"\x05image\x18\x01 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12\x15\n" +
 	"\x06used_s\x18\x02 \x01(\x03R\x05usedS\x12\x17\n" +
 	"\auntil_s\x18\x03 \x01(\x03R\x06untilS\x12\x12\n" +
 	"\x04held\x18\x04 \x03(\fR\x04held\x12\x12\n" +
-	"\x04name\x18\x05 \x01(\tR\x04name\"\xb8\x01\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\x12)\n" +
+	"\x05error\x18\xf8\x05 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\"\xb8\x01\n" +
 	"\fChunksNeeded\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\tR\x04disk\x12\x14\n" +
@@ -1642,11 +1662,12 @@ var file_node_v1_images_proto_depIdxs = []int32{
 	0,  // 24: swarmbox.node.v1.KeepImageRequest.image:type_name -> swarmbox.node.v1.Image
 	26, // 25: swarmbox.node.v1.KeepImageResponse.missing:type_name -> swarmbox.node.v1.ImageLayer
 	0,  // 26: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	25, // 27: swarmbox.node.v1.ImageRecord.error:type_name -> swarmbox.v1.Error
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_images_proto_init() }

@@ -25,8 +25,12 @@ const (
 )
 
 type FindSnapshotRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// For a collector: its worker has let go of it, so without a record it is lost for good.
+	Abandoned bool `protobuf:"varint,2,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// For a collector: no other can convert its first image again, so with a damaged layer it is lost for good.
+	NoOtherMender bool `protobuf:"varint,3,opt,name=no_other_mender,json=noOtherMender,proto3" json:"no_other_mender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -68,6 +72,20 @@ func (x *FindSnapshotRequest) GetName() string {
 	return ""
 }
 
+func (x *FindSnapshotRequest) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
+}
+
+func (x *FindSnapshotRequest) GetNoOtherMender() bool {
+	if x != nil {
+		return x.NoOtherMender
+	}
+	return false
+}
+
 // FoundSnapshot has no state if the node knows nothing of the snapshot.
 type FoundSnapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -77,7 +95,11 @@ type FoundSnapshot struct {
 	// Why it is lost.
 	Error *v1.Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// As in the API's Snapshot.
-	Fork          *v1.CreateRequest `protobuf:"bytes,4,opt,name=fork,proto3" json:"fork,omitempty"`
+	Fork *v1.CreateRequest `protobuf:"bytes,4,opt,name=fork,proto3" json:"fork,omitempty"`
+	// With stored: a layer of its first image is damaged, and this collector knows no name by which to convert that again.
+	NeedsMender bool `protobuf:"varint,5,opt,name=needs_mender,json=needsMender,proto3" json:"needs_mender,omitempty"`
+	// With pending: its worker has asked for its record to be written, so others may have seen it stored.
+	MayBeStored   bool `protobuf:"varint,6,opt,name=may_be_stored,json=mayBeStored,proto3" json:"may_be_stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,18 +162,36 @@ func (x *FoundSnapshot) GetFork() *v1.CreateRequest {
 	return nil
 }
 
+func (x *FoundSnapshot) GetNeedsMender() bool {
+	if x != nil {
+		return x.NeedsMender
+	}
+	return false
+}
+
+func (x *FoundSnapshot) GetMayBeStored() bool {
+	if x != nil {
+		return x.MayBeStored
+	}
+	return false
+}
+
 var File_node_v1_snapshots_proto protoreflect.FileDescriptor
 
 const file_node_v1_snapshots_proto_rawDesc = "" +
 	"\n" +
-	"\x17node/v1/snapshots.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x14node/v1/images.proto\")\n" +
+	"\x17node/v1/snapshots.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x14node/v1/images.proto\"o\n" +
 	"\x13FindSnapshotRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xcb\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\tabandoned\x18\x02 \x01(\bR\tabandoned\x12&\n" +
+	"\x0fno_other_mender\x18\x03 \x01(\bR\rnoOtherMender\"\x92\x02\n" +
 	"\rFoundSnapshot\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.swarmbox.v1.Snapshot.StateR\x05state\x12-\n" +
 	"\x05image\x18\x02 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12.\n" +
-	"\x04fork\x18\x04 \x01(\v2\x1a.swarmbox.v1.CreateRequestR\x04forkB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
+	"\x04fork\x18\x04 \x01(\v2\x1a.swarmbox.v1.CreateRequestR\x04fork\x12!\n" +
+	"\fneeds_mender\x18\x05 \x01(\bR\vneedsMender\x12\"\n" +
+	"\rmay_be_stored\x18\x06 \x01(\bR\vmayBeStoredB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
 
 var (
 	file_node_v1_snapshots_proto_rawDescOnce sync.Once

@@ -1,0 +1,102 @@
+package library
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A snapshot is called lost only once the store has its tombstone, which outranks its root. So a root that a hung store writes late,
+// or a layer that is put back, does not revive it.
+//
+// A late root must not be called stored just before its tombstone is written, either. So whoever misses the root writes a doubt and
+// then looks again, and whoever finds the root then looks for a doubt. One of them sees the other, and gives way.
+const (
+	tombstonePrefix, doubtPrefix = "tombstone-", "doubt-"
+	// A sweep deletes the root long before its tombstone lapses.
+	tombstoneLasts = 30 * 24 * time.Hour
+	doubtLasts     = 2 * storeTimeout
+)
+
+var errInDoubt = errors.New("the snapshot was stored after its worker had been lost, and its state will be known within a minute")
+
+// FindSnapshot gives no state for a snapshot that may yet be stored.
+func (l *Library) FindSnapshot(ctx context.Context, req *nodev1.FindSnapshotRequest) (*nodev1.FoundSnapshot, error) {
+	if _, err := sandbox.ParseSnapshot(req.Name); err != nil {
+		return nil, err
+	}
+	found, err := l.findSnapshot(ctx, req, sandbox.SnapshotRoot(req.Name))
+	return found, unavailable(err)
+}
+
+func (l *Library) findSnapshot(ctx context.Context, req *nodev1.FindSnapshotRequest, root string) (*nodev1.FoundSnapshot, error) {
+	image, _, err := l.Root(ctx, root)
+	doubt, doubtErr := l.shelf.readMark(ctx, doubtPrefix+root)
+	tombstone, tombstoneErr := l.shelf.readMark(ctx, tombstonePrefix+root)
+	switch err := errors.Join(err, doubtErr, tombstoneErr); {
+	case tombstone != nil:
+		return &nodev1.FoundSnapshot{State: apiv1.Snapshot_lost, Image: image, Error: tombstone.Error}, nil
+	case err != nil || image == nil && !req.Abandoned:
+		return &nodev1.FoundSnapshot{}, err
+	case image == nil:
+		return l.buryUnlessStored(ctx, root, sandbox.Lost("%s was lost with its worker, or the store has lost its record", req.Name))
+	case doubt != nil:
+		return nil, errInDoubt
+	}
+	state, err := l.conditionOf(ctx, image)
+	if state == beyondRepair || state == needsMender && req.NoOtherMender {
+		return l.bury(ctx, root, image, sandbox.Lost("the store has lost a layer of %s", req.Name))
+	}
+	return &nodev1.FoundSnapshot{State: apiv1.Snapshot_stored, Image: image, NeedsMender: state == needsMender}, err
+}
+
+func (l *Library) buryUnlessStored(ctx context.Context, root string, why *apiv1.Error) (*nodev1.FoundSnapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, doubtLasts/2)
+	defer cancel()
+	if err := l.shelf.writeCopies(ctx, doubtPrefix+root, &nodev1.ImageRecord{UntilS: time.Now().Add(doubtLasts).Unix()}); err != nil {
+		return nil, err
+	}
+	switch image, _, err := l.Root(ctx, root); {
+	case err != nil:
+		return nil, err
+	case image != nil:
+		return nil, errInDoubt
+	}
+	return l.bury(ctx, root, nil, why)
+}
+
+func (l *Library) bury(ctx context.Context, root string, image *nodev1.Image, why *apiv1.Error) (*nodev1.FoundSnapshot, error) {
+	err := l.shelf.writeCopies(ctx, tombstonePrefix+root, &nodev1.ImageRecord{Error: why, UntilS: time.Now().Add(tombstoneLasts).Unix()})
+	return &nodev1.FoundSnapshot{State: apiv1.Snapshot_lost, Image: image, Error: why}, err
+}
+
+// readMark reads a record that is usually missing, and so does not probe the store. The read of the root has shown that to be there.
+func (s *shelf) readMark(ctx context.Context, name string) (*nodev1.ImageRecord, error) {
+	for _, suffix := range rootCopies {
+		data, err := s.readOnce(ctx, recordPrefix+name+suffix, maxRecordBytes)
+		if err != nil && err != errDamaged {
+			return nil, err
+		}
+		if record := new(nodev1.ImageRecord); err == nil && record.UnmarshalVT(data) == nil && isLive(record) {
+			return record, nil
+		}
+	}
+	return nil, nil
+}
+
+// buriedRoots returns those of some records' objects that are roots with tombstones.
+func buriedRoots(records []string) []string {
+	buried := map[string]bool{}
+	for _, name := range records {
+		if root, ok := strings.CutPrefix(name, recordPrefix+tombstonePrefix); ok {
+			buried[recordPrefix+rootPrefix+root] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(records), func(name string) bool { return !buried[name] })
+}
