@@ -3,7 +3,7 @@ import resource, struct
 
 for name in "autogroup", "oom_score_adj", "oom_adj", "coredump_filter", "mem":
     refused(os.open, "/proc/self/" + name, os.O_WRONLY)
-assert read("/proc/self/oom_score_adj") == "1000\n"
+assert read("/proc/self/oom_score_adj") == "500\n"
 refused(syscall, "io_setup", 1, ctypes.byref(ctypes.c_ulong(0)))
 for limit, most in (resource.RLIMIT_SIGPENDING, 4096), (resource.RLIMIT_MEMLOCK, 8 << 20):
     assert 0 <= resource.getrlimit(limit)[1] <= most, limit
