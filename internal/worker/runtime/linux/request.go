@@ -102,6 +102,18 @@ func (p *process) describe(q *request, command *apiv1.ExecRequest, files []*apiv
 		timeout = sandbox.MaxTimeout
 	}
 	q.number(timeout.Microseconds())
+	q.texts(command.Command)
+
+	env := maps.Clone(p.container.defaultEnv())
+	maps.Copy(env, p.env)
+	maps.Copy(env, command.Env)
+	env["SWARMBOX_ID"] = p.id.String()
+	q.number(int64(1 + len(env)))
+	q.text("") // see set_environment
+	for name, value := range env {
+		q.text(name + "=" + value)
+	}
+
 	if err := q.cgroups(toJoin); err != nil {
 		return err
 	}
@@ -112,16 +124,6 @@ func (p *process) describe(q *request, command *apiv1.ExecRequest, files []*apiv
 		p.fileToWrite(q, file)
 	}
 	q.text(p.container.directory(command.Cwd))
-	q.texts(command.Command)
-
-	env := maps.Clone(p.container.defaultEnv())
-	maps.Copy(env, p.env)
-	maps.Copy(env, command.Env)
-	env["SWARMBOX_ID"] = p.id.String()
-	q.number(int64(len(env)))
-	for name, value := range env {
-		q.text(name + "=" + value)
-	}
 	return nil
 }
 

@@ -40,6 +40,8 @@ void close_all_but_channel(void) {
     }
 }
 
+_Atomic pid_t newest_child;
+
 // The child reports its own failures.
 pid_t spawn(enum birth birth, const int stdio[3], void (*task)(struct request *),
             struct request *request) {
@@ -61,6 +63,7 @@ pid_t spawn(enum birth birth, const int stdio[3], void (*task)(struct request *)
         pid = syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0);
     if (pid == 0) {
         if (must_join) {
+            newest_child = getpid();
             join_cgroups(cgroups.fds, cgroups.count);
             announce_join();
         }
@@ -71,7 +74,7 @@ pid_t spawn(enum birth birth, const int stdio[3], void (*task)(struct request *)
         _exit(0);
     }
     sandbox_decides = false; // a child that borrowed our memory has set it
-    must(pid, "fork");
+    newest_child = must(pid, "fork");
     for (int i = 0; i < cgroups.count; i++) close(cgroups.fds[i]);
     return pid;
 }

@@ -101,7 +101,7 @@ void send_frame(enum frame_kind, int64_t value, const void *body, size_t size);
 // Tells the worker errno and what was being done, and exits. A failure is the platform's unless
 // sandbox_decides is set, as it is once each step depends on the request and on the sandbox's files.
 _Noreturn void fail(const char *what);
-extern bool sandbox_decides;
+extern _Thread_local bool sandbox_decides;
 _Noreturn void reject(const char *what); // fails at a step that the sandbox decides
 bool only_host_causes(int error);
 void refuse_branch(int fd); // says why there is no helper for this channel
@@ -205,6 +205,7 @@ void find_account(char *user, enum if_unknown, struct account *);
 enum birth { FORKED, BORROWS_MEMORY };
 // Runs task in a child, within the cgroups that come next in the request.
 pid_t spawn(enum birth, const int stdio[3], void (*task)(struct request *), struct request *);
+extern _Atomic pid_t newest_child; // of spawn, from before it joins a cgroup
 void close_all_but_channel(void);
 void empty_bounding_set(void);
 void seal_thread(void); // unless it has a seal
@@ -281,7 +282,7 @@ bool network_is_unused(void);
 
 void expect_join(void); // of the next child
 void announce_join(void);
-void await_join(pid_t, int stop); // or for its death, a hang-up, or stop to be readable
+void await_join(int stop); // or for its death, a hang-up, or stop to be readable
 
 // ---- output.c: reading a program's stdout and stderr ----
 
@@ -378,7 +379,7 @@ struct program {
 };
 // With an input of -1 the program has our stdin, which is empty.
 void start_program(struct program *, enum birth, int input, struct request *);
-void forget_program(void); // frees what its start has left
+void forget_program(void); // once it has been reaped
 enum reason watch_program(struct program *);
 void signal_program(struct program *, int signal); // and its process group, unless it has ended
 void send_ending(struct program *, enum reason, bool truncated, const struct iovec output[2]);

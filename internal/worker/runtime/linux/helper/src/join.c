@@ -26,10 +26,12 @@ static bool is_blocked(pid_t pid) {
     return !is_seen || strstr(status, "\nState:\tD");
 }
 
-void await_join(pid_t pid, int stop) {
+void await_join(int stop) {
     if (joined < 0) return;
     struct pollfd events[] = {{joined, POLLIN, 0}, {child_signals, POLLIN, 0}, {channel, POLLRDHUP, 0}, {stop, POLLIN, 0}};
-    for (int looks = 0; looks < MAX_UNBLOCKED_LOOKS && poll(events, COUNT(events), LOOK_MS) == 0;) looks += !is_blocked(pid);
+    for (int looks = 0; looks < MAX_UNBLOCKED_LOOKS && poll(events, COUNT(events), LOOK_MS) == 0;)
+        looks = is_blocked(newest_child) ? 0 : looks + 1;
+    while (!newest_child) usleep(1000); // its birth is outside the sandbox
     close(joined);
     joined = -1;
 }

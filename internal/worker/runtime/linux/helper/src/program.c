@@ -22,12 +22,30 @@ static void exec_or_set_errno(char **command) {
     if (errno == EIO && blocks_read() == before) errno = ENOEXEC;
 }
 
-static char **command, **variables; // a child that borrows our memory leaves them there
+static struct {
+    enum birth birth;
+    int stdio[3];
+    struct request *request;
+    bool is_unawaited; // the parked thread may still be in it
+} launch;
+
+// They are taken for the child, which must not lock a heap that it has only borrowed: the sandbox could stop it there.
+static char **command, **variables;
 
 void forget_program(void) {
+    if (launch.is_unawaited) await_parked(REAPER);
     free(command);
     free(variables);
     environ = command = variables = NULL;
+}
+
+// The first variable is only a place for this one.
+static void set_environment(const char *default_home) {
+    static char home[sizeof "HOME=" + sizeof (struct account){0}.home];
+    environ = variables + 1;
+    if (!default_home || getenv("HOME")) return;
+    snprintf(home, sizeof home, "HOME=%s", default_home);
+    *--environ = home;
 }
 
 // Runs in the child, which may share its parent's memory.
@@ -40,13 +58,11 @@ static void execute(struct request *request) {
     const char *home = become_program(take_string(request));
     for (int64_t files = take_number(request); files > 0; files--) write_file(request);
     const char *directory = take_string(request);
-    command = take_strings(request);
     if (!command[0]) return; // an idle sandbox has only files, and a fork may have no working directory
     // As in Docker, the user needs no right to a container's working directory, which we are in already.
     const char *way = from_working_dir(directory);
     if (strcmp(way, ".")) must(chdir(way), directory);
-    environ = variables = take_strings(request);
-    if (home) must(setenv("HOME", home, false), "set HOME");
+    set_environment(home);
     sigset_t none;
     sigemptyset(&none);
     sigprocmask(SIG_SETMASK, &none, NULL);
@@ -88,37 +104,38 @@ static void report_slow_start(struct program *program) {
     send_frame(was_busy ? FRAME_REJECTED : FRAME_FAILED, ETIMEDOUT, what, strlen(what));
 }
 
-struct launch {
-    enum birth birth;
-    const int *stdio;
-    struct request *request;
-    pid_t pid;
-};
-
-static void *spawn_sealed(void *argument) {
-    struct launch *launch = argument;
+static void *spawn_sealed(void *unused) {
     seal_thread();
-    launch->pid = spawn(launch->birth, launch->stdio, execute, launch->request);
-    return NULL;
+    spawn(launch.birth, launch.stdio, execute, launch.request);
+    return unused;
 }
 
 // Compiling a seal is a fifth of a start, so a parked thread keeps one for its programs to inherit. Its stack has no room
 // for a long command. And under cgroup v2 a program is born by clone3, which the seal refuses.
-static pid_t spawn_program(struct launch launch) {
+static void spawn_program(void) {
     struct request ahead = *launch.request;
-    bool is_v2 = take_number(&ahead), has_cgroups = take_number(&ahead);
-    bool by_thread = getpid() == 1 ? !has_cgroups : !is_v2 && ahead.size <= PIPE_BYTES; // an init's thread is in them already
-    if (by_thread && run_parked(REAPER, spawn_sealed, &launch) && await_parked(REAPER)) return launch.pid;
-    return spawn(launch.birth, launch.stdio, execute, launch.request);
+    bool is_v2 = take_number(&ahead), has_cgroups = take_number(&ahead), is_init = getpid() == 1;
+    bool by_thread = is_init ? !has_cgroups : has_cgroups && !is_v2 && ahead.size <= PIPE_BYTES; // an init's is in them already
+    if (!by_thread || !is_parked(REAPER)) return (void)spawn(launch.birth, launch.stdio, execute, launch.request);
+    // A sandbox can stop a command before its exec. That holds up only the thread, so there it need not be forked.
+    // But a container's command parses the image's accounts, which is not to be done in our memory.
+    if (!is_init && !in_container()) launch.birth = BORROWS_MEMORY;
+    run_parked(REAPER, spawn_sealed, NULL);
+    if (is_init) await_parked(REAPER);
+    launch.is_unawaited = !is_init;
 }
 
 void start_program(struct program *program, enum birth birth, int input, struct request *request) {
     program->timeout_us = take_number(request);
-    int stdio[] = {input, program->output->write_ends[0], program->output->write_ends[1]};
+    command = take_strings(request);
+    variables = take_strings(request);
+    launch = (typeof(launch)){birth, {input, program->output->write_ends[0], program->output->write_ends[1]}, request, false};
     int64_t started_us = now_us(CLOCK_REALTIME);
     program->began_us = now_us(CLOCK_MONOTONIC);
-    int32_t pid = program->children.first = spawn_program((struct launch){birth, stdio, request, 0});
-    await_join(pid, program->stop);
+    newest_child = 0;
+    spawn_program();
+    await_join(program->stop);
+    int32_t pid = program->children.first = newest_child;
     program->deadline_us = program_time_us() + (sandbox.starting[0] ? start_limit_us(program) : program->timeout_us);
     if (sandbox.starting[1]) close(sandbox.starting[1]);
     sandbox.starting[1] = 0;

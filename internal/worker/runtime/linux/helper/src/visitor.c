@@ -126,7 +126,7 @@ static bool start_command(struct program *command, struct request *request) {
     if (stdin_fd >= 0) start_feeder(&input);
     expect_join();
     pthread_mutex_lock(&sending); // no output may come before the pid
-    start_program(command, FORKED, stdin_fd, request); // the sandbox could stop it before its exec
+    start_program(command, FORKED, stdin_fd, request);
     pthread_mutex_unlock(&sending);
     if (stdin_fd >= 0) sem_post(&input.forked);
     return stdin_fd >= 0;
@@ -198,6 +198,7 @@ static bool serve_exec(struct request *request) {
 static void serve_commands(struct request *request) {
     park_thread(READER);
     for (forget_usage(); serve_exec(request); forget_usage()) {
+        forget_program();
         forget_waits_for_worker();
         await_child(0);
         free(request->buffer);

@@ -125,7 +125,7 @@ void send_frame(enum frame_kind kind, int64_t value, const void *body, size_t si
     send_parts(kind, value, &(struct iovec){(void *)body, size}, 1, -1);
 }
 
-bool sandbox_decides;
+_Thread_local bool sandbox_decides;
 
 // A damaged disk, or no more open files on the whole host.
 bool only_host_causes(int error) {
