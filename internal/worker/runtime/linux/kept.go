@@ -59,13 +59,25 @@ func (e *enclosure) keepsInits(root *root) bool {
 	return e.lastPID != nil && root.view != nil && !e.lean
 }
 
-// recentRuns has the hashes of runs that have needed a new init.
+// recentRuns has the hashes of runs of which a sandbox has ended.
 type recentRuns [256]atomic.Uint32
 
-// isWorthStaying is false at a run's first new init, since one that stays for nothing costs a fifth more than one that exits.
+func (r *recentRuns) placeOf(run string) (*atomic.Uint32, uint32) {
+	hash := crc32.ChecksumIEEE([]byte(run))
+	return &r[hash%uint32(len(r))], hash
+}
+
+// noteEnd does not go by how the sandbox ended, since a later one can tell whether its own init may stay.
+func (r *recentRuns) noteEnd(key initKey) {
+	if place, hash := r.placeOf(key.run); key.root != nil {
+		place.Store(hash)
+	}
+}
+
+// isWorthStaying is false until then, since an init that may stay costs more to make, and a launch of lasting sandboxes gains nothing by it.
 func (r *recentRuns) isWorthStaying(key initKey) bool {
-	hash := crc32.ChecksumIEEE([]byte(key.run))
-	return key.root != nil && r[hash%uint32(len(r))].Swap(hash) == hash
+	place, hash := r.placeOf(key.run)
+	return key.root != nil && place.Load() == hash
 }
 
 // openLastPID opens the setting by which an init has its pids begin again. It acts on the namespace of whoever

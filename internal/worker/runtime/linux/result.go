@@ -42,6 +42,7 @@ func (p *process) finish(done func(*apiv1.Result)) {
 	if !reported {
 		done(nil)
 	}
+	p.enclosure.recentRuns.noteEnd(p.initKey)
 	p.leaveBerth()
 	p.enclosure.berths.give(p.berth)
 }
