@@ -229,3 +229,19 @@ func TestAVisitorStaysUnlessItsCommandLeavesSomething(t *testing.T) {
 	slow.TimeoutS = 0.1
 	runtimetest.RequireEnding(t, s.Do(slow), apiv1.Reason_timeout, 137)
 }
+
+func TestACommandThatIsStoppedInItsVisitorsMemoryStillTimesOut(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	s := enclose(t, linux.Config{Slots: 1}).Begin(python("snipe", int(unix.SIGSTOP), "go"))
+	s.Output("true") // whose visitor stays
+	require.NoError(t, s.WriteFile(t.Context(), &apiv1.File{Path: "go"}))
+	awaitFile(t, s, "ready")
+	// A long search for the program keeps a command between its change of user and its exec.
+	slow := &apiv1.ExecRequest{Command: []string{"true"}, TimeoutS: 0.3, Env: map[string]string{"PATH": strings.Repeat("/no:", 15_000) + "/bin"}}
+	reason := apiv1.Reason_completed
+	for reason == apiv1.Reason_completed { // it was missed
+		reason = s.Do(slow).Reason
+	}
+	require.Equal(t, apiv1.Reason_timeout, reason)
+}

@@ -1,4 +1,6 @@
-# Sends a signal to each new process as soon as it may. Argument: the signal.
+# Sends a signal to each new process as soon as it may. Arguments: the signal, and any files to wait for first.
+while not all(map(os.path.exists, sys.argv[2:])):
+    time.sleep(0.01)
 write("answer", "x" * (8 << 20))
 write("ready")
 while True:
