@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"time"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -31,6 +32,20 @@ func (c *Client) WaitSnapshot(ctx context.Context, image string) (*apiv1.Snapsho
 		snapshot, err := call(ctx, c, (*scheduler).GetSnapshot, req, manner{wait: longPoll})
 		if err != nil || snapshot.State != apiv1.Snapshot_pending {
 			return snapshot, err
+		}
+	}
+}
+
+// ListSnapshots returns those that have been stored, of one sandbox unless id is empty. RemoveImage deletes one.
+func (c *Client) ListSnapshots(ctx context.Context, id string) (snapshots []*apiv1.Snapshot, _ error) {
+	for token := ""; ; {
+		page, err := call(ctx, c, (*scheduler).ListSnapshots, &apiv1.ListSnapshotsRequest{Sandbox: id, PageToken: token}, manner{wait: storeWait})
+		if err != nil {
+			return nil, err
+		}
+		if snapshots, token = append(snapshots, page.Snapshots...), page.NextPageToken; token == "" {
+			slices.SortFunc(snapshots, func(a, b *apiv1.Snapshot) int { return cmp.Compare(a.Image, b.Image) })
+			return snapshots, nil
 		}
 	}
 }

@@ -31,7 +31,7 @@ func imagesCommand() *cobra.Command {
 	list := &cobra.Command{Use: "images", Short: "List the images that have been pulled, or remove some", Args: cobra.NoArgs}
 	remove := &cobra.Command{
 		Use:   "rm [flags] IMAGE...",
-		Short: "Forget images",
+		Short: "Forget images, or delete snapshots",
 		Long: `Forget each name. Its sandboxes go on, and a later create pulls it again.
 
 Layers that no other image, snapshot or sandbox has are deleted within a day.`,

@@ -11,7 +11,7 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-func init() { root.AddCommand(snapshotCommand(), forkCommand()) }
+func init() { root.AddCommand(snapshotCommand(), snapshotsCommand(), forkCommand()) }
 
 func snapshotCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -48,6 +48,22 @@ Given a snapshot's name, say whether it is pending, stored or lost. It fails if 
 			return snapshot.Error
 		}
 		return nil
+	})
+}
+
+func snapshotsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "snapshots [flags] [ID]",
+		Short:   "List the stored snapshots, or those of one sandbox",
+		Example: "  swarmbox images rm $(swarmbox snapshots $id)",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	return withSession(withJSON(cmd), func(ctx context.Context, s session, args []string) error {
+		snapshots, err := s.ListSnapshots(ctx, append(args, "")[0])
+		for _, snapshot := range snapshots {
+			s.show.Snapshot(snapshot, false)
+		}
+		return err
 	})
 }
 

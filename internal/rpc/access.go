@@ -49,6 +49,10 @@ var callers = map[string][]credentials.Role{
 	nodev1.Worker_FindSnapshot_FullMethodName:    {scheduler},
 	nodev1.Collector_FindSnapshot_FullMethodName: {scheduler},
 
+	nodev1.Collector_ListSnapshots_FullMethodName: {scheduler},
+	nodev1.Collector_BuildStep_FullMethodName:     {scheduler},
+	nodev1.Collector_StorePiece_FullMethodName:    {scheduler},
+
 	nodev1.Witness_Relay_FullMethodName: {worker, scheduler},
 	nodev1.Witness_Claim_FullMethodName: {worker},
 	nodev1.Witness_Copy_FullMethodName:  {worker},

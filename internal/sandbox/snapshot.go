@@ -50,6 +50,9 @@ func ParseSnapshot(name string) (ID, error) {
 // SnapshotRoot names the record that keeps a snapshot in the store.
 func SnapshotRoot(name string) string { return strings.TrimPrefix(name, snapshotPrefix) }
 
+// SnapshotOfRoot is the inverse of SnapshotRoot.
+func SnapshotOfRoot(root string) string { return snapshotPrefix + root }
+
 // CheckSnapshot checks a request for one.
 func CheckSnapshot(req *apiv1.CreateSnapshotRequest) error {
 	if err := CheckKey(req.Key); err != nil {

@@ -14,6 +14,7 @@ import (
 )
 
 // A fork is a create in a snapshot. A snapshot's image never changes, so a scheduler remembers it, and asks again only to hear of a loss.
+// So it is with a built image, which is remembered under its root.
 
 const (
 	// An answer is renewed after so long, by whether the snapshot is stored, has an image, or has neither.
@@ -31,6 +32,7 @@ type snapshotCache struct {
 type knownSnapshot struct {
 	found               *nodev1.FoundSnapshot // the latest answer, which outlasts an error
 	err                 *apiv1.Error
+	isTag               bool
 	firstAt, answeredAt time.Time
 	asking              chan struct{} // nil unless it is being looked for
 }
@@ -46,12 +48,19 @@ func (c *snapshotCache) entry(name string) *knownSnapshot {
 	return c.known[name]
 }
 
-func (k *knownSnapshot) isFresh() bool {
-	age, hasImage := time.Since(k.answeredAt), k.found.GetImage().GetFile() != nil
-	return age < unreadyGoodFor || hasImage && age < pendingGoodFor || k.isStored() && age < storedGoodFor
+func (k *knownSnapshot) goodFor() time.Duration {
+	if k.isTag {
+		return sandbox.TagMovesWithin / 4
+	}
+	return storedGoodFor
 }
 
-// isStored reports whether forks can go on without waiting for a look-up, and even if it fails.
+func (k *knownSnapshot) isFresh() bool {
+	age, hasImage := time.Since(k.answeredAt), k.found.GetImage().GetFile() != nil
+	return age < unreadyGoodFor || hasImage && age < min(pendingGoodFor, k.goodFor()) || k.isStored() && age < k.goodFor()
+}
+
+// isStored reports whether forks can go on even if a look-up fails.
 func (k *knownSnapshot) isStored() bool {
 	return k.found.GetState() == apiv1.Snapshot_stored && k.found.Image.GetFile() != nil
 }
@@ -61,7 +70,7 @@ func (s *Scheduler) noteSnapshot(name string, found *nodev1.FoundSnapshot, err e
 	defer s.snapshots.mu.Unlock()
 	k := s.snapshots.entry(name)
 	k.err, k.answeredAt = apiv1.ErrorOf(err), time.Now()
-	if k.found.GetError() != nil { // which is final, and this answer may be older
+	if k.found.GetError() != nil && sandbox.IsSnapshot(name) { // its loss is final, and this answer may be older
 		return
 	}
 	if err == nil {
@@ -72,12 +81,12 @@ func (s *Scheduler) noteSnapshot(name string, found *nodev1.FoundSnapshot, err e
 }
 
 // lookUpSnapshot begins to renew an answer if that is due. The channel is nil unless the caller should wait for it.
-func (s *Scheduler) lookUpSnapshot(name string) (*knownSnapshot, <-chan struct{}) {
+func (s *Scheduler) lookUpSnapshot(name string, isTag bool) (*knownSnapshot, <-chan struct{}) {
 	c := &s.snapshots
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	k := c.entry(name)
-	if k.asking == nil && !k.isFresh() {
+	if k.isTag = isTag; k.asking == nil && !k.isFresh() {
 		k.asking = make(chan struct{})
 		go func() {
 			found, err := s.findForForks(name)
@@ -88,7 +97,7 @@ func (s *Scheduler) lookUpSnapshot(name string) (*knownSnapshot, <-chan struct{}
 			k.asking = nil
 		}()
 	}
-	if k.isStored() {
+	if k.isStored() && time.Since(k.answeredAt) < 2*k.goodFor() { // or else it may long have been removed
 		return k, nil
 	}
 	return k, k.asking
@@ -96,6 +105,9 @@ func (s *Scheduler) lookUpSnapshot(name string) (*knownSnapshot, <-chan struct{}
 
 // findForForks goes by the worker's word if the store is slow, since that worker can run forks without it.
 func (s *Scheduler) findForForks(name string) (*nodev1.FoundSnapshot, error) {
+	if sandbox.IsBuiltRoot(name) {
+		return s.findBuilt(context.Background(), name)
+	}
 	found, err := s.findSnapshot(context.Background(), name)
 	if found.GetState() == apiv1.Snapshot_stored {
 		ctx, cancel := context.WithTimeout(context.Background(), holderPatience)
@@ -104,6 +116,9 @@ func (s *Scheduler) findForForks(name string) (*nodev1.FoundSnapshot, error) {
 	}
 	return found, err
 }
+
+// isMadeHere reports whether an image is in no registry.
+func isMadeHere(image string) bool { return sandbox.IsSnapshot(image) || sandbox.IsBuilt(image) }
 
 // pinSnapshots is pinImages for forks. It begins the look-ups, and finish waits for them.
 func (s *Scheduler) pinSnapshots(ctx context.Context, creates []*dispatch.Create) (finish func()) {
@@ -114,8 +129,11 @@ func (s *Scheduler) pinSnapshots(ctx context.Context, creates []*dispatch.Create
 	}
 	var forks []fork
 	for _, c := range creates {
-		if sandbox.IsSnapshot(c.Spec.Image) {
-			known, asking := s.lookUpSnapshot(c.Spec.Image)
+		if name := c.Spec.Image; isMadeHere(name) {
+			if sandbox.IsBuilt(name) {
+				name = sandbox.BuiltRoot(sandbox.TenantOf(c.Spec.Run), name)
+			}
+			known, asking := s.lookUpSnapshot(name, sandbox.IsTagged(c.Spec.Image))
 			forks, c.Spec.RegistryAuth = append(forks, fork{c, known, asking}), nil
 		}
 	}
@@ -154,10 +172,12 @@ func (s *Scheduler) pinSnapshot(k *knownSnapshot, spec *sandbox.Spec) *apiv1.Err
 		return sandbox.ImageOnItsWay(&apiv1.Image{Name: spec.Image, Step: stepReadingTheSnapshot}, time.Since(k.firstAt))
 	}
 	image := found.Image.CloneVT()
-	id, _ := sandbox.ParseSnapshot(spec.Image) // it has been found
-	image.Cell, image.Collectors = id.Cell, s.view.Collectors(id.Cell)
-	if _, address := s.view.Owner(id); address == "" && found.State == apiv1.Snapshot_stored {
-		image.Maker = nil
+	if id, err := sandbox.ParseSnapshot(spec.Image); err == nil {
+		image.Cell = id.Cell
+		if _, address := s.view.Owner(id); address == "" && found.State == apiv1.Snapshot_stored {
+			image.Maker = nil
+		}
 	}
+	image.Collectors = s.view.Collectors(image.Cell)
 	return names.Pinner(image)(spec)
 }

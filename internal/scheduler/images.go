@@ -31,6 +31,9 @@ func (s *Scheduler) PrepareImage(ctx context.Context, req *apiv1.PrepareImageReq
 	if sandbox.IsSnapshot(req.Image) {
 		return s.prepareSnapshot(ctx, req)
 	}
+	if sandbox.IsBuilt(req.Image) {
+		return s.prepareBuilt(ctx, req.Image)
+	}
 	return s.images.Prepare(ctx, req)
 }
 
@@ -43,7 +46,10 @@ func (s *Scheduler) RemoveImage(ctx context.Context, req *apiv1.RemoveImageReque
 		return nil, err
 	}
 	if sandbox.IsSnapshot(req.Image) {
-		return nil, sandbox.BadRequest("a snapshot cannot be removed: it goes when its keep_s has passed")
+		return &apiv1.Empty{}, s.removeSnapshot(ctx, req.Image)
+	}
+	if sandbox.IsBuilt(req.Image) {
+		return &apiv1.Empty{}, s.removeBuilt(ctx, req.Image)
 	}
 	return &apiv1.Empty{}, s.images.Remove(ctx, req)
 }
@@ -55,7 +61,7 @@ func (s *Scheduler) pinImages(ctx context.Context, creates []*dispatch.Create) {
 	var named []*dispatch.Create
 	var specs []*sandbox.Spec
 	for _, c := range creates {
-		if c.Spec.Image != "" && !sandbox.IsSnapshot(c.Spec.Image) {
+		if c.Spec.Image != "" && !isMadeHere(c.Spec.Image) {
 			named, specs = append(named, c), append(specs, c.Spec)
 		}
 	}

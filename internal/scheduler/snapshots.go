@@ -55,7 +55,7 @@ func (s *Scheduler) CreateSnapshot(ctx context.Context, req *apiv1.CreateSnapsho
 
 // GetSnapshot implements the API.
 func (s *Scheduler) GetSnapshot(ctx context.Context, req *apiv1.GetSnapshotRequest) (*apiv1.Snapshot, error) {
-	found, err := s.pollSnapshot(ctx, req.Image, req.WaitS, func(now *nodev1.FoundSnapshot) bool { return now.State != apiv1.Snapshot_pending })
+	found, err := s.pollSnapshot(ctx, req.Image, req.WaitS, isSettled)
 	if err == nil {
 		found, err = s.confirm(ctx, req.Image, found)
 	}
@@ -95,6 +95,8 @@ func (s *Scheduler) prepareSnapshot(ctx context.Context, req *apiv1.PrepareImage
 }
 
 func isTaken(found *nodev1.FoundSnapshot) bool { return found.Image != nil || found.Error != nil }
+
+func isSettled(found *nodev1.FoundSnapshot) bool { return found.State != apiv1.Snapshot_pending }
 
 // whyUnusable returns nil unless the snapshot is lost or has expired.
 func whyUnusable(name string, found *nodev1.FoundSnapshot) *apiv1.Error {

@@ -17,10 +17,12 @@ const (
 	accessList, defaultList              = "system.posix_acl_access", "system.posix_acl_default"
 )
 
+// In EROFS, each of these stands for the start of a name.
+const userIndex, accessIndex, defaultIndex, securityIndex = 1, 2, 3, 6
+
 // attributesOf returns the extended attributes that a program can see, each as EROFS stores it. The rest are for the host
 // that unpacks a layer: its security labels, and orders to its overlay filesystem.
 func attributesOf(header *tar.Header) (entries [][]byte, err error) {
-	const userIndex, accessIndex, defaultIndex, securityIndex = 1, 2, 3, 6 // each stands for the start of a name
 	room := maxAttributeBytes
 	for _, key := range slices.Sorted(maps.Keys(header.PAXRecords)) {
 		name, isAttribute := strings.CutPrefix(key, paxAttribute)
@@ -54,6 +56,23 @@ func attributesOf(header *tar.Header) (entries [][]byte, err error) {
 		entries = append(entries, append(entry, make([]byte, -len(entry)&3)...))
 	}
 	return entries, nil
+}
+
+// recordsOf is the inverse of attributesOf.
+func recordsOf(entries []string) map[string]string {
+	const headerBytes = 4
+	starts := map[byte]string{userIndex: "user.", accessIndex: accessList, defaultIndex: defaultList, securityIndex: "security."}
+	records := map[string]string{}
+	for _, entry := range entries {
+		if len(entry) < headerBytes {
+			continue
+		}
+		nameEnd := headerBytes + int(entry[0])
+		if end := nameEnd + int(le.Uint16([]byte(entry[2:headerBytes]))); end <= len(entry) {
+			records[paxAttribute+starts[entry[1]]+entry[headerBytes:nameEnd]] = entry[nameEnd:end]
+		}
+	}
+	return records
 }
 
 // checkAccessList reads the form that linux/posix_acl_xattr.h defines.

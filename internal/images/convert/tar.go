@@ -25,7 +25,7 @@ var gzipMagic, zstdMagic = []byte{0x1f, 0x8b}, []byte{0x28, 0xb5, 0x2f, 0xfd}
 // AddArchive adds an OCI layer: a tar archive, plain or compressed by gzip or zstd.
 // It is read to its end, so that a reader that checks a digest gets to do so.
 func (l *LayerWriter) AddArchive(ctx context.Context, layer io.Reader) error {
-	plain, err := decompress(bufio.NewReaderSize(layer, 256<<10))
+	plain, err := Decompress(bufio.NewReaderSize(layer, 256<<10))
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,8 @@ func (l *LayerWriter) Add(header *tar.Header, content io.Reader) error {
 	return l.add(header, func() (hasHoles bool, err error) { return false, l.fill(0, header.Size, content) })
 }
 
-func decompress(layer *bufio.Reader) (io.ReadCloser, error) {
+// Decompress undoes gzip or zstd, and passes anything else on as it is.
+func Decompress(layer *bufio.Reader) (io.ReadCloser, error) {
 	start, err := layer.Peek(len(zstdMagic))
 	switch {
 	case err != nil && err != io.EOF:

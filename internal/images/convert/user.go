@@ -26,7 +26,7 @@ func (t *Tree) HighNames(own string) (names []string, err error) {
 	const name, id, primaryGroup = 0, 2, 3 // the fields of a line
 	room := maxHighNamesBytes
 	for _, table := range []struct{ name, prefix string }{{"passwd", ""}, {"group", ":"}} {
-		text, err := t.readTable(table.name)
+		text, err := t.ReadTable(table.name)
 		if err != nil {
 			return nil, err
 		}
@@ -51,8 +51,8 @@ func (t *Tree) HighNames(own string) (names []string, err error) {
 	return names, nil
 }
 
-// readTable returns the text of a file in /etc, which is empty if the name leads to no file.
-func (t *Tree) readTable(name string) (string, error) {
+// ReadTable returns the text of a file in /etc, which is empty if the name leads to no file.
+func (t *Tree) ReadTable(name string) (string, error) {
 	file := t.follow("etc/" + name)
 	if !file.is(unix.S_IFREG) {
 		return "", nil

@@ -43,6 +43,8 @@ type LayerWriter struct {
 	entries    *zstd.Encoder
 	compressed bytes.Buffer
 	detached   []byte // the entries that go first
+
+	onEntry func(*nodev1.ImageEntry) error // may be nil
 }
 
 // NewLayerWriter returns a writer of a layer whose files may have maxBytes in all.
@@ -191,8 +193,10 @@ func (l *LayerWriter) write(name string, entry *nodev1.ImageEntry) (err error) {
 	if err := l.grow(max(bytesPerEntry, 2*len(encoded))); err != nil {
 		return err
 	}
-	_, err = l.entries.Write(encoded)
-	return err
+	if _, err = l.entries.Write(encoded); err != nil || l.onEntry == nil {
+		return err
+	}
+	return l.onEntry(entry)
 }
 
 func appendEntry(to []byte, entry *nodev1.ImageEntry) []byte {

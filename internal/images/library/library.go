@@ -78,13 +78,15 @@ type Library struct {
 	logger   *slog.Logger
 	self     string
 	dial     func(*nodev1.Peer) nodev1.CollectorClient
-	// These bound the images being pulled, the layers being converted, and the trees being checked.
-	pulling, converting, composing *places
-	conversions                    keyedLock     // by record
-	reading, receiving             chan struct{} // these hold a token for each call of a worker's
-	hashing                        chan struct{} // holds a token for each slow hash of a password
-	tracker                        tracker
-	damage                         damage
+	// These bound the images being pulled, the layers being converted, the trees being checked, and those that builds are changing.
+	pulling, converting, composing, editing *places
+
+	conversions        keyedLock     // by record
+	reading, receiving chan struct{} // these hold a token for each call of a worker's
+	hashing            chan struct{} // holds a token for each slow hash of a password
+	tracker            tracker
+	damage             damage
+	steps              steps
 
 	mu         sync.Mutex
 	names      map[sandbox.ImageKey]*name
@@ -119,7 +121,7 @@ func New(ctx context.Context, config Config, objects store.Store, folder func() 
 	l := &Library{
 		ctx: ctx, maxBytes: cmp.Or(config.MaxBytes, DefaultMaxBytes), registry: registry.NewClient(config.InsecureRegistries, !config.CloseLoopback, config.Realms...).WithMirrors(config.Mirrors),
 		shelf: newShelf(objects, folder), logger: logger,
-		self: config.Self, dial: config.Dial, pulling: &places{count: maxPulls}, composing: &places{count: maxConversions},
+		self: config.Self, dial: config.Dial, pulling: &places{count: maxPulls}, composing: &places{count: maxConversions}, editing: &places{count: maxConversions},
 		reading: make(chan struct{}, maxReads), receiving: make(chan struct{}, maxReceives),
 		// Results come first, so conversions get half of the cores, and passwords a quarter.
 		converting: &places{count: min(max(runtime.NumCPU()/2, 2), maxConversions)},

@@ -3,6 +3,10 @@ package library
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -10,10 +14,13 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // A page is the names whose records begin with one of these, since the store can list only by prefix.
 const pageTokens = "0123456789abcdef"
+
+const snapshotsInPage = 2000
 
 // List returns a page of the names in the store.
 func (l *Library) List(ctx context.Context, req *apiv1.ListImagesRequest) (*apiv1.ListImagesResponse, error) {
@@ -22,12 +29,9 @@ func (l *Library) List(ctx context.Context, req *apiv1.ListImagesRequest) (*apiv
 	if !valid || len(token) != 1 {
 		return nil, sandbox.BadRequest("page_token must be the next_page_token of a list of images")
 	}
-	records, err := l.shelf.find(ctx, recordPrefix+namePrefix+token)
-	if err == nil && len(records) == 0 { // a store that has vanished has none either, but fails a read
-		_, err = l.shelf.readOnce(ctx, sweeperName, maxRecordBytes)
-	}
-	if err != nil && err != errDamaged {
-		return nil, unavailable(err)
+	records, err := l.shelf.findRecords(ctx, namePrefix+token)
+	if err != nil {
+		return nil, err
 	}
 	var mu sync.Mutex
 	resp := &apiv1.ListImagesResponse{NextPageToken: later[:min(len(later), 1)]}
@@ -43,6 +47,55 @@ func (l *Library) List(ctx context.Context, req *apiv1.ListImagesRequest) (*apiv
 		return err
 	})
 	return resp, unavailable(err)
+}
+
+func (s *shelf) findRecords(ctx context.Context, prefix string) (objects []string, _ error) {
+	objects, err := s.find(ctx, recordPrefix+prefix)
+	if err == nil && len(objects) == 0 { // a store that has vanished has none either, but fails a read
+		if _, err = s.readOnce(ctx, sweeperName, maxRecordBytes); err == errDamaged {
+			err = nil
+		}
+	}
+	return objects, unavailable(err)
+}
+
+// ListSnapshots goes by the hashes of their names, so that a page's token names nobody's snapshot.
+func (l *Library) ListSnapshots(ctx context.Context, req *apiv1.ListSnapshotsRequest) (*nodev1.StoredSnapshots, error) {
+	prefix := cmp.Or(req.Sandbox, "sb-")
+	objects, rootsErr := l.shelf.findRecords(ctx, rootPrefix+prefix)
+	tombstones, tombstonesErr := l.shelf.findRecords(ctx, tombstonePrefix+prefix)
+	if err := cmp.Or(rootsErr, tombstonesErr); err != nil {
+		return nil, err
+	}
+	rootOf := func(object string) (root, token string) {
+		root = strings.TrimSuffix(object[strings.Index(object, prefix):], path.Ext(object))
+		return root, fmt.Sprintf("%x", sha256.Sum256([]byte(root)))
+	}
+	roots := map[string]string{} // by token
+	for _, object := range objects {
+		if root, token := rootOf(object); token > req.PageToken {
+			roots[token] = root
+		}
+	}
+	for _, object := range tombstones {
+		_, token := rootOf(object)
+		delete(roots, token)
+	}
+	page, tokens := &nodev1.StoredSnapshots{Images: map[string]*nodev1.Image{}}, slices.Sorted(maps.Keys(roots))
+	if len(tokens) > snapshotsInPage {
+		tokens, page.NextPageToken = tokens[:snapshotsInPage], tokens[snapshotsInPage-1]
+	}
+	var mu sync.Mutex
+	return page, each(ctx, tokens, func(ctx context.Context, token string) error {
+		record, err := l.shelf.readMark(ctx, rootPrefix+roots[token])
+		if image := record.GetImage(); image != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			image.File, image.Config, image.HighNames = nil, nil, nil
+			page.Images[sandbox.SnapshotOfRoot(roots[token])] = image
+		}
+		return unavailable(err)
+	})
 }
 
 // Remove deletes the records that a pull of a name wrote. The name's own goes last, so that a call which fails can be repeated.

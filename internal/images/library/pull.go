@@ -176,9 +176,22 @@ func (l *Library) inspect(ctx context.Context, source *registry.Source, image *n
 		return err
 	}
 	defer l.composing.leave(place)
+	tree, err := l.compose(ctx, manifest, func() error { return l.composing.growLarge(ctx, place) })
+	if err != nil {
+		return err
+	}
+	image.Config.WorkingDir = tree.WorkingDir(manifest.WorkingDir)
+	if image.HighNames, err = tree.HighNames(image.Config.User); err != nil {
+		return err
+	}
+	return tree.Check()
+}
+
+// compose returns a tree whose files are read from the store.
+func (l *Library) compose(ctx context.Context, manifest *nodev1.ImageManifest, growLarge func() error) (*convert.Tree, error) {
 	tree := convert.New()
-	tree.BeforeGrowingLarge = func() error { return l.composing.growLarge(ctx, place) }
-	err := tree.Compose(manifest, func(i int) ([]byte, images.Blob, error) {
+	tree.BeforeGrowingLarge = growLarge
+	return tree, tree.Compose(manifest, func(i int) ([]byte, images.Blob, error) {
 		layer := manifest.Layers[i]
 		file := storedLayer{ctx, l.shelf, layer}
 		index, err := images.ReadIndex(file, layer)
@@ -190,12 +203,4 @@ func (l *Library) inspect(ctx context.Context, source *registry.Source, image *n
 			return registry.AsOutage(l.verify(ctx, layer, []*nodev1.ByteRange{{Offset: uint64(index.Chunks[first].StoredAt), Bytes: 1}}))
 		}}, nil
 	})
-	if err != nil {
-		return err
-	}
-	image.Config.WorkingDir = tree.WorkingDir(manifest.WorkingDir)
-	if image.HighNames, err = tree.HighNames(image.Config.User); err != nil {
-		return err
-	}
-	return tree.Check()
 }

@@ -48,8 +48,10 @@ func (l *Library) findSnapshot(ctx context.Context, req *nodev1.FindSnapshotRequ
 		return l.buryUnlessStored(ctx, root, sandbox.Lost("%s was lost with its worker, or the store has lost its record", req.Name))
 	case doubt != nil:
 		return nil, errInDoubt
+	case req.Remove:
+		return l.bury(ctx, root, image, sandbox.Expired("%s has been deleted", req.Name))
 	}
-	state, err := l.conditionOf(ctx, image)
+	state, err := l.conditionOf(ctx, layersOf(image.File))
 	if state == beyondRepair || state == needsMender && req.NoOtherMender {
 		return l.bury(ctx, root, image, sandbox.Lost("the store has lost a layer of %s", req.Name))
 	}

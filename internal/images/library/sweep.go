@@ -118,7 +118,7 @@ func (w *sweeper) sweep(ctx context.Context) error {
 		}
 	}
 	for _, name := range names {
-		if key, isDoom := strings.CutPrefix(name, doomPrefix); isDoom && layers[key] == nil || strings.HasPrefix(name, probePrefix) {
+		if key, isDoom := strings.CutPrefix(name, doomPrefix); isDoom && layers[key] == nil || strings.HasPrefix(name, probePrefix) || strings.HasPrefix(name, piecePrefix) {
 			litter = append(litter, name)
 		}
 	}

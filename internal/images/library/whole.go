@@ -21,8 +21,7 @@ const (
 )
 
 // conditionOf fails if the store is down. It reads only the chunks that a worker has failed to.
-func (l *Library) conditionOf(ctx context.Context, image *nodev1.Image) (condition, error) {
-	layers := layersOf(image.File)
+func (l *Library) conditionOf(ctx context.Context, layers []*nodev1.ImageLayer) (condition, error) {
 	conditions := make([]condition, len(layers))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(layersAtOnce)

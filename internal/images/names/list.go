@@ -14,7 +14,7 @@ const storeTimeout = 15 * time.Second
 
 // List returns a page of the names that the store has.
 func (c *Cache) List(ctx context.Context, req *apiv1.ListImagesRequest) (page *apiv1.ListImagesResponse, err error) {
-	err = c.callAny(ctx, "", func(ctx context.Context, collector nodev1.CollectorClient) (err error) {
+	err = c.CallAny(ctx, "", func(ctx context.Context, collector nodev1.CollectorClient) (err error) {
 		page, err = collector.ListImages(ctx, req)
 		return err
 	})
@@ -27,13 +27,14 @@ func (c *Cache) Remove(ctx context.Context, req *apiv1.RemoveImageRequest) error
 	c.mu.Lock()
 	delete(c.names, sandbox.ImageKeyOf(req.Image, req.RegistryAuth))
 	c.mu.Unlock()
-	return c.callAny(ctx, req.Image, func(ctx context.Context, collector nodev1.CollectorClient) error {
+	return c.CallAny(ctx, req.Image, func(ctx context.Context, collector nodev1.CollectorClient) error {
 		_, err := collector.RemoveImage(ctx, req)
 		return err
 	})
 }
 
-func (c *Cache) callAny(ctx context.Context, image string, call func(context.Context, nodev1.CollectorClient) error) (err error) {
+// CallAny tries the collectors that a name picks, in turn.
+func (c *Cache) CallAny(ctx context.Context, image string, call func(context.Context, nodev1.CollectorClient) error) (err error) {
 	err = sandbox.Unavailable("no collector is known")
 	for _, peer := range c.choose(c.collectors(), image) {
 		callCtx, cancel := context.WithTimeout(ctx, storeTimeout)

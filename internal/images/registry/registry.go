@@ -285,6 +285,7 @@ func configOf(image v1.Image) (*apiv1.ImageConfig, error) {
 	config := &apiv1.ImageConfig{
 		Command: slices.Concat(file.Config.Entrypoint, file.Config.Cmd), Env: map[string]string{},
 		WorkingDir: path.Join("/", file.Config.WorkingDir), User: file.Config.User, EntrypointWords: uint32(len(file.Config.Entrypoint)),
+		Shell: file.Config.Shell, OnBuild: file.Config.OnBuild,
 	}
 	for _, pair := range file.Config.Env {
 		if name, value, ok := strings.Cut(pair, "="); ok && name != "" {

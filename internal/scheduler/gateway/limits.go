@@ -103,6 +103,10 @@ var limits = map[string]limit{
 	"RemoveImage":    {route: "POST /v1/images:remove", long: true},
 	"ReadFeed":       {route: "GET /v1/runs/{run}/results", long: true},
 	"ReadFeedStream": {long: true},
+
+	"ListSnapshots":    {route: "GET /v1/snapshots", long: true},
+	"Build":            {bytes: specBodyBytes, long: true, execs: 1},
+	"UploadBuildPiece": {bytes: specBodyBytes / 4, long: true},
 }
 
 func (l limit) maxBytes() int64 { return cmp.Or(l.bytes, smallBodyBytes) }

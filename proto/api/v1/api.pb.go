@@ -352,7 +352,7 @@ func (x Snapshot_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Snapshot_State.Descriptor instead.
 func (Snapshot_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{15, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type Empty struct {
@@ -1399,8 +1399,13 @@ type ImageConfig struct {
 	User string `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
 	// How many of the words of command are its entrypoint.
 	EntrypointWords uint32 `protobuf:"varint,5,opt,name=entrypoint_words,json=entrypointWords,proto3" json:"entrypoint_words,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Its Dockerfile's SHELL and ONBUILD, for builds that start from it.
+	Shell   []string `protobuf:"bytes,760,rep,name=shell,proto3" json:"shell,omitempty"`
+	OnBuild []string `protobuf:"bytes,761,rep,name=on_build,json=onBuild,proto3" json:"on_build,omitempty"`
+	// Of a built image: its labels that begin with "swarmbox.".
+	Labels        map[string]string `protobuf:"bytes,762,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImageConfig) Reset() {
@@ -1468,6 +1473,661 @@ func (x *ImageConfig) GetEntrypointWords() uint32 {
 	return 0
 }
 
+func (x *ImageConfig) GetShell() []string {
+	if x != nil {
+		return x.Shell
+	}
+	return nil
+}
+
+func (x *ImageConfig) GetOnBuild() []string {
+	if x != nil {
+		return x.OnBuild
+	}
+	return nil
+}
+
+func (x *ImageConfig) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+type BuildRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The run of its steps' sandboxes. Default "builds".
+	Run string `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// At most 1 MiB each.
+	Dockerfile   []byte            `protobuf:"bytes,2,opt,name=dockerfile,proto3" json:"dockerfile,omitempty"`
+	Dockerignore []byte            `protobuf:"bytes,3,opt,name=dockerignore,proto3" json:"dockerignore,omitempty"`
+	BuildArgs    map[string]string `protobuf:"bytes,4,rep,name=build_args,json=buildArgs,proto3" json:"build_args,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The stage to build. Default: the last.
+	Target string `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
+	// By ID, for RUN --mount=type=secret. They are in no layer and no key.
+	Secrets map[string][]byte `protobuf:"bytes,6,rep,name=secrets,proto3" json:"secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By registry, such as ghcr.io or docker.io.
+	RegistryAuth map[string]*RegistryAuth `protobuf:"bytes,7,rep,name=registry_auth,json=registryAuth,proto3" json:"registry_auth,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// What RUN may reach, as in a create. Default: all that the operator permits.
+	AllowNetwork []string `protobuf:"bytes,8,rep,name=allow_network,json=allowNetwork,proto3" json:"allow_network,omitempty"`
+	NoNetwork    bool     `protobuf:"varint,9,opt,name=no_network,json=noNetwork,proto3" json:"no_network,omitempty"`
+	// Set it to a random text, to run every RUN again and replace what the cache has.
+	NoCacheKey string `protobuf:"bytes,10,opt,name=no_cache_key,json=noCacheKey,proto3" json:"no_cache_key,omitempty"`
+	// The limits of each RUN. Default 4000, 2048 and 16384.
+	CpuMillis uint32 `protobuf:"varint,11,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	MemoryMib uint32 `protobuf:"varint,12,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	DiskMib   uint32 `protobuf:"varint,13,opt,name=disk_mib,json=diskMib,proto3" json:"disk_mib,omitempty"`
+	// If set, build:TAG also names the image, until another gets that tag.
+	Tag string `protobuf:"bytes,18,opt,name=tag,proto3" json:"tag,omitempty"`
+	// The rest is empty in a build's first call.
+	// What it has asked about its context.
+	Files  []*ContextFile `protobuf:"bytes,14,rep,name=files,proto3" json:"files,omitempty"`
+	Listed [][]byte       `protobuf:"bytes,15,rep,name=listed,proto3" json:"listed,omitempty"`
+	// The last end of each log that has been received.
+	Shown map[string]uint64 `protobuf:"bytes,16,rep,name=shown,proto3" json:"shown,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// How long ago the first call was made.
+	WaitedS       float64 `protobuf:"fixed64,17,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildRequest) Reset() {
+	*x = BuildRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildRequest) ProtoMessage() {}
+
+func (x *BuildRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildRequest.ProtoReflect.Descriptor instead.
+func (*BuildRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BuildRequest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *BuildRequest) GetDockerfile() []byte {
+	if x != nil {
+		return x.Dockerfile
+	}
+	return nil
+}
+
+func (x *BuildRequest) GetDockerignore() []byte {
+	if x != nil {
+		return x.Dockerignore
+	}
+	return nil
+}
+
+func (x *BuildRequest) GetBuildArgs() map[string]string {
+	if x != nil {
+		return x.BuildArgs
+	}
+	return nil
+}
+
+func (x *BuildRequest) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *BuildRequest) GetSecrets() map[string][]byte {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
+func (x *BuildRequest) GetRegistryAuth() map[string]*RegistryAuth {
+	if x != nil {
+		return x.RegistryAuth
+	}
+	return nil
+}
+
+func (x *BuildRequest) GetAllowNetwork() []string {
+	if x != nil {
+		return x.AllowNetwork
+	}
+	return nil
+}
+
+func (x *BuildRequest) GetNoNetwork() bool {
+	if x != nil {
+		return x.NoNetwork
+	}
+	return false
+}
+
+func (x *BuildRequest) GetNoCacheKey() string {
+	if x != nil {
+		return x.NoCacheKey
+	}
+	return ""
+}
+
+func (x *BuildRequest) GetCpuMillis() uint32 {
+	if x != nil {
+		return x.CpuMillis
+	}
+	return 0
+}
+
+func (x *BuildRequest) GetMemoryMib() uint32 {
+	if x != nil {
+		return x.MemoryMib
+	}
+	return 0
+}
+
+func (x *BuildRequest) GetDiskMib() uint32 {
+	if x != nil {
+		return x.DiskMib
+	}
+	return 0
+}
+
+func (x *BuildRequest) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
+func (x *BuildRequest) GetFiles() []*ContextFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *BuildRequest) GetListed() [][]byte {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+func (x *BuildRequest) GetShown() map[string]uint64 {
+	if x != nil {
+		return x.Shown
+	}
+	return nil
+}
+
+func (x *BuildRequest) GetWaitedS() float64 {
+	if x != nil {
+		return x.WaitedS
+	}
+	return 0
+}
+
+// A ContextFile is what lstat says of a file in a build's context.
+type ContextFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the context's root, with a leading slash.
+	Path []byte `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// With its type, as in Linux.
+	Mode       uint32 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	Size       int64  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	ModifiedNs int64  `protobuf:"varint,4,opt,name=modified_ns,json=modifiedNs,proto3" json:"modified_ns,omitempty"`
+	// Of a symbolic link.
+	Target []byte `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
+	// Of its content, if that was asked for.
+	Sha256        []byte `protobuf:"bytes,6,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContextFile) Reset() {
+	*x = ContextFile{}
+	mi := &file_api_v1_api_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContextFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContextFile) ProtoMessage() {}
+
+func (x *ContextFile) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContextFile.ProtoReflect.Descriptor instead.
+func (*ContextFile) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ContextFile) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ContextFile) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *ContextFile) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *ContextFile) GetModifiedNs() int64 {
+	if x != nil {
+		return x.ModifiedNs
+	}
+	return 0
+}
+
+func (x *ContextFile) GetTarget() []byte {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *ContextFile) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+// A BuildEvent comes at least every 2 s, and may be empty.
+type BuildEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Progress for people, or a step's output. It is the part of some log up to end.
+	Text []byte `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	Log  string `protobuf:"bytes,2,opt,name=log,proto3" json:"log,omitempty"`
+	End  uint64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	// What a create names as its image.
+	Image         string        `protobuf:"bytes,4,opt,name=image,proto3" json:"image,omitempty"`
+	Failure       *BuildFailure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	Need          *BuildNeed    `protobuf:"bytes,6,opt,name=need,proto3" json:"need,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildEvent) Reset() {
+	*x = BuildEvent{}
+	mi := &file_api_v1_api_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildEvent) ProtoMessage() {}
+
+func (x *BuildEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildEvent.ProtoReflect.Descriptor instead.
+func (*BuildEvent) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *BuildEvent) GetText() []byte {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
+func (x *BuildEvent) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+func (x *BuildEvent) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *BuildEvent) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
+func (x *BuildEvent) GetFailure() *BuildFailure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+func (x *BuildEvent) GetNeed() *BuildNeed {
+	if x != nil {
+		return x.Need
+	}
+	return nil
+}
+
+// A BuildFailure is the fault of the Dockerfile or its context. The platform's failures are errors of the call.
+type BuildFailure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1, or 0 if it is about no one line.
+	Line    uint32 `protobuf:"varint,1,opt,name=line,proto3" json:"line,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// If a RUN failed: its exit, and the last 16 KiB of its output.
+	Exit          *ExecEvent_Exit `protobuf:"bytes,3,opt,name=exit,proto3" json:"exit,omitempty"`
+	Output        []byte          `protobuf:"bytes,4,opt,name=output,proto3" json:"output,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildFailure) Reset() {
+	*x = BuildFailure{}
+	mi := &file_api_v1_api_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildFailure) ProtoMessage() {}
+
+func (x *BuildFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildFailure.ProtoReflect.Descriptor instead.
+func (*BuildFailure) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *BuildFailure) GetLine() uint32 {
+	if x != nil {
+		return x.Line
+	}
+	return 0
+}
+
+func (x *BuildFailure) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *BuildFailure) GetExit() *ExecEvent_Exit {
+	if x != nil {
+		return x.Exit
+	}
+	return nil
+}
+
+func (x *BuildFailure) GetOutput() []byte {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
+type BuildNeed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Add each of these directories to listed, and its entries to files.
+	List [][]byte `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	// Give each of these files its sha256.
+	Hash   [][]byte      `protobuf:"bytes,2,rep,name=hash,proto3" json:"hash,omitempty"`
+	Upload []*BuildPiece `protobuf:"bytes,3,rep,name=upload,proto3" json:"upload,omitempty"`
+	// To save calls, a client may also list what is beneath the directories of list, until files has this many.
+	LookAheadFiles uint32 `protobuf:"varint,4,opt,name=look_ahead_files,json=lookAheadFiles,proto3" json:"look_ahead_files,omitempty"`
+	// It should not look ahead into directories with these names, which are probably ignored.
+	LookAheadSkips [][]byte `protobuf:"bytes,5,rep,name=look_ahead_skips,json=lookAheadSkips,proto3" json:"look_ahead_skips,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *BuildNeed) Reset() {
+	*x = BuildNeed{}
+	mi := &file_api_v1_api_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildNeed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildNeed) ProtoMessage() {}
+
+func (x *BuildNeed) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildNeed.ProtoReflect.Descriptor instead.
+func (*BuildNeed) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *BuildNeed) GetList() [][]byte {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *BuildNeed) GetHash() [][]byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *BuildNeed) GetUpload() []*BuildPiece {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
+func (x *BuildNeed) GetLookAheadFiles() uint32 {
+	if x != nil {
+		return x.LookAheadFiles
+	}
+	return 0
+}
+
+func (x *BuildNeed) GetLookAheadSkips() [][]byte {
+	if x != nil {
+		return x.LookAheadSkips
+	}
+	return nil
+}
+
+// A BuildPiece is parts of some files, end to end. It has at most 4 MiB.
+type BuildPiece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Parts         []*BuildPiece_Part     `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildPiece) Reset() {
+	*x = BuildPiece{}
+	mi := &file_api_v1_api_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildPiece) ProtoMessage() {}
+
+func (x *BuildPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildPiece.ProtoReflect.Descriptor instead.
+func (*BuildPiece) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *BuildPiece) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BuildPiece) GetParts() []*BuildPiece_Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+type UploadBuildPieceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in its build.
+	Run           string `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadBuildPieceRequest) Reset() {
+	*x = UploadBuildPieceRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadBuildPieceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadBuildPieceRequest) ProtoMessage() {}
+
+func (x *UploadBuildPieceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadBuildPieceRequest.ProtoReflect.Descriptor instead.
+func (*UploadBuildPieceRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *UploadBuildPieceRequest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *UploadBuildPieceRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UploadBuildPieceRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type CreateSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1481,7 +2141,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[13]
+	mi := &file_api_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +2153,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[13]
+	mi := &file_api_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +2166,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateSnapshotRequest) GetId() string {
@@ -1541,7 +2201,7 @@ type GetSnapshotRequest struct {
 
 func (x *GetSnapshotRequest) Reset() {
 	*x = GetSnapshotRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[14]
+	mi := &file_api_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +2213,7 @@ func (x *GetSnapshotRequest) String() string {
 func (*GetSnapshotRequest) ProtoMessage() {}
 
 func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[14]
+	mi := &file_api_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +2226,7 @@ func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetSnapshotRequest) GetImage() string {
@@ -1581,6 +2241,114 @@ func (x *GetSnapshotRequest) GetWaitS() float64 {
 		return x.WaitS
 	}
 	return 0
+}
+
+type ListSnapshotsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only those of this sandbox, if set. That is much quicker.
+	Sandbox string `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	// The last page's next_page_token.
+	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSnapshotsRequest) Reset() {
+	*x = ListSnapshotsRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSnapshotsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSnapshotsRequest) ProtoMessage() {}
+
+func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
+func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListSnapshotsRequest) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
+
+func (x *ListSnapshotsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListSnapshotsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They have no state: GetSnapshot finds that out.
+	Snapshots []*Snapshot `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// Empty on the last page. Any page may have no snapshots.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSnapshotsResponse) Reset() {
+	*x = ListSnapshotsResponse{}
+	mi := &file_api_v1_api_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSnapshotsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSnapshotsResponse) ProtoMessage() {}
+
+func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
+func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *ListSnapshotsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
 }
 
 type Snapshot struct {
@@ -1605,7 +2373,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_v1_api_proto_msgTypes[15]
+	mi := &file_api_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +2385,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[15]
+	mi := &file_api_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +2398,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Snapshot) GetImage() string {
@@ -1709,7 +2477,7 @@ type Sandbox struct {
 
 func (x *Sandbox) Reset() {
 	*x = Sandbox{}
-	mi := &file_api_v1_api_proto_msgTypes[16]
+	mi := &file_api_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +2489,7 @@ func (x *Sandbox) String() string {
 func (*Sandbox) ProtoMessage() {}
 
 func (x *Sandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[16]
+	mi := &file_api_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +2502,7 @@ func (x *Sandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sandbox.ProtoReflect.Descriptor instead.
 func (*Sandbox) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Sandbox) GetId() string {
@@ -1835,7 +2603,7 @@ type CreateBatchRequest struct {
 
 func (x *CreateBatchRequest) Reset() {
 	*x = CreateBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[17]
+	mi := &file_api_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +2615,7 @@ func (x *CreateBatchRequest) String() string {
 func (*CreateBatchRequest) ProtoMessage() {}
 
 func (x *CreateBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[17]
+	mi := &file_api_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +2628,7 @@ func (x *CreateBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBatchRequest.ProtoReflect.Descriptor instead.
 func (*CreateBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateBatchRequest) GetRequests() []*CreateRequest {
@@ -1897,7 +2665,7 @@ type Date struct {
 
 func (x *Date) Reset() {
 	*x = Date{}
-	mi := &file_api_v1_api_proto_msgTypes[18]
+	mi := &file_api_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2677,7 @@ func (x *Date) String() string {
 func (*Date) ProtoMessage() {}
 
 func (x *Date) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[18]
+	mi := &file_api_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2690,7 @@ func (x *Date) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Date.ProtoReflect.Descriptor instead.
 func (*Date) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Date) GetSentUs() int64 {
@@ -1952,7 +2720,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_v1_api_proto_msgTypes[19]
+	mi := &file_api_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2732,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[19]
+	mi := &file_api_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2745,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Answer) GetSandbox() *Sandbox {
@@ -2023,7 +2791,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_api_v1_api_proto_msgTypes[20]
+	mi := &file_api_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2803,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[20]
+	mi := &file_api_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2816,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Answers) GetAnswers() []*Answer {
@@ -2104,7 +2872,7 @@ type SomeAnswers struct {
 
 func (x *SomeAnswers) Reset() {
 	*x = SomeAnswers{}
-	mi := &file_api_v1_api_proto_msgTypes[21]
+	mi := &file_api_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2884,7 @@ func (x *SomeAnswers) String() string {
 func (*SomeAnswers) ProtoMessage() {}
 
 func (x *SomeAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[21]
+	mi := &file_api_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2897,7 @@ func (x *SomeAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeAnswers.ProtoReflect.Descriptor instead.
 func (*SomeAnswers) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SomeAnswers) GetIndexes() []uint32 {
@@ -2155,7 +2923,7 @@ type SandboxRequest struct {
 
 func (x *SandboxRequest) Reset() {
 	*x = SandboxRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[22]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2935,7 @@ func (x *SandboxRequest) String() string {
 func (*SandboxRequest) ProtoMessage() {}
 
 func (x *SandboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[22]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2948,7 @@ func (x *SandboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SandboxRequest.ProtoReflect.Descriptor instead.
 func (*SandboxRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SandboxRequest) GetId() string {
@@ -2204,7 +2972,7 @@ type GetBatchRequest struct {
 
 func (x *GetBatchRequest) Reset() {
 	*x = GetBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[23]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2984,7 @@ func (x *GetBatchRequest) String() string {
 func (*GetBatchRequest) ProtoMessage() {}
 
 func (x *GetBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[23]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2997,7 @@ func (x *GetBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatchRequest.ProtoReflect.Descriptor instead.
 func (*GetBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetBatchRequest) GetIds() []string {
@@ -2264,7 +3032,7 @@ type WaitRequest struct {
 
 func (x *WaitRequest) Reset() {
 	*x = WaitRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[24]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +3044,7 @@ func (x *WaitRequest) String() string {
 func (*WaitRequest) ProtoMessage() {}
 
 func (x *WaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[24]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +3057,7 @@ func (x *WaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
 func (*WaitRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WaitRequest) GetId() string {
@@ -2346,7 +3114,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_v1_api_proto_msgTypes[25]
+	mi := &file_api_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +3126,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[25]
+	mi := &file_api_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +3139,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Result) GetId() string {
@@ -2541,7 +3309,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_v1_api_proto_msgTypes[26]
+	mi := &file_api_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +3321,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[26]
+	mi := &file_api_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +3334,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Usage) GetCpuS() float64 {
@@ -2615,7 +3383,7 @@ type UnreadFile struct {
 
 func (x *UnreadFile) Reset() {
 	*x = UnreadFile{}
-	mi := &file_api_v1_api_proto_msgTypes[27]
+	mi := &file_api_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +3395,7 @@ func (x *UnreadFile) String() string {
 func (*UnreadFile) ProtoMessage() {}
 
 func (x *UnreadFile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[27]
+	mi := &file_api_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +3408,7 @@ func (x *UnreadFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreadFile.ProtoReflect.Descriptor instead.
 func (*UnreadFile) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UnreadFile) GetPath() string {
@@ -2690,7 +3458,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[28]
+	mi := &file_api_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +3470,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[28]
+	mi := &file_api_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +3483,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExecRequest) GetId() string {
@@ -2828,7 +3596,7 @@ type Terminal struct {
 
 func (x *Terminal) Reset() {
 	*x = Terminal{}
-	mi := &file_api_v1_api_proto_msgTypes[29]
+	mi := &file_api_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +3608,7 @@ func (x *Terminal) String() string {
 func (*Terminal) ProtoMessage() {}
 
 func (x *Terminal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[29]
+	mi := &file_api_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +3621,7 @@ func (x *Terminal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terminal.ProtoReflect.Descriptor instead.
 func (*Terminal) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Terminal) GetRows() uint32 {
@@ -2893,7 +3661,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +3673,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +3686,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExecEvent) GetStdout() []byte {
@@ -2963,7 +3731,7 @@ type AttachExecRequest struct {
 
 func (x *AttachExecRequest) Reset() {
 	*x = AttachExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[31]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3743,7 @@ func (x *AttachExecRequest) String() string {
 func (*AttachExecRequest) ProtoMessage() {}
 
 func (x *AttachExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[31]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3756,7 @@ func (x *AttachExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachExecRequest.ProtoReflect.Descriptor instead.
 func (*AttachExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AttachExecRequest) GetId() string {
@@ -3035,7 +3803,7 @@ type CallID struct {
 
 func (x *CallID) Reset() {
 	*x = CallID{}
-	mi := &file_api_v1_api_proto_msgTypes[32]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3815,7 @@ func (x *CallID) String() string {
 func (*CallID) ProtoMessage() {}
 
 func (x *CallID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[32]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3828,7 @@ func (x *CallID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallID.ProtoReflect.Descriptor instead.
 func (*CallID) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CallID) GetSession() string {
@@ -3087,7 +3855,7 @@ type AbandonCallRequest struct {
 
 func (x *AbandonCallRequest) Reset() {
 	*x = AbandonCallRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[33]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3867,7 @@ func (x *AbandonCallRequest) String() string {
 func (*AbandonCallRequest) ProtoMessage() {}
 
 func (x *AbandonCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[33]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3880,7 @@ func (x *AbandonCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCallRequest.ProtoReflect.Descriptor instead.
 func (*AbandonCallRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AbandonCallRequest) GetId() string {
@@ -3152,7 +3920,7 @@ type WriteStdinRequest struct {
 
 func (x *WriteStdinRequest) Reset() {
 	*x = WriteStdinRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[34]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3932,7 @@ func (x *WriteStdinRequest) String() string {
 func (*WriteStdinRequest) ProtoMessage() {}
 
 func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[34]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3945,7 @@ func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinRequest.ProtoReflect.Descriptor instead.
 func (*WriteStdinRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WriteStdinRequest) GetId() string {
@@ -3241,7 +4009,7 @@ type WriteStdinResponse struct {
 
 func (x *WriteStdinResponse) Reset() {
 	*x = WriteStdinResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[35]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +4021,7 @@ func (x *WriteStdinResponse) String() string {
 func (*WriteStdinResponse) ProtoMessage() {}
 
 func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[35]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +4034,7 @@ func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinResponse.ProtoReflect.Descriptor instead.
 func (*WriteStdinResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WriteStdinResponse) GetOffset() uint64 {
@@ -3298,7 +4066,7 @@ type SignalExecRequest struct {
 
 func (x *SignalExecRequest) Reset() {
 	*x = SignalExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +4078,7 @@ func (x *SignalExecRequest) String() string {
 func (*SignalExecRequest) ProtoMessage() {}
 
 func (x *SignalExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +4091,7 @@ func (x *SignalExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalExecRequest.ProtoReflect.Descriptor instead.
 func (*SignalExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SignalExecRequest) GetId() string {
@@ -3366,7 +4134,7 @@ type ResizeTerminalRequest struct {
 
 func (x *ResizeTerminalRequest) Reset() {
 	*x = ResizeTerminalRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +4146,7 @@ func (x *ResizeTerminalRequest) String() string {
 func (*ResizeTerminalRequest) ProtoMessage() {}
 
 func (x *ResizeTerminalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +4159,7 @@ func (x *ResizeTerminalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeTerminalRequest.ProtoReflect.Descriptor instead.
 func (*ResizeTerminalRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ResizeTerminalRequest) GetId() string {
@@ -3442,7 +4210,7 @@ type CommandRecord struct {
 
 func (x *CommandRecord) Reset() {
 	*x = CommandRecord{}
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3454,7 +4222,7 @@ func (x *CommandRecord) String() string {
 func (*CommandRecord) ProtoMessage() {}
 
 func (x *CommandRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +4235,7 @@ func (x *CommandRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRecord.ProtoReflect.Descriptor instead.
 func (*CommandRecord) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CommandRecord) GetNumber() uint32 {
@@ -3527,7 +4295,7 @@ type SetNetworkRequest struct {
 
 func (x *SetNetworkRequest) Reset() {
 	*x = SetNetworkRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +4307,7 @@ func (x *SetNetworkRequest) String() string {
 func (*SetNetworkRequest) ProtoMessage() {}
 
 func (x *SetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +4320,7 @@ func (x *SetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*SetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SetNetworkRequest) GetId() string {
@@ -3597,7 +4365,7 @@ type Network struct {
 
 func (x *Network) Reset() {
 	*x = Network{}
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +4377,7 @@ func (x *Network) String() string {
 func (*Network) ProtoMessage() {}
 
 func (x *Network) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +4390,7 @@ func (x *Network) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Network.ProtoReflect.Descriptor instead.
 func (*Network) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Network) GetAllowNetwork() []string {
@@ -3658,7 +4426,7 @@ type SetTimeoutRequest struct {
 
 func (x *SetTimeoutRequest) Reset() {
 	*x = SetTimeoutRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3670,7 +4438,7 @@ func (x *SetTimeoutRequest) String() string {
 func (*SetTimeoutRequest) ProtoMessage() {}
 
 func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3683,7 +4451,7 @@ func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*SetTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetTimeoutRequest) GetId() string {
@@ -3731,7 +4499,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3743,7 +4511,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3756,7 +4524,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Details) GetStartedUs() int64 {
@@ -3838,7 +4606,7 @@ type ExecBatchRequest struct {
 
 func (x *ExecBatchRequest) Reset() {
 	*x = ExecBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +4618,7 @@ func (x *ExecBatchRequest) String() string {
 func (*ExecBatchRequest) ProtoMessage() {}
 
 func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +4631,7 @@ func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchRequest.ProtoReflect.Descriptor instead.
 func (*ExecBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ExecBatchRequest) GetRequests() []*ExecRequest {
@@ -3882,7 +4650,7 @@ type ExecBatchEvents struct {
 
 func (x *ExecBatchEvents) Reset() {
 	*x = ExecBatchEvents{}
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3894,7 +4662,7 @@ func (x *ExecBatchEvents) String() string {
 func (*ExecBatchEvents) ProtoMessage() {}
 
 func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3907,7 +4675,7 @@ func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ExecBatchEvents) GetEvents() []*ExecBatchEvents_Item {
@@ -3929,7 +4697,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3941,7 +4709,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3954,7 +4722,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReadFileRequest) GetId() string {
@@ -3991,7 +4759,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4003,7 +4771,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4016,7 +4784,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *WriteFileRequest) GetId() string {
@@ -4060,7 +4828,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4072,7 +4840,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4085,7 +4853,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Counts) GetRunning() uint64 {
@@ -4129,7 +4897,7 @@ type Missing struct {
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4141,7 +4909,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4154,7 +4922,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Missing) GetCells() []uint32 {
@@ -4188,7 +4956,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[49]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4200,7 +4968,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[49]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4213,7 +4981,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListRunsRequest) GetRun() string {
@@ -4264,7 +5032,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_api_v1_api_proto_msgTypes[50]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4276,7 +5044,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[50]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4289,7 +5057,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Run) GetName() string {
@@ -4333,7 +5101,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[51]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +5113,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[51]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +5126,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListRunsResponse) GetIncomplete() bool {
@@ -4423,7 +5191,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +5203,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +5216,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListRequest) GetRun() string {
@@ -4517,7 +5285,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4529,7 +5297,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4542,7 +5310,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListResponse) GetSandboxes() []*Sandbox {
@@ -4593,7 +5361,7 @@ type PauseRequest struct {
 
 func (x *PauseRequest) Reset() {
 	*x = PauseRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4605,7 +5373,7 @@ func (x *PauseRequest) String() string {
 func (*PauseRequest) ProtoMessage() {}
 
 func (x *PauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4618,7 +5386,7 @@ func (x *PauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRequest.ProtoReflect.Descriptor instead.
 func (*PauseRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *PauseRequest) GetId() string {
@@ -4656,7 +5424,7 @@ type PauseRunRequest struct {
 
 func (x *PauseRunRequest) Reset() {
 	*x = PauseRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4668,7 +5436,7 @@ func (x *PauseRunRequest) String() string {
 func (*PauseRunRequest) ProtoMessage() {}
 
 func (x *PauseRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4681,7 +5449,7 @@ func (x *PauseRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRunRequest.ProtoReflect.Descriptor instead.
 func (*PauseRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *PauseRunRequest) GetRun() string {
@@ -4722,7 +5490,7 @@ type PauseRunResponse struct {
 
 func (x *PauseRunResponse) Reset() {
 	*x = PauseRunResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4734,7 +5502,7 @@ func (x *PauseRunResponse) String() string {
 func (*PauseRunResponse) ProtoMessage() {}
 
 func (x *PauseRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4747,7 +5515,7 @@ func (x *PauseRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRunResponse.ProtoReflect.Descriptor instead.
 func (*PauseRunResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PauseRunResponse) GetMissing() *Missing {
@@ -4771,7 +5539,7 @@ type KillRunRequest struct {
 
 func (x *KillRunRequest) Reset() {
 	*x = KillRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4783,7 +5551,7 @@ func (x *KillRunRequest) String() string {
 func (*KillRunRequest) ProtoMessage() {}
 
 func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4796,7 +5564,7 @@ func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunRequest.ProtoReflect.Descriptor instead.
 func (*KillRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *KillRunRequest) GetRun() string {
@@ -4831,7 +5599,7 @@ type KillRunResponse struct {
 
 func (x *KillRunResponse) Reset() {
 	*x = KillRunResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4843,7 +5611,7 @@ func (x *KillRunResponse) String() string {
 func (*KillRunResponse) ProtoMessage() {}
 
 func (x *KillRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4856,7 +5624,7 @@ func (x *KillRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunResponse.ProtoReflect.Descriptor instead.
 func (*KillRunResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *KillRunResponse) GetMissing() *Missing {
@@ -4890,7 +5658,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4902,7 +5670,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4915,7 +5683,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ReadFeedRequest) GetRun() string {
@@ -4997,7 +5765,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[60]
+	mi := &file_api_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5009,7 +5777,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[60]
+	mi := &file_api_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5022,7 +5790,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ReadFeedResponse) GetResults() []*Result {
@@ -5085,7 +5853,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_api_v1_api_proto_msgTypes[61]
+	mi := &file_api_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5097,7 +5865,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[61]
+	mi := &file_api_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5110,7 +5878,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Resources) GetSlots() int64 {
@@ -5144,7 +5912,7 @@ type GetFleetRequest struct {
 
 func (x *GetFleetRequest) Reset() {
 	*x = GetFleetRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[62]
+	mi := &file_api_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5156,7 +5924,7 @@ func (x *GetFleetRequest) String() string {
 func (*GetFleetRequest) ProtoMessage() {}
 
 func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[62]
+	mi := &file_api_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5169,7 +5937,7 @@ func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetFleetRequest) GetCellsOnly() bool {
@@ -5189,7 +5957,7 @@ type Fleet struct {
 
 func (x *Fleet) Reset() {
 	*x = Fleet{}
-	mi := &file_api_v1_api_proto_msgTypes[63]
+	mi := &file_api_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5201,7 +5969,7 @@ func (x *Fleet) String() string {
 func (*Fleet) ProtoMessage() {}
 
 func (x *Fleet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[63]
+	mi := &file_api_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5214,7 +5982,7 @@ func (x *Fleet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet.ProtoReflect.Descriptor instead.
 func (*Fleet) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Fleet) GetCells() []*Fleet_Cell {
@@ -5240,7 +6008,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[64]
+	mi := &file_api_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5252,7 +6020,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[64]
+	mi := &file_api_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5265,7 +6033,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *DrainRequest) GetWorker() string {
@@ -5284,7 +6052,7 @@ type AcceptKeyLossRequest struct {
 
 func (x *AcceptKeyLossRequest) Reset() {
 	*x = AcceptKeyLossRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[65]
+	mi := &file_api_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5296,7 +6064,7 @@ func (x *AcceptKeyLossRequest) String() string {
 func (*AcceptKeyLossRequest) ProtoMessage() {}
 
 func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[65]
+	mi := &file_api_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5309,12 +6077,72 @@ func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptKeyLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptKeyLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *AcceptKeyLossRequest) GetCell() uint32 {
 	if x != nil {
 		return x.Cell
+	}
+	return 0
+}
+
+type BuildPiece_Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildPiece_Part) Reset() {
+	*x = BuildPiece_Part{}
+	mi := &file_api_v1_api_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildPiece_Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildPiece_Part) ProtoMessage() {}
+
+func (x *BuildPiece_Part) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildPiece_Part.ProtoReflect.Descriptor instead.
+func (*BuildPiece_Part) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{18, 0}
+}
+
+func (x *BuildPiece_Part) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *BuildPiece_Part) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *BuildPiece_Part) GetSize() int64 {
+	if x != nil {
+		return x.Size
 	}
 	return 0
 }
@@ -5332,7 +6160,7 @@ type ExecEvent_Exit struct {
 
 func (x *ExecEvent_Exit) Reset() {
 	*x = ExecEvent_Exit{}
-	mi := &file_api_v1_api_proto_msgTypes[72]
+	mi := &file_api_v1_api_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5344,7 +6172,7 @@ func (x *ExecEvent_Exit) String() string {
 func (*ExecEvent_Exit) ProtoMessage() {}
 
 func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[72]
+	mi := &file_api_v1_api_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5357,7 +6185,7 @@ func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent_Exit.ProtoReflect.Descriptor instead.
 func (*ExecEvent_Exit) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{30, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *ExecEvent_Exit) GetExitCode() int32 {
@@ -5400,7 +6228,7 @@ type ExecEvent_Attached struct {
 
 func (x *ExecEvent_Attached) Reset() {
 	*x = ExecEvent_Attached{}
-	mi := &file_api_v1_api_proto_msgTypes[73]
+	mi := &file_api_v1_api_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5412,7 +6240,7 @@ func (x *ExecEvent_Attached) String() string {
 func (*ExecEvent_Attached) ProtoMessage() {}
 
 func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[73]
+	mi := &file_api_v1_api_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5425,7 +6253,7 @@ func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent_Attached.ProtoReflect.Descriptor instead.
 func (*ExecEvent_Attached) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{30, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{39, 1}
 }
 
 func (x *ExecEvent_Attached) GetPid() uint32 {
@@ -5459,7 +6287,7 @@ type Details_Command struct {
 
 func (x *Details_Command) Reset() {
 	*x = Details_Command{}
-	mi := &file_api_v1_api_proto_msgTypes[74]
+	mi := &file_api_v1_api_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5471,7 +6299,7 @@ func (x *Details_Command) String() string {
 func (*Details_Command) ProtoMessage() {}
 
 func (x *Details_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[74]
+	mi := &file_api_v1_api_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5484,7 +6312,7 @@ func (x *Details_Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details_Command.ProtoReflect.Descriptor instead.
 func (*Details_Command) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{42, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{51, 0}
 }
 
 func (x *Details_Command) GetKey() string {
@@ -5541,7 +6369,7 @@ type ExecBatchEvents_Item struct {
 
 func (x *ExecBatchEvents_Item) Reset() {
 	*x = ExecBatchEvents_Item{}
-	mi := &file_api_v1_api_proto_msgTypes[75]
+	mi := &file_api_v1_api_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5553,7 +6381,7 @@ func (x *ExecBatchEvents_Item) String() string {
 func (*ExecBatchEvents_Item) ProtoMessage() {}
 
 func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[75]
+	mi := &file_api_v1_api_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5566,7 +6394,7 @@ func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents_Item.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents_Item) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{44, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{53, 0}
 }
 
 func (x *ExecBatchEvents_Item) GetIndex() uint32 {
@@ -5612,7 +6440,7 @@ type Fleet_Worker struct {
 
 func (x *Fleet_Worker) Reset() {
 	*x = Fleet_Worker{}
-	mi := &file_api_v1_api_proto_msgTypes[76]
+	mi := &file_api_v1_api_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5624,7 +6452,7 @@ func (x *Fleet_Worker) String() string {
 func (*Fleet_Worker) ProtoMessage() {}
 
 func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[76]
+	mi := &file_api_v1_api_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5637,7 +6465,7 @@ func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Worker.ProtoReflect.Descriptor instead.
 func (*Fleet_Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{63, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{72, 0}
 }
 
 func (x *Fleet_Worker) GetName() string {
@@ -5754,7 +6582,7 @@ type Fleet_Cell struct {
 
 func (x *Fleet_Cell) Reset() {
 	*x = Fleet_Cell{}
-	mi := &file_api_v1_api_proto_msgTypes[77]
+	mi := &file_api_v1_api_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5766,7 +6594,7 @@ func (x *Fleet_Cell) String() string {
 func (*Fleet_Cell) ProtoMessage() {}
 
 func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[77]
+	mi := &file_api_v1_api_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5779,7 +6607,7 @@ func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Cell.ProtoReflect.Descriptor instead.
 func (*Fleet_Cell) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{63, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{72, 1}
 }
 
 func (x *Fleet_Cell) GetCell() uint32 {
@@ -6033,24 +6861,116 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\aused_us\x18\x04 \x01(\x03R\x06usedUs\"j\n" +
 	"\x12RemoveImageRequest\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12>\n" +
-	"\rregistry_auth\x18\x02 \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\"\xf4\x01\n" +
+	"\rregistry_auth\x18\x02 \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\"\xa1\x03\n" +
 	"\vImageConfig\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x123\n" +
 	"\x03env\x18\x02 \x03(\v2!.swarmbox.v1.ImageConfig.EnvEntryR\x03env\x12\x1f\n" +
 	"\vworking_dir\x18\x03 \x01(\tR\n" +
 	"workingDir\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12)\n" +
-	"\x10entrypoint_words\x18\x05 \x01(\rR\x0fentrypointWords\x1a6\n" +
+	"\x10entrypoint_words\x18\x05 \x01(\rR\x0fentrypointWords\x12\x15\n" +
+	"\x05shell\x18\xf8\x05 \x03(\tR\x05shell\x12\x1a\n" +
+	"\bon_build\x18\xf9\x05 \x03(\tR\aonBuild\x12=\n" +
+	"\x06labels\x18\xfa\x05 \x03(\v2$.swarmbox.v1.ImageConfig.LabelsEntryR\x06labels\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"P\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd9\a\n" +
+	"\fBuildRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1e\n" +
+	"\n" +
+	"dockerfile\x18\x02 \x01(\fR\n" +
+	"dockerfile\x12\"\n" +
+	"\fdockerignore\x18\x03 \x01(\fR\fdockerignore\x12G\n" +
+	"\n" +
+	"build_args\x18\x04 \x03(\v2(.swarmbox.v1.BuildRequest.BuildArgsEntryR\tbuildArgs\x12\x16\n" +
+	"\x06target\x18\x05 \x01(\tR\x06target\x12@\n" +
+	"\asecrets\x18\x06 \x03(\v2&.swarmbox.v1.BuildRequest.SecretsEntryR\asecrets\x12P\n" +
+	"\rregistry_auth\x18\a \x03(\v2+.swarmbox.v1.BuildRequest.RegistryAuthEntryR\fregistryAuth\x12#\n" +
+	"\rallow_network\x18\b \x03(\tR\fallowNetwork\x12\x1d\n" +
+	"\n" +
+	"no_network\x18\t \x01(\bR\tnoNetwork\x12 \n" +
+	"\fno_cache_key\x18\n" +
+	" \x01(\tR\n" +
+	"noCacheKey\x12\x1d\n" +
+	"\n" +
+	"cpu_millis\x18\v \x01(\rR\tcpuMillis\x12\x1d\n" +
+	"\n" +
+	"memory_mib\x18\f \x01(\rR\tmemoryMib\x12\x19\n" +
+	"\bdisk_mib\x18\r \x01(\rR\adiskMib\x12\x10\n" +
+	"\x03tag\x18\x12 \x01(\tR\x03tag\x12.\n" +
+	"\x05files\x18\x0e \x03(\v2\x18.swarmbox.v1.ContextFileR\x05files\x12\x16\n" +
+	"\x06listed\x18\x0f \x03(\fR\x06listed\x12:\n" +
+	"\x05shown\x18\x10 \x03(\v2$.swarmbox.v1.BuildRequest.ShownEntryR\x05shown\x12\x19\n" +
+	"\bwaited_s\x18\x11 \x01(\x01R\awaitedS\x1a<\n" +
+	"\x0eBuildArgsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
+	"\fSecretsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aZ\n" +
+	"\x11RegistryAuthEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.swarmbox.v1.RegistryAuthR\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"ShownEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9a\x01\n" +
+	"\vContextFile\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
+	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1f\n" +
+	"\vmodified_ns\x18\x04 \x01(\x03R\n" +
+	"modifiedNs\x12\x16\n" +
+	"\x06target\x18\x05 \x01(\fR\x06target\x12\x16\n" +
+	"\x06sha256\x18\x06 \x01(\fR\x06sha256\"\xbb\x01\n" +
+	"\n" +
+	"BuildEvent\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\fR\x04text\x12\x10\n" +
+	"\x03log\x18\x02 \x01(\tR\x03log\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\x12\x14\n" +
+	"\x05image\x18\x04 \x01(\tR\x05image\x123\n" +
+	"\afailure\x18\x05 \x01(\v2\x19.swarmbox.v1.BuildFailureR\afailure\x12*\n" +
+	"\x04need\x18\x06 \x01(\v2\x16.swarmbox.v1.BuildNeedR\x04need\"\x85\x01\n" +
+	"\fBuildFailure\x12\x12\n" +
+	"\x04line\x18\x01 \x01(\rR\x04line\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
+	"\x04exit\x18\x03 \x01(\v2\x1b.swarmbox.v1.ExecEvent.ExitR\x04exit\x12\x16\n" +
+	"\x06output\x18\x04 \x01(\fR\x06output\"\xb8\x01\n" +
+	"\tBuildNeed\x12\x12\n" +
+	"\x04list\x18\x01 \x03(\fR\x04list\x12\x12\n" +
+	"\x04hash\x18\x02 \x03(\fR\x04hash\x12/\n" +
+	"\x06upload\x18\x03 \x03(\v2\x17.swarmbox.v1.BuildPieceR\x06upload\x12(\n" +
+	"\x10look_ahead_files\x18\x04 \x01(\rR\x0elookAheadFiles\x12(\n" +
+	"\x10look_ahead_skips\x18\x05 \x03(\fR\x0elookAheadSkips\"\x9c\x01\n" +
+	"\n" +
+	"BuildPiece\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
+	"\x05parts\x18\x02 \x03(\v2\x1c.swarmbox.v1.BuildPiece.PartR\x05parts\x1aF\n" +
+	"\x04Part\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"S\n" +
+	"\x17UploadBuildPieceRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"P\n" +
 	"\x15CreateSnapshotRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x15\n" +
 	"\x06keep_s\x18\x03 \x01(\x01R\x05keepS\"A\n" +
 	"\x12GetSnapshotRequest\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xde\x02\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"O\n" +
+	"\x14ListSnapshotsRequest\x12\x18\n" +
+	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"t\n" +
+	"\x15ListSnapshotsResponse\x123\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x15.swarmbox.v1.SnapshotR\tsnapshots\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xde\x02\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.swarmbox.v1.Snapshot.StateR\x05state\x12\x18\n" +
@@ -6479,7 +7399,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\tprocesses\x10\x05\x12\t\n" +
 	"\x05spool\x10\x06\x12\x0e\n" +
 	"\n" +
-	"tcp_memory\x10\a2\xcd\x13\n" +
+	"tcp_memory\x10\a2\xb2\x15\n" +
 	"\bSwarmbox\x12:\n" +
 	"\x06Create\x12\x1a.swarmbox.v1.CreateRequest\x1a\x14.swarmbox.v1.Sandbox\x12D\n" +
 	"\vCreateBatch\x12\x1f.swarmbox.v1.CreateBatchRequest\x1a\x14.swarmbox.v1.Answers\x12K\n" +
@@ -6511,7 +7431,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\bPauseRun\x12\x1c.swarmbox.v1.PauseRunRequest\x1a\x1d.swarmbox.v1.PauseRunResponse\x12H\n" +
 	"\tResumeRun\x12\x1c.swarmbox.v1.PauseRunRequest\x1a\x1d.swarmbox.v1.PauseRunResponse\x12K\n" +
 	"\x0eCreateSnapshot\x12\".swarmbox.v1.CreateSnapshotRequest\x1a\x15.swarmbox.v1.Snapshot\x12E\n" +
-	"\vGetSnapshot\x12\x1f.swarmbox.v1.GetSnapshotRequest\x1a\x15.swarmbox.v1.Snapshot\x12G\n" +
+	"\vGetSnapshot\x12\x1f.swarmbox.v1.GetSnapshotRequest\x1a\x15.swarmbox.v1.Snapshot\x12V\n" +
+	"\rListSnapshots\x12!.swarmbox.v1.ListSnapshotsRequest\x1a\".swarmbox.v1.ListSnapshotsResponse\x12G\n" +
 	"\bListRuns\x12\x1c.swarmbox.v1.ListRunsRequest\x1a\x1d.swarmbox.v1.ListRunsResponse\x12;\n" +
 	"\x04List\x12\x18.swarmbox.v1.ListRequest\x1a\x19.swarmbox.v1.ListResponse\x12D\n" +
 	"\aKillRun\x12\x1b.swarmbox.v1.KillRunRequest\x1a\x1c.swarmbox.v1.KillRunResponse\x12G\n" +
@@ -6520,7 +7441,9 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\fPrepareImage\x12 .swarmbox.v1.PrepareImageRequest\x1a\x12.swarmbox.v1.Image\x12M\n" +
 	"\n" +
 	"ListImages\x12\x1e.swarmbox.v1.ListImagesRequest\x1a\x1f.swarmbox.v1.ListImagesResponse\x12B\n" +
-	"\vRemoveImage\x12\x1f.swarmbox.v1.RemoveImageRequest\x1a\x12.swarmbox.v1.Empty\x12<\n" +
+	"\vRemoveImage\x12\x1f.swarmbox.v1.RemoveImageRequest\x1a\x12.swarmbox.v1.Empty\x12=\n" +
+	"\x05Build\x12\x19.swarmbox.v1.BuildRequest\x1a\x17.swarmbox.v1.BuildEvent0\x01\x12L\n" +
+	"\x10UploadBuildPiece\x12$.swarmbox.v1.UploadBuildPieceRequest\x1a\x12.swarmbox.v1.Empty\x12<\n" +
 	"\bGetFleet\x12\x1c.swarmbox.v1.GetFleetRequest\x1a\x12.swarmbox.v1.Fleet\x126\n" +
 	"\x05Drain\x12\x19.swarmbox.v1.DrainRequest\x1a\x12.swarmbox.v1.Empty\x12F\n" +
 	"\rAcceptKeyLoss\x12!.swarmbox.v1.AcceptKeyLossRequest\x1a\x12.swarmbox.v1.EmptyB1Z/github.com/swarmbox/swarmbox/proto/api/v1;apiv1b\x06proto3"
@@ -6538,247 +7461,281 @@ func file_api_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
 var file_api_v1_api_proto_goTypes = []any{
-	(State)(0),                    // 0: swarmbox.v1.State
-	(Reason)(0),                   // 1: swarmbox.v1.Reason
-	(Supply)(0),                   // 2: swarmbox.v1.Supply
-	(Error_Code)(0),               // 3: swarmbox.v1.Error.Code
-	(Snapshot_State)(0),           // 4: swarmbox.v1.Snapshot.State
-	(*Empty)(nil),                 // 5: swarmbox.v1.Empty
-	(*Eviction)(nil),              // 6: swarmbox.v1.Eviction
-	(*Error)(nil),                 // 7: swarmbox.v1.Error
-	(*File)(nil),                  // 8: swarmbox.v1.File
-	(*CreateRequest)(nil),         // 9: swarmbox.v1.CreateRequest
-	(*RegistryAuth)(nil),          // 10: swarmbox.v1.RegistryAuth
-	(*PrepareImageRequest)(nil),   // 11: swarmbox.v1.PrepareImageRequest
-	(*Image)(nil),                 // 12: swarmbox.v1.Image
-	(*ListImagesRequest)(nil),     // 13: swarmbox.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),    // 14: swarmbox.v1.ListImagesResponse
-	(*StoredImage)(nil),           // 15: swarmbox.v1.StoredImage
-	(*RemoveImageRequest)(nil),    // 16: swarmbox.v1.RemoveImageRequest
-	(*ImageConfig)(nil),           // 17: swarmbox.v1.ImageConfig
-	(*CreateSnapshotRequest)(nil), // 18: swarmbox.v1.CreateSnapshotRequest
-	(*GetSnapshotRequest)(nil),    // 19: swarmbox.v1.GetSnapshotRequest
-	(*Snapshot)(nil),              // 20: swarmbox.v1.Snapshot
-	(*Sandbox)(nil),               // 21: swarmbox.v1.Sandbox
-	(*CreateBatchRequest)(nil),    // 22: swarmbox.v1.CreateBatchRequest
-	(*Date)(nil),                  // 23: swarmbox.v1.Date
-	(*Answer)(nil),                // 24: swarmbox.v1.Answer
-	(*Answers)(nil),               // 25: swarmbox.v1.Answers
-	(*SomeAnswers)(nil),           // 26: swarmbox.v1.SomeAnswers
-	(*SandboxRequest)(nil),        // 27: swarmbox.v1.SandboxRequest
-	(*GetBatchRequest)(nil),       // 28: swarmbox.v1.GetBatchRequest
-	(*WaitRequest)(nil),           // 29: swarmbox.v1.WaitRequest
-	(*Result)(nil),                // 30: swarmbox.v1.Result
-	(*Usage)(nil),                 // 31: swarmbox.v1.Usage
-	(*UnreadFile)(nil),            // 32: swarmbox.v1.UnreadFile
-	(*ExecRequest)(nil),           // 33: swarmbox.v1.ExecRequest
-	(*Terminal)(nil),              // 34: swarmbox.v1.Terminal
-	(*ExecEvent)(nil),             // 35: swarmbox.v1.ExecEvent
-	(*AttachExecRequest)(nil),     // 36: swarmbox.v1.AttachExecRequest
-	(*CallID)(nil),                // 37: swarmbox.v1.CallID
-	(*AbandonCallRequest)(nil),    // 38: swarmbox.v1.AbandonCallRequest
-	(*WriteStdinRequest)(nil),     // 39: swarmbox.v1.WriteStdinRequest
-	(*WriteStdinResponse)(nil),    // 40: swarmbox.v1.WriteStdinResponse
-	(*SignalExecRequest)(nil),     // 41: swarmbox.v1.SignalExecRequest
-	(*ResizeTerminalRequest)(nil), // 42: swarmbox.v1.ResizeTerminalRequest
-	(*CommandRecord)(nil),         // 43: swarmbox.v1.CommandRecord
-	(*SetNetworkRequest)(nil),     // 44: swarmbox.v1.SetNetworkRequest
-	(*Network)(nil),               // 45: swarmbox.v1.Network
-	(*SetTimeoutRequest)(nil),     // 46: swarmbox.v1.SetTimeoutRequest
-	(*Details)(nil),               // 47: swarmbox.v1.Details
-	(*ExecBatchRequest)(nil),      // 48: swarmbox.v1.ExecBatchRequest
-	(*ExecBatchEvents)(nil),       // 49: swarmbox.v1.ExecBatchEvents
-	(*ReadFileRequest)(nil),       // 50: swarmbox.v1.ReadFileRequest
-	(*WriteFileRequest)(nil),      // 51: swarmbox.v1.WriteFileRequest
-	(*Counts)(nil),                // 52: swarmbox.v1.Counts
-	(*Missing)(nil),               // 53: swarmbox.v1.Missing
-	(*ListRunsRequest)(nil),       // 54: swarmbox.v1.ListRunsRequest
-	(*Run)(nil),                   // 55: swarmbox.v1.Run
-	(*ListRunsResponse)(nil),      // 56: swarmbox.v1.ListRunsResponse
-	(*ListRequest)(nil),           // 57: swarmbox.v1.ListRequest
-	(*ListResponse)(nil),          // 58: swarmbox.v1.ListResponse
-	(*PauseRequest)(nil),          // 59: swarmbox.v1.PauseRequest
-	(*PauseRunRequest)(nil),       // 60: swarmbox.v1.PauseRunRequest
-	(*PauseRunResponse)(nil),      // 61: swarmbox.v1.PauseRunResponse
-	(*KillRunRequest)(nil),        // 62: swarmbox.v1.KillRunRequest
-	(*KillRunResponse)(nil),       // 63: swarmbox.v1.KillRunResponse
-	(*ReadFeedRequest)(nil),       // 64: swarmbox.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),      // 65: swarmbox.v1.ReadFeedResponse
-	(*Resources)(nil),             // 66: swarmbox.v1.Resources
-	(*GetFleetRequest)(nil),       // 67: swarmbox.v1.GetFleetRequest
-	(*Fleet)(nil),                 // 68: swarmbox.v1.Fleet
-	(*DrainRequest)(nil),          // 69: swarmbox.v1.DrainRequest
-	(*AcceptKeyLossRequest)(nil),  // 70: swarmbox.v1.AcceptKeyLossRequest
-	nil,                           // 71: swarmbox.v1.CreateRequest.EnvEntry
-	nil,                           // 72: swarmbox.v1.CreateRequest.LabelsEntry
-	nil,                           // 73: swarmbox.v1.ImageConfig.EnvEntry
-	nil,                           // 74: swarmbox.v1.Sandbox.LabelsEntry
-	nil,                           // 75: swarmbox.v1.Result.LabelsEntry
-	nil,                           // 76: swarmbox.v1.ExecRequest.EnvEntry
-	(*ExecEvent_Exit)(nil),        // 77: swarmbox.v1.ExecEvent.Exit
-	(*ExecEvent_Attached)(nil),    // 78: swarmbox.v1.ExecEvent.Attached
-	(*Details_Command)(nil),       // 79: swarmbox.v1.Details.Command
-	(*ExecBatchEvents_Item)(nil),  // 80: swarmbox.v1.ExecBatchEvents.Item
-	(*Fleet_Worker)(nil),          // 81: swarmbox.v1.Fleet.Worker
-	(*Fleet_Cell)(nil),            // 82: swarmbox.v1.Fleet.Cell
+	(State)(0),                      // 0: swarmbox.v1.State
+	(Reason)(0),                     // 1: swarmbox.v1.Reason
+	(Supply)(0),                     // 2: swarmbox.v1.Supply
+	(Error_Code)(0),                 // 3: swarmbox.v1.Error.Code
+	(Snapshot_State)(0),             // 4: swarmbox.v1.Snapshot.State
+	(*Empty)(nil),                   // 5: swarmbox.v1.Empty
+	(*Eviction)(nil),                // 6: swarmbox.v1.Eviction
+	(*Error)(nil),                   // 7: swarmbox.v1.Error
+	(*File)(nil),                    // 8: swarmbox.v1.File
+	(*CreateRequest)(nil),           // 9: swarmbox.v1.CreateRequest
+	(*RegistryAuth)(nil),            // 10: swarmbox.v1.RegistryAuth
+	(*PrepareImageRequest)(nil),     // 11: swarmbox.v1.PrepareImageRequest
+	(*Image)(nil),                   // 12: swarmbox.v1.Image
+	(*ListImagesRequest)(nil),       // 13: swarmbox.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),      // 14: swarmbox.v1.ListImagesResponse
+	(*StoredImage)(nil),             // 15: swarmbox.v1.StoredImage
+	(*RemoveImageRequest)(nil),      // 16: swarmbox.v1.RemoveImageRequest
+	(*ImageConfig)(nil),             // 17: swarmbox.v1.ImageConfig
+	(*BuildRequest)(nil),            // 18: swarmbox.v1.BuildRequest
+	(*ContextFile)(nil),             // 19: swarmbox.v1.ContextFile
+	(*BuildEvent)(nil),              // 20: swarmbox.v1.BuildEvent
+	(*BuildFailure)(nil),            // 21: swarmbox.v1.BuildFailure
+	(*BuildNeed)(nil),               // 22: swarmbox.v1.BuildNeed
+	(*BuildPiece)(nil),              // 23: swarmbox.v1.BuildPiece
+	(*UploadBuildPieceRequest)(nil), // 24: swarmbox.v1.UploadBuildPieceRequest
+	(*CreateSnapshotRequest)(nil),   // 25: swarmbox.v1.CreateSnapshotRequest
+	(*GetSnapshotRequest)(nil),      // 26: swarmbox.v1.GetSnapshotRequest
+	(*ListSnapshotsRequest)(nil),    // 27: swarmbox.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),   // 28: swarmbox.v1.ListSnapshotsResponse
+	(*Snapshot)(nil),                // 29: swarmbox.v1.Snapshot
+	(*Sandbox)(nil),                 // 30: swarmbox.v1.Sandbox
+	(*CreateBatchRequest)(nil),      // 31: swarmbox.v1.CreateBatchRequest
+	(*Date)(nil),                    // 32: swarmbox.v1.Date
+	(*Answer)(nil),                  // 33: swarmbox.v1.Answer
+	(*Answers)(nil),                 // 34: swarmbox.v1.Answers
+	(*SomeAnswers)(nil),             // 35: swarmbox.v1.SomeAnswers
+	(*SandboxRequest)(nil),          // 36: swarmbox.v1.SandboxRequest
+	(*GetBatchRequest)(nil),         // 37: swarmbox.v1.GetBatchRequest
+	(*WaitRequest)(nil),             // 38: swarmbox.v1.WaitRequest
+	(*Result)(nil),                  // 39: swarmbox.v1.Result
+	(*Usage)(nil),                   // 40: swarmbox.v1.Usage
+	(*UnreadFile)(nil),              // 41: swarmbox.v1.UnreadFile
+	(*ExecRequest)(nil),             // 42: swarmbox.v1.ExecRequest
+	(*Terminal)(nil),                // 43: swarmbox.v1.Terminal
+	(*ExecEvent)(nil),               // 44: swarmbox.v1.ExecEvent
+	(*AttachExecRequest)(nil),       // 45: swarmbox.v1.AttachExecRequest
+	(*CallID)(nil),                  // 46: swarmbox.v1.CallID
+	(*AbandonCallRequest)(nil),      // 47: swarmbox.v1.AbandonCallRequest
+	(*WriteStdinRequest)(nil),       // 48: swarmbox.v1.WriteStdinRequest
+	(*WriteStdinResponse)(nil),      // 49: swarmbox.v1.WriteStdinResponse
+	(*SignalExecRequest)(nil),       // 50: swarmbox.v1.SignalExecRequest
+	(*ResizeTerminalRequest)(nil),   // 51: swarmbox.v1.ResizeTerminalRequest
+	(*CommandRecord)(nil),           // 52: swarmbox.v1.CommandRecord
+	(*SetNetworkRequest)(nil),       // 53: swarmbox.v1.SetNetworkRequest
+	(*Network)(nil),                 // 54: swarmbox.v1.Network
+	(*SetTimeoutRequest)(nil),       // 55: swarmbox.v1.SetTimeoutRequest
+	(*Details)(nil),                 // 56: swarmbox.v1.Details
+	(*ExecBatchRequest)(nil),        // 57: swarmbox.v1.ExecBatchRequest
+	(*ExecBatchEvents)(nil),         // 58: swarmbox.v1.ExecBatchEvents
+	(*ReadFileRequest)(nil),         // 59: swarmbox.v1.ReadFileRequest
+	(*WriteFileRequest)(nil),        // 60: swarmbox.v1.WriteFileRequest
+	(*Counts)(nil),                  // 61: swarmbox.v1.Counts
+	(*Missing)(nil),                 // 62: swarmbox.v1.Missing
+	(*ListRunsRequest)(nil),         // 63: swarmbox.v1.ListRunsRequest
+	(*Run)(nil),                     // 64: swarmbox.v1.Run
+	(*ListRunsResponse)(nil),        // 65: swarmbox.v1.ListRunsResponse
+	(*ListRequest)(nil),             // 66: swarmbox.v1.ListRequest
+	(*ListResponse)(nil),            // 67: swarmbox.v1.ListResponse
+	(*PauseRequest)(nil),            // 68: swarmbox.v1.PauseRequest
+	(*PauseRunRequest)(nil),         // 69: swarmbox.v1.PauseRunRequest
+	(*PauseRunResponse)(nil),        // 70: swarmbox.v1.PauseRunResponse
+	(*KillRunRequest)(nil),          // 71: swarmbox.v1.KillRunRequest
+	(*KillRunResponse)(nil),         // 72: swarmbox.v1.KillRunResponse
+	(*ReadFeedRequest)(nil),         // 73: swarmbox.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),        // 74: swarmbox.v1.ReadFeedResponse
+	(*Resources)(nil),               // 75: swarmbox.v1.Resources
+	(*GetFleetRequest)(nil),         // 76: swarmbox.v1.GetFleetRequest
+	(*Fleet)(nil),                   // 77: swarmbox.v1.Fleet
+	(*DrainRequest)(nil),            // 78: swarmbox.v1.DrainRequest
+	(*AcceptKeyLossRequest)(nil),    // 79: swarmbox.v1.AcceptKeyLossRequest
+	nil,                             // 80: swarmbox.v1.CreateRequest.EnvEntry
+	nil,                             // 81: swarmbox.v1.CreateRequest.LabelsEntry
+	nil,                             // 82: swarmbox.v1.ImageConfig.EnvEntry
+	nil,                             // 83: swarmbox.v1.ImageConfig.LabelsEntry
+	nil,                             // 84: swarmbox.v1.BuildRequest.BuildArgsEntry
+	nil,                             // 85: swarmbox.v1.BuildRequest.SecretsEntry
+	nil,                             // 86: swarmbox.v1.BuildRequest.RegistryAuthEntry
+	nil,                             // 87: swarmbox.v1.BuildRequest.ShownEntry
+	(*BuildPiece_Part)(nil),         // 88: swarmbox.v1.BuildPiece.Part
+	nil,                             // 89: swarmbox.v1.Sandbox.LabelsEntry
+	nil,                             // 90: swarmbox.v1.Result.LabelsEntry
+	nil,                             // 91: swarmbox.v1.ExecRequest.EnvEntry
+	(*ExecEvent_Exit)(nil),          // 92: swarmbox.v1.ExecEvent.Exit
+	(*ExecEvent_Attached)(nil),      // 93: swarmbox.v1.ExecEvent.Attached
+	(*Details_Command)(nil),         // 94: swarmbox.v1.Details.Command
+	(*ExecBatchEvents_Item)(nil),    // 95: swarmbox.v1.ExecBatchEvents.Item
+	(*Fleet_Worker)(nil),            // 96: swarmbox.v1.Fleet.Worker
+	(*Fleet_Cell)(nil),              // 97: swarmbox.v1.Fleet.Cell
 }
 var file_api_v1_api_proto_depIdxs = []int32{
 	2,   // 0: swarmbox.v1.Eviction.short_of:type_name -> swarmbox.v1.Supply
-	31,  // 1: swarmbox.v1.Eviction.usage:type_name -> swarmbox.v1.Usage
+	40,  // 1: swarmbox.v1.Eviction.usage:type_name -> swarmbox.v1.Usage
 	3,   // 2: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
 	12,  // 3: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
-	71,  // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
+	80,  // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
 	8,   // 5: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
-	72,  // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
+	81,  // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
 	10,  // 7: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	23,  // 8: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
+	32,  // 8: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
 	10,  // 9: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	17,  // 10: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
 	15,  // 11: swarmbox.v1.ListImagesResponse.images:type_name -> swarmbox.v1.StoredImage
 	10,  // 12: swarmbox.v1.RemoveImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	73,  // 13: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
-	4,   // 14: swarmbox.v1.Snapshot.state:type_name -> swarmbox.v1.Snapshot.State
-	7,   // 15: swarmbox.v1.Snapshot.error:type_name -> swarmbox.v1.Error
-	9,   // 16: swarmbox.v1.Snapshot.fork:type_name -> swarmbox.v1.CreateRequest
-	0,   // 17: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
-	1,   // 18: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
-	74,  // 19: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
-	6,   // 20: swarmbox.v1.Sandbox.eviction:type_name -> swarmbox.v1.Eviction
-	9,   // 21: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
-	23,  // 22: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
-	21,  // 23: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
-	7,   // 24: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
-	24,  // 25: swarmbox.v1.Answers.answers:type_name -> swarmbox.v1.Answer
-	53,  // 26: swarmbox.v1.Answers.missing:type_name -> swarmbox.v1.Missing
-	24,  // 27: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
-	1,   // 28: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
-	8,   // 29: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
-	75,  // 30: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
-	32,  // 31: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
-	31,  // 32: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
-	43,  // 33: swarmbox.v1.Result.commands:type_name -> swarmbox.v1.CommandRecord
-	76,  // 34: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
-	34,  // 35: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
-	37,  // 36: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
-	77,  // 37: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	78,  // 38: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
-	37,  // 39: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
-	37,  // 40: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
-	37,  // 41: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
-	34,  // 42: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
-	37,  // 43: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
-	77,  // 44: swarmbox.v1.CommandRecord.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	37,  // 45: swarmbox.v1.SetNetworkRequest.call:type_name -> swarmbox.v1.CallID
-	37,  // 46: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
-	79,  // 47: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
-	45,  // 48: swarmbox.v1.Details.network:type_name -> swarmbox.v1.Network
-	33,  // 49: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
-	80,  // 50: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
-	8,   // 51: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
-	37,  // 52: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
-	52,  // 53: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	55,  // 54: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
-	53,  // 55: swarmbox.v1.ListRunsResponse.missing:type_name -> swarmbox.v1.Missing
-	0,   // 56: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	21,  // 57: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	53,  // 58: swarmbox.v1.ListResponse.missing:type_name -> swarmbox.v1.Missing
-	53,  // 59: swarmbox.v1.PauseRunResponse.missing:type_name -> swarmbox.v1.Missing
-	53,  // 60: swarmbox.v1.KillRunResponse.missing:type_name -> swarmbox.v1.Missing
-	30,  // 61: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
-	53,  // 62: swarmbox.v1.ReadFeedResponse.missing:type_name -> swarmbox.v1.Missing
-	82,  // 63: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
-	81,  // 64: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
-	1,   // 65: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
-	31,  // 66: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
-	35,  // 67: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
-	7,   // 68: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
-	66,  // 69: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
-	66,  // 70: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
-	2,   // 71: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
-	66,  // 72: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
-	66,  // 73: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
-	52,  // 74: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
-	9,   // 75: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
-	22,  // 76: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
-	22,  // 77: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
-	27,  // 78: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
-	28,  // 79: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
-	29,  // 80: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
-	27,  // 81: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
-	29,  // 82: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
-	33,  // 83: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
-	36,  // 84: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	39,  // 85: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	41,  // 86: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	42,  // 87: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	48,  // 88: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
-	50,  // 89: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	51,  // 90: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	27,  // 91: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	46,  // 92: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	44,  // 93: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
-	38,  // 94: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	59,  // 95: swarmbox.v1.Swarmbox.Pause:input_type -> swarmbox.v1.PauseRequest
-	59,  // 96: swarmbox.v1.Swarmbox.Resume:input_type -> swarmbox.v1.PauseRequest
-	60,  // 97: swarmbox.v1.Swarmbox.PauseRun:input_type -> swarmbox.v1.PauseRunRequest
-	60,  // 98: swarmbox.v1.Swarmbox.ResumeRun:input_type -> swarmbox.v1.PauseRunRequest
-	18,  // 99: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
-	19,  // 100: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
-	54,  // 101: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	57,  // 102: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
-	62,  // 103: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	64,  // 104: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	64,  // 105: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
-	11,  // 106: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
-	13,  // 107: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
-	16,  // 108: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
-	67,  // 109: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	69,  // 110: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	70,  // 111: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	21,  // 112: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	25,  // 113: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	26,  // 114: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	21,  // 115: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	25,  // 116: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	21,  // 117: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	21,  // 118: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	30,  // 119: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	35,  // 120: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	35,  // 121: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	40,  // 122: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	5,   // 123: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
-	5,   // 124: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	49,  // 125: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
-	8,   // 126: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	5,   // 127: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	47,  // 128: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
-	47,  // 129: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
-	45,  // 130: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
-	5,   // 131: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
-	21,  // 132: swarmbox.v1.Swarmbox.Pause:output_type -> swarmbox.v1.Sandbox
-	21,  // 133: swarmbox.v1.Swarmbox.Resume:output_type -> swarmbox.v1.Sandbox
-	61,  // 134: swarmbox.v1.Swarmbox.PauseRun:output_type -> swarmbox.v1.PauseRunResponse
-	61,  // 135: swarmbox.v1.Swarmbox.ResumeRun:output_type -> swarmbox.v1.PauseRunResponse
-	20,  // 136: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
-	20,  // 137: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
-	56,  // 138: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	58,  // 139: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	63,  // 140: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
-	65,  // 141: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	65,  // 142: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
-	12,  // 143: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
-	14,  // 144: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	5,   // 145: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
-	68,  // 146: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	5,   // 147: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	5,   // 148: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	112, // [112:149] is the sub-list for method output_type
-	75,  // [75:112] is the sub-list for method input_type
-	75,  // [75:75] is the sub-list for extension type_name
-	75,  // [75:75] is the sub-list for extension extendee
-	0,   // [0:75] is the sub-list for field type_name
+	82,  // 13: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
+	83,  // 14: swarmbox.v1.ImageConfig.labels:type_name -> swarmbox.v1.ImageConfig.LabelsEntry
+	84,  // 15: swarmbox.v1.BuildRequest.build_args:type_name -> swarmbox.v1.BuildRequest.BuildArgsEntry
+	85,  // 16: swarmbox.v1.BuildRequest.secrets:type_name -> swarmbox.v1.BuildRequest.SecretsEntry
+	86,  // 17: swarmbox.v1.BuildRequest.registry_auth:type_name -> swarmbox.v1.BuildRequest.RegistryAuthEntry
+	19,  // 18: swarmbox.v1.BuildRequest.files:type_name -> swarmbox.v1.ContextFile
+	87,  // 19: swarmbox.v1.BuildRequest.shown:type_name -> swarmbox.v1.BuildRequest.ShownEntry
+	21,  // 20: swarmbox.v1.BuildEvent.failure:type_name -> swarmbox.v1.BuildFailure
+	22,  // 21: swarmbox.v1.BuildEvent.need:type_name -> swarmbox.v1.BuildNeed
+	92,  // 22: swarmbox.v1.BuildFailure.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	23,  // 23: swarmbox.v1.BuildNeed.upload:type_name -> swarmbox.v1.BuildPiece
+	88,  // 24: swarmbox.v1.BuildPiece.parts:type_name -> swarmbox.v1.BuildPiece.Part
+	29,  // 25: swarmbox.v1.ListSnapshotsResponse.snapshots:type_name -> swarmbox.v1.Snapshot
+	4,   // 26: swarmbox.v1.Snapshot.state:type_name -> swarmbox.v1.Snapshot.State
+	7,   // 27: swarmbox.v1.Snapshot.error:type_name -> swarmbox.v1.Error
+	9,   // 28: swarmbox.v1.Snapshot.fork:type_name -> swarmbox.v1.CreateRequest
+	0,   // 29: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
+	1,   // 30: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
+	89,  // 31: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
+	6,   // 32: swarmbox.v1.Sandbox.eviction:type_name -> swarmbox.v1.Eviction
+	9,   // 33: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
+	32,  // 34: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
+	30,  // 35: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
+	7,   // 36: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
+	33,  // 37: swarmbox.v1.Answers.answers:type_name -> swarmbox.v1.Answer
+	62,  // 38: swarmbox.v1.Answers.missing:type_name -> swarmbox.v1.Missing
+	33,  // 39: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
+	1,   // 40: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
+	8,   // 41: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
+	90,  // 42: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
+	41,  // 43: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
+	40,  // 44: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
+	52,  // 45: swarmbox.v1.Result.commands:type_name -> swarmbox.v1.CommandRecord
+	91,  // 46: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
+	43,  // 47: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
+	46,  // 48: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
+	92,  // 49: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	93,  // 50: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
+	46,  // 51: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
+	46,  // 52: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
+	46,  // 53: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
+	43,  // 54: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
+	46,  // 55: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
+	92,  // 56: swarmbox.v1.CommandRecord.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	46,  // 57: swarmbox.v1.SetNetworkRequest.call:type_name -> swarmbox.v1.CallID
+	46,  // 58: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
+	94,  // 59: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
+	54,  // 60: swarmbox.v1.Details.network:type_name -> swarmbox.v1.Network
+	42,  // 61: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
+	95,  // 62: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
+	8,   // 63: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
+	46,  // 64: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
+	61,  // 65: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	64,  // 66: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
+	62,  // 67: swarmbox.v1.ListRunsResponse.missing:type_name -> swarmbox.v1.Missing
+	0,   // 68: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	30,  // 69: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	62,  // 70: swarmbox.v1.ListResponse.missing:type_name -> swarmbox.v1.Missing
+	62,  // 71: swarmbox.v1.PauseRunResponse.missing:type_name -> swarmbox.v1.Missing
+	62,  // 72: swarmbox.v1.KillRunResponse.missing:type_name -> swarmbox.v1.Missing
+	39,  // 73: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
+	62,  // 74: swarmbox.v1.ReadFeedResponse.missing:type_name -> swarmbox.v1.Missing
+	97,  // 75: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
+	96,  // 76: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
+	10,  // 77: swarmbox.v1.BuildRequest.RegistryAuthEntry.value:type_name -> swarmbox.v1.RegistryAuth
+	1,   // 78: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
+	40,  // 79: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
+	44,  // 80: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
+	7,   // 81: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
+	75,  // 82: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
+	75,  // 83: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
+	2,   // 84: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
+	75,  // 85: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
+	75,  // 86: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
+	61,  // 87: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
+	9,   // 88: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
+	31,  // 89: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
+	31,  // 90: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
+	36,  // 91: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
+	37,  // 92: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
+	38,  // 93: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
+	36,  // 94: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
+	38,  // 95: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
+	42,  // 96: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
+	45,  // 97: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	48,  // 98: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	50,  // 99: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	51,  // 100: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	57,  // 101: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
+	59,  // 102: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	60,  // 103: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	36,  // 104: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	55,  // 105: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	53,  // 106: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
+	47,  // 107: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	68,  // 108: swarmbox.v1.Swarmbox.Pause:input_type -> swarmbox.v1.PauseRequest
+	68,  // 109: swarmbox.v1.Swarmbox.Resume:input_type -> swarmbox.v1.PauseRequest
+	69,  // 110: swarmbox.v1.Swarmbox.PauseRun:input_type -> swarmbox.v1.PauseRunRequest
+	69,  // 111: swarmbox.v1.Swarmbox.ResumeRun:input_type -> swarmbox.v1.PauseRunRequest
+	25,  // 112: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	26,  // 113: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
+	27,  // 114: swarmbox.v1.Swarmbox.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
+	63,  // 115: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	66,  // 116: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
+	71,  // 117: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
+	73,  // 118: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
+	73,  // 119: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	11,  // 120: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
+	13,  // 121: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
+	16,  // 122: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
+	18,  // 123: swarmbox.v1.Swarmbox.Build:input_type -> swarmbox.v1.BuildRequest
+	24,  // 124: swarmbox.v1.Swarmbox.UploadBuildPiece:input_type -> swarmbox.v1.UploadBuildPieceRequest
+	76,  // 125: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	78,  // 126: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	79,  // 127: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	30,  // 128: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	34,  // 129: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	35,  // 130: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	30,  // 131: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	34,  // 132: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	30,  // 133: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	30,  // 134: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	39,  // 135: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	44,  // 136: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	44,  // 137: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	49,  // 138: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	5,   // 139: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
+	5,   // 140: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	58,  // 141: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
+	8,   // 142: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	5,   // 143: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	56,  // 144: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
+	56,  // 145: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
+	54,  // 146: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
+	5,   // 147: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
+	30,  // 148: swarmbox.v1.Swarmbox.Pause:output_type -> swarmbox.v1.Sandbox
+	30,  // 149: swarmbox.v1.Swarmbox.Resume:output_type -> swarmbox.v1.Sandbox
+	70,  // 150: swarmbox.v1.Swarmbox.PauseRun:output_type -> swarmbox.v1.PauseRunResponse
+	70,  // 151: swarmbox.v1.Swarmbox.ResumeRun:output_type -> swarmbox.v1.PauseRunResponse
+	29,  // 152: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
+	29,  // 153: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
+	28,  // 154: swarmbox.v1.Swarmbox.ListSnapshots:output_type -> swarmbox.v1.ListSnapshotsResponse
+	65,  // 155: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	67,  // 156: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	72,  // 157: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
+	74,  // 158: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	74,  // 159: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	12,  // 160: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
+	14,  // 161: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	5,   // 162: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
+	20,  // 163: swarmbox.v1.Swarmbox.Build:output_type -> swarmbox.v1.BuildEvent
+	5,   // 164: swarmbox.v1.Swarmbox.UploadBuildPiece:output_type -> swarmbox.v1.Empty
+	77,  // 165: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	5,   // 166: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	5,   // 167: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	128, // [128:168] is the sub-list for method output_type
+	88,  // [88:128] is the sub-list for method input_type
+	88,  // [88:88] is the sub-list for extension type_name
+	88,  // [88:88] is the sub-list for extension extendee
+	0,   // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_api_proto_init() }
@@ -6788,26 +7745,26 @@ func file_api_v1_api_proto_init() {
 	}
 	file_api_v1_api_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[6].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[15].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[16].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[29].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[50].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[51].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[53].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[56].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[58].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[43].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[48].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[59].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[60].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[76].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[62].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[65].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[67].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[69].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[91].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_api_proto_rawDesc), len(file_api_v1_api_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   78,
+			NumMessages:   93,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

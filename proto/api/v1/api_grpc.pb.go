@@ -21,43 +21,46 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Swarmbox_Create_FullMethodName         = "/swarmbox.v1.Swarmbox/Create"
-	Swarmbox_CreateBatch_FullMethodName    = "/swarmbox.v1.Swarmbox/CreateBatch"
-	Swarmbox_CreateStream_FullMethodName   = "/swarmbox.v1.Swarmbox/CreateStream"
-	Swarmbox_Get_FullMethodName            = "/swarmbox.v1.Swarmbox/Get"
-	Swarmbox_GetBatch_FullMethodName       = "/swarmbox.v1.Swarmbox/GetBatch"
-	Swarmbox_Wait_FullMethodName           = "/swarmbox.v1.Swarmbox/Wait"
-	Swarmbox_Kill_FullMethodName           = "/swarmbox.v1.Swarmbox/Kill"
-	Swarmbox_GetResult_FullMethodName      = "/swarmbox.v1.Swarmbox/GetResult"
-	Swarmbox_Exec_FullMethodName           = "/swarmbox.v1.Swarmbox/Exec"
-	Swarmbox_AttachExec_FullMethodName     = "/swarmbox.v1.Swarmbox/AttachExec"
-	Swarmbox_WriteStdin_FullMethodName     = "/swarmbox.v1.Swarmbox/WriteStdin"
-	Swarmbox_SignalExec_FullMethodName     = "/swarmbox.v1.Swarmbox/SignalExec"
-	Swarmbox_ResizeTerminal_FullMethodName = "/swarmbox.v1.Swarmbox/ResizeTerminal"
-	Swarmbox_ExecBatch_FullMethodName      = "/swarmbox.v1.Swarmbox/ExecBatch"
-	Swarmbox_ReadFile_FullMethodName       = "/swarmbox.v1.Swarmbox/ReadFile"
-	Swarmbox_WriteFile_FullMethodName      = "/swarmbox.v1.Swarmbox/WriteFile"
-	Swarmbox_Inspect_FullMethodName        = "/swarmbox.v1.Swarmbox/Inspect"
-	Swarmbox_SetTimeout_FullMethodName     = "/swarmbox.v1.Swarmbox/SetTimeout"
-	Swarmbox_SetNetwork_FullMethodName     = "/swarmbox.v1.Swarmbox/SetNetwork"
-	Swarmbox_AbandonCall_FullMethodName    = "/swarmbox.v1.Swarmbox/AbandonCall"
-	Swarmbox_Pause_FullMethodName          = "/swarmbox.v1.Swarmbox/Pause"
-	Swarmbox_Resume_FullMethodName         = "/swarmbox.v1.Swarmbox/Resume"
-	Swarmbox_PauseRun_FullMethodName       = "/swarmbox.v1.Swarmbox/PauseRun"
-	Swarmbox_ResumeRun_FullMethodName      = "/swarmbox.v1.Swarmbox/ResumeRun"
-	Swarmbox_CreateSnapshot_FullMethodName = "/swarmbox.v1.Swarmbox/CreateSnapshot"
-	Swarmbox_GetSnapshot_FullMethodName    = "/swarmbox.v1.Swarmbox/GetSnapshot"
-	Swarmbox_ListRuns_FullMethodName       = "/swarmbox.v1.Swarmbox/ListRuns"
-	Swarmbox_List_FullMethodName           = "/swarmbox.v1.Swarmbox/List"
-	Swarmbox_KillRun_FullMethodName        = "/swarmbox.v1.Swarmbox/KillRun"
-	Swarmbox_ReadFeed_FullMethodName       = "/swarmbox.v1.Swarmbox/ReadFeed"
-	Swarmbox_ReadFeedStream_FullMethodName = "/swarmbox.v1.Swarmbox/ReadFeedStream"
-	Swarmbox_PrepareImage_FullMethodName   = "/swarmbox.v1.Swarmbox/PrepareImage"
-	Swarmbox_ListImages_FullMethodName     = "/swarmbox.v1.Swarmbox/ListImages"
-	Swarmbox_RemoveImage_FullMethodName    = "/swarmbox.v1.Swarmbox/RemoveImage"
-	Swarmbox_GetFleet_FullMethodName       = "/swarmbox.v1.Swarmbox/GetFleet"
-	Swarmbox_Drain_FullMethodName          = "/swarmbox.v1.Swarmbox/Drain"
-	Swarmbox_AcceptKeyLoss_FullMethodName  = "/swarmbox.v1.Swarmbox/AcceptKeyLoss"
+	Swarmbox_Create_FullMethodName           = "/swarmbox.v1.Swarmbox/Create"
+	Swarmbox_CreateBatch_FullMethodName      = "/swarmbox.v1.Swarmbox/CreateBatch"
+	Swarmbox_CreateStream_FullMethodName     = "/swarmbox.v1.Swarmbox/CreateStream"
+	Swarmbox_Get_FullMethodName              = "/swarmbox.v1.Swarmbox/Get"
+	Swarmbox_GetBatch_FullMethodName         = "/swarmbox.v1.Swarmbox/GetBatch"
+	Swarmbox_Wait_FullMethodName             = "/swarmbox.v1.Swarmbox/Wait"
+	Swarmbox_Kill_FullMethodName             = "/swarmbox.v1.Swarmbox/Kill"
+	Swarmbox_GetResult_FullMethodName        = "/swarmbox.v1.Swarmbox/GetResult"
+	Swarmbox_Exec_FullMethodName             = "/swarmbox.v1.Swarmbox/Exec"
+	Swarmbox_AttachExec_FullMethodName       = "/swarmbox.v1.Swarmbox/AttachExec"
+	Swarmbox_WriteStdin_FullMethodName       = "/swarmbox.v1.Swarmbox/WriteStdin"
+	Swarmbox_SignalExec_FullMethodName       = "/swarmbox.v1.Swarmbox/SignalExec"
+	Swarmbox_ResizeTerminal_FullMethodName   = "/swarmbox.v1.Swarmbox/ResizeTerminal"
+	Swarmbox_ExecBatch_FullMethodName        = "/swarmbox.v1.Swarmbox/ExecBatch"
+	Swarmbox_ReadFile_FullMethodName         = "/swarmbox.v1.Swarmbox/ReadFile"
+	Swarmbox_WriteFile_FullMethodName        = "/swarmbox.v1.Swarmbox/WriteFile"
+	Swarmbox_Inspect_FullMethodName          = "/swarmbox.v1.Swarmbox/Inspect"
+	Swarmbox_SetTimeout_FullMethodName       = "/swarmbox.v1.Swarmbox/SetTimeout"
+	Swarmbox_SetNetwork_FullMethodName       = "/swarmbox.v1.Swarmbox/SetNetwork"
+	Swarmbox_AbandonCall_FullMethodName      = "/swarmbox.v1.Swarmbox/AbandonCall"
+	Swarmbox_Pause_FullMethodName            = "/swarmbox.v1.Swarmbox/Pause"
+	Swarmbox_Resume_FullMethodName           = "/swarmbox.v1.Swarmbox/Resume"
+	Swarmbox_PauseRun_FullMethodName         = "/swarmbox.v1.Swarmbox/PauseRun"
+	Swarmbox_ResumeRun_FullMethodName        = "/swarmbox.v1.Swarmbox/ResumeRun"
+	Swarmbox_CreateSnapshot_FullMethodName   = "/swarmbox.v1.Swarmbox/CreateSnapshot"
+	Swarmbox_GetSnapshot_FullMethodName      = "/swarmbox.v1.Swarmbox/GetSnapshot"
+	Swarmbox_ListSnapshots_FullMethodName    = "/swarmbox.v1.Swarmbox/ListSnapshots"
+	Swarmbox_ListRuns_FullMethodName         = "/swarmbox.v1.Swarmbox/ListRuns"
+	Swarmbox_List_FullMethodName             = "/swarmbox.v1.Swarmbox/List"
+	Swarmbox_KillRun_FullMethodName          = "/swarmbox.v1.Swarmbox/KillRun"
+	Swarmbox_ReadFeed_FullMethodName         = "/swarmbox.v1.Swarmbox/ReadFeed"
+	Swarmbox_ReadFeedStream_FullMethodName   = "/swarmbox.v1.Swarmbox/ReadFeedStream"
+	Swarmbox_PrepareImage_FullMethodName     = "/swarmbox.v1.Swarmbox/PrepareImage"
+	Swarmbox_ListImages_FullMethodName       = "/swarmbox.v1.Swarmbox/ListImages"
+	Swarmbox_RemoveImage_FullMethodName      = "/swarmbox.v1.Swarmbox/RemoveImage"
+	Swarmbox_Build_FullMethodName            = "/swarmbox.v1.Swarmbox/Build"
+	Swarmbox_UploadBuildPiece_FullMethodName = "/swarmbox.v1.Swarmbox/UploadBuildPiece"
+	Swarmbox_GetFleet_FullMethodName         = "/swarmbox.v1.Swarmbox/GetFleet"
+	Swarmbox_Drain_FullMethodName            = "/swarmbox.v1.Swarmbox/Drain"
+	Swarmbox_AcceptKeyLoss_FullMethodName    = "/swarmbox.v1.Swarmbox/AcceptKeyLoss"
 )
 
 // SwarmboxClient is the client API for Swarmbox service.
@@ -128,6 +131,8 @@ type SwarmboxClient interface {
 	CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error)
 	// GetSnapshot says whether a snapshot is pending, stored or lost.
 	GetSnapshot(ctx context.Context, in *GetSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error)
+	// ListSnapshots returns a page of those that have been stored, and are not known to be gone, in no order. RemoveImage deletes one.
+	ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
 	// ListRuns counts the sandboxes of each run, a page at a time, in order of name.
 	ListRuns(ctx context.Context, in *ListRunsRequest, opts ...grpc.CallOption) (*ListRunsResponse, error)
 	// List pages through the sandboxes of a run that have started and not expired. It also gives those that are slow to start.
@@ -149,6 +154,12 @@ type SwarmboxClient interface {
 	ListImages(ctx context.Context, in *ListImagesRequest, opts ...grpc.CallOption) (*ListImagesResponse, error)
 	// RemoveImage forgets a name. Sandboxes go on, and a later create pulls it again. Layers that nothing else has are deleted within a day.
 	RemoveImage(ctx context.Context, in *RemoveImageRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Build makes an image from a Dockerfile. The last event has the image, a failure, or a need: meet that, and call again. Steps are
+	// cached and keyed, so after any error a new call, through any scheduler, goes on from where the last was.
+	// It and UploadBuildPiece are only served over gRPC. See docs/builds.md.
+	Build(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BuildEvent], error)
+	// UploadBuildPiece sends bytes of a build's context that it has asked for.
+	UploadBuildPiece(ctx context.Context, in *UploadBuildPieceRequest, opts ...grpc.CallOption) (*Empty, error)
 	// GetFleet returns this scheduler's cached view of the cluster.
 	GetFleet(ctx context.Context, in *GetFleetRequest, opts ...grpc.CallOption) (*Fleet, error)
 	// Drain tells a worker to accept nothing more, finish its work, hand on its duties and exit.
@@ -462,6 +473,16 @@ func (c *swarmboxClient) GetSnapshot(ctx context.Context, in *GetSnapshotRequest
 	return out, nil
 }
 
+func (c *swarmboxClient) ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSnapshotsResponse)
+	err := c.cc.Invoke(ctx, Swarmbox_ListSnapshots_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *swarmboxClient) ListRuns(ctx context.Context, in *ListRunsRequest, opts ...grpc.CallOption) (*ListRunsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListRunsResponse)
@@ -545,6 +566,35 @@ func (c *swarmboxClient) RemoveImage(ctx context.Context, in *RemoveImageRequest
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Swarmbox_RemoveImage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *swarmboxClient) Build(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BuildEvent], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Swarmbox_ServiceDesc.Streams[5], Swarmbox_Build_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[BuildRequest, BuildEvent]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Swarmbox_BuildClient = grpc.ServerStreamingClient[BuildEvent]
+
+func (c *swarmboxClient) UploadBuildPiece(ctx context.Context, in *UploadBuildPieceRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Swarmbox_UploadBuildPiece_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -649,6 +699,8 @@ type SwarmboxServer interface {
 	CreateSnapshot(context.Context, *CreateSnapshotRequest) (*Snapshot, error)
 	// GetSnapshot says whether a snapshot is pending, stored or lost.
 	GetSnapshot(context.Context, *GetSnapshotRequest) (*Snapshot, error)
+	// ListSnapshots returns a page of those that have been stored, and are not known to be gone, in no order. RemoveImage deletes one.
+	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
 	// ListRuns counts the sandboxes of each run, a page at a time, in order of name.
 	ListRuns(context.Context, *ListRunsRequest) (*ListRunsResponse, error)
 	// List pages through the sandboxes of a run that have started and not expired. It also gives those that are slow to start.
@@ -670,6 +722,12 @@ type SwarmboxServer interface {
 	ListImages(context.Context, *ListImagesRequest) (*ListImagesResponse, error)
 	// RemoveImage forgets a name. Sandboxes go on, and a later create pulls it again. Layers that nothing else has are deleted within a day.
 	RemoveImage(context.Context, *RemoveImageRequest) (*Empty, error)
+	// Build makes an image from a Dockerfile. The last event has the image, a failure, or a need: meet that, and call again. Steps are
+	// cached and keyed, so after any error a new call, through any scheduler, goes on from where the last was.
+	// It and UploadBuildPiece are only served over gRPC. See docs/builds.md.
+	Build(*BuildRequest, grpc.ServerStreamingServer[BuildEvent]) error
+	// UploadBuildPiece sends bytes of a build's context that it has asked for.
+	UploadBuildPiece(context.Context, *UploadBuildPieceRequest) (*Empty, error)
 	// GetFleet returns this scheduler's cached view of the cluster.
 	GetFleet(context.Context, *GetFleetRequest) (*Fleet, error)
 	// Drain tells a worker to accept nothing more, finish its work, hand on its duties and exit.
@@ -765,6 +823,9 @@ func (UnimplementedSwarmboxServer) CreateSnapshot(context.Context, *CreateSnapsh
 func (UnimplementedSwarmboxServer) GetSnapshot(context.Context, *GetSnapshotRequest) (*Snapshot, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSnapshot not implemented")
 }
+func (UnimplementedSwarmboxServer) ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSnapshots not implemented")
+}
 func (UnimplementedSwarmboxServer) ListRuns(context.Context, *ListRunsRequest) (*ListRunsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRuns not implemented")
 }
@@ -788,6 +849,12 @@ func (UnimplementedSwarmboxServer) ListImages(context.Context, *ListImagesReques
 }
 func (UnimplementedSwarmboxServer) RemoveImage(context.Context, *RemoveImageRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveImage not implemented")
+}
+func (UnimplementedSwarmboxServer) Build(*BuildRequest, grpc.ServerStreamingServer[BuildEvent]) error {
+	return status.Error(codes.Unimplemented, "method Build not implemented")
+}
+func (UnimplementedSwarmboxServer) UploadBuildPiece(context.Context, *UploadBuildPieceRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method UploadBuildPiece not implemented")
 }
 func (UnimplementedSwarmboxServer) GetFleet(context.Context, *GetFleetRequest) (*Fleet, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetFleet not implemented")
@@ -1259,6 +1326,24 @@ func _Swarmbox_GetSnapshot_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Swarmbox_ListSnapshots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSnapshotsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).ListSnapshots(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_ListSnapshots_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).ListSnapshots(ctx, req.(*ListSnapshotsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Swarmbox_ListRuns_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListRunsRequest)
 	if err := dec(in); err != nil {
@@ -1392,6 +1477,35 @@ func _Swarmbox_RemoveImage_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(SwarmboxServer).RemoveImage(ctx, req.(*RemoveImageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Swarmbox_Build_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(BuildRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(SwarmboxServer).Build(m, &grpc.GenericServerStream[BuildRequest, BuildEvent]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Swarmbox_BuildServer = grpc.ServerStreamingServer[BuildEvent]
+
+func _Swarmbox_UploadBuildPiece_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UploadBuildPieceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).UploadBuildPiece(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_UploadBuildPiece_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).UploadBuildPiece(ctx, req.(*UploadBuildPieceRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1546,6 +1660,10 @@ var Swarmbox_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Swarmbox_GetSnapshot_Handler,
 		},
 		{
+			MethodName: "ListSnapshots",
+			Handler:    _Swarmbox_ListSnapshots_Handler,
+		},
+		{
 			MethodName: "ListRuns",
 			Handler:    _Swarmbox_ListRuns_Handler,
 		},
@@ -1572,6 +1690,10 @@ var Swarmbox_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveImage",
 			Handler:    _Swarmbox_RemoveImage_Handler,
+		},
+		{
+			MethodName: "UploadBuildPiece",
+			Handler:    _Swarmbox_UploadBuildPiece_Handler,
 		},
 		{
 			MethodName: "GetFleet",
@@ -1610,6 +1732,11 @@ var Swarmbox_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ReadFeedStream",
 			Handler:       _Swarmbox_ReadFeedStream_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Build",
+			Handler:       _Swarmbox_Build_Handler,
 			ServerStreams: true,
 		},
 	},

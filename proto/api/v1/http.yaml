@@ -27,6 +27,7 @@ http:
     - {selector: swarmbox.v1.Swarmbox.WriteFile, put: "/v1/sandboxes/{id}/file", body: file}
     - {selector: swarmbox.v1.Swarmbox.CreateSnapshot, post: "/v1/sandboxes/{id}/snapshots", body: "*"}
     - {selector: swarmbox.v1.Swarmbox.GetSnapshot, get: "/v1/snapshots/{image}"}
+    - {selector: swarmbox.v1.Swarmbox.ListSnapshots, get: /v1/snapshots}
     - {selector: swarmbox.v1.Swarmbox.ListRuns, get: /v1/runs}
     - {selector: swarmbox.v1.Swarmbox.List, get: "/v1/runs/{run}/sandboxes"}
     - {selector: swarmbox.v1.Swarmbox.KillRun, delete: "/v1/runs/{run}"}

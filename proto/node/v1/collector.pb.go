@@ -886,7 +886,7 @@ var File_node_v1_collector_proto protoreflect.FileDescriptor
 
 const file_node_v1_collector_proto_rawDesc = "" +
 	"\n" +
-	"\x17node/v1/collector.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x14node/v1/common.proto\x1a\x14node/v1/images.proto\x1a\x17node/v1/snapshots.proto\x1a\x15node/v1/witness.proto\"\x95\x01\n" +
+	"\x17node/v1/collector.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x14node/v1/builds.proto\x1a\x14node/v1/common.proto\x1a\x14node/v1/images.proto\x1a\x17node/v1/snapshots.proto\x1a\x15node/v1/witness.proto\"\x95\x01\n" +
 	"\bShipment\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12,\n" +
 	"\x04exit\x18\x02 \x01(\v2\x18.swarmbox.node.v1.ChangeR\x04exit\x12\x16\n" +
@@ -951,11 +951,13 @@ const file_node_v1_collector_proto_rawDesc = "" +
 	"\rRecallRequest\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.swarmbox.node.v1.ExtentR\aextents\"$\n" +
 	"\x0eRecallResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x03(\fR\x04data2\xaa\b\n" +
+	"\x04data\x18\x01 \x03(\fR\x04data2\x9e\n" +
+	"\n" +
 	"\tCollector\x12E\n" +
 	"\x04Ship\x12\x1d.swarmbox.node.v1.ShipRequest\x1a\x1e.swarmbox.node.v1.ShipResponse\x12@\n" +
 	"\x04Read\x12\x18.swarmbox.node.v1.Extent\x1a\x1e.swarmbox.node.v1.ReadResponse\x12V\n" +
-	"\fFindSnapshot\x12%.swarmbox.node.v1.FindSnapshotRequest\x1a\x1f.swarmbox.node.v1.FoundSnapshot\x12K\n" +
+	"\fFindSnapshot\x12%.swarmbox.node.v1.FindSnapshotRequest\x1a\x1f.swarmbox.node.v1.FoundSnapshot\x12U\n" +
+	"\rListSnapshots\x12!.swarmbox.v1.ListSnapshotsRequest\x1a!.swarmbox.node.v1.StoredSnapshots\x12K\n" +
 	"\x06Recall\x12\x1f.swarmbox.node.v1.RecallRequest\x1a .swarmbox.node.v1.RecallResponse\x12]\n" +
 	"\fPrepareImage\x12%.swarmbox.node.v1.PrepareImageRequest\x1a&.swarmbox.node.v1.PrepareImageResponse\x12M\n" +
 	"\n" +
@@ -967,7 +969,10 @@ const file_node_v1_collector_proto_rawDesc = "" +
 	"\bUseImage\x12!.swarmbox.node.v1.UseImageRequest\x1a\".swarmbox.node.v1.UseImageResponse\x12G\n" +
 	"\n" +
 	"StoreLayer\x12#.swarmbox.node.v1.StoreLayerRequest\x1a\x12.swarmbox.v1.Empty(\x01\x12T\n" +
-	"\tKeepImage\x12\".swarmbox.node.v1.KeepImageRequest\x1a#.swarmbox.node.v1.KeepImageResponseB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
+	"\tKeepImage\x12\".swarmbox.node.v1.KeepImageRequest\x1a#.swarmbox.node.v1.KeepImageResponse\x12T\n" +
+	"\tBuildStep\x12\".swarmbox.node.v1.BuildStepRequest\x1a#.swarmbox.node.v1.BuildStepResponse\x12E\n" +
+	"\n" +
+	"StorePiece\x12#.swarmbox.node.v1.StorePieceRequest\x1a\x12.swarmbox.v1.EmptyB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
 
 var (
 	file_node_v1_collector_proto_rawDescOnce sync.Once
@@ -983,39 +988,44 @@ func file_node_v1_collector_proto_rawDescGZIP() []byte {
 
 var file_node_v1_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_node_v1_collector_proto_goTypes = []any{
-	(*Shipment)(nil),              // 0: swarmbox.node.v1.Shipment
-	(*ShipRequest)(nil),           // 1: swarmbox.node.v1.ShipRequest
-	(*ShipResponse)(nil),          // 2: swarmbox.node.v1.ShipResponse
-	(*Segment)(nil),               // 3: swarmbox.node.v1.Segment
-	(*Notes)(nil),                 // 4: swarmbox.node.v1.Notes
-	(*SeqSet)(nil),                // 5: swarmbox.node.v1.SeqSet
-	(*Segments)(nil),              // 6: swarmbox.node.v1.Segments
-	(*Extent)(nil),                // 7: swarmbox.node.v1.Extent
-	(*ReadResponse)(nil),          // 8: swarmbox.node.v1.ReadResponse
-	(*RecallRequest)(nil),         // 9: swarmbox.node.v1.RecallRequest
-	(*RecallResponse)(nil),        // 10: swarmbox.node.v1.RecallResponse
-	(*Notes_Incarnation)(nil),     // 11: swarmbox.node.v1.Notes.Incarnation
-	(*Change)(nil),                // 12: swarmbox.node.v1.Change
-	(*Panel)(nil),                 // 13: swarmbox.node.v1.Panel
-	(*FindSnapshotRequest)(nil),   // 14: swarmbox.node.v1.FindSnapshotRequest
-	(*PrepareImageRequest)(nil),   // 15: swarmbox.node.v1.PrepareImageRequest
-	(*v1.ListImagesRequest)(nil),  // 16: swarmbox.v1.ListImagesRequest
-	(*v1.RemoveImageRequest)(nil), // 17: swarmbox.v1.RemoveImageRequest
-	(*ConvertLayerRequest)(nil),   // 18: swarmbox.node.v1.ConvertLayerRequest
-	(*FindLayerRequest)(nil),      // 19: swarmbox.node.v1.FindLayerRequest
-	(*ReadLayerRequest)(nil),      // 20: swarmbox.node.v1.ReadLayerRequest
-	(*UseImageRequest)(nil),       // 21: swarmbox.node.v1.UseImageRequest
-	(*StoreLayerRequest)(nil),     // 22: swarmbox.node.v1.StoreLayerRequest
-	(*KeepImageRequest)(nil),      // 23: swarmbox.node.v1.KeepImageRequest
-	(*FoundSnapshot)(nil),         // 24: swarmbox.node.v1.FoundSnapshot
-	(*PrepareImageResponse)(nil),  // 25: swarmbox.node.v1.PrepareImageResponse
-	(*v1.ListImagesResponse)(nil), // 26: swarmbox.v1.ListImagesResponse
-	(*v1.Empty)(nil),              // 27: swarmbox.v1.Empty
-	(*ConvertLayerProgress)(nil),  // 28: swarmbox.node.v1.ConvertLayerProgress
-	(*FindLayerResponse)(nil),     // 29: swarmbox.node.v1.FindLayerResponse
-	(*ReadLayerResponse)(nil),     // 30: swarmbox.node.v1.ReadLayerResponse
-	(*UseImageResponse)(nil),      // 31: swarmbox.node.v1.UseImageResponse
-	(*KeepImageResponse)(nil),     // 32: swarmbox.node.v1.KeepImageResponse
+	(*Shipment)(nil),                // 0: swarmbox.node.v1.Shipment
+	(*ShipRequest)(nil),             // 1: swarmbox.node.v1.ShipRequest
+	(*ShipResponse)(nil),            // 2: swarmbox.node.v1.ShipResponse
+	(*Segment)(nil),                 // 3: swarmbox.node.v1.Segment
+	(*Notes)(nil),                   // 4: swarmbox.node.v1.Notes
+	(*SeqSet)(nil),                  // 5: swarmbox.node.v1.SeqSet
+	(*Segments)(nil),                // 6: swarmbox.node.v1.Segments
+	(*Extent)(nil),                  // 7: swarmbox.node.v1.Extent
+	(*ReadResponse)(nil),            // 8: swarmbox.node.v1.ReadResponse
+	(*RecallRequest)(nil),           // 9: swarmbox.node.v1.RecallRequest
+	(*RecallResponse)(nil),          // 10: swarmbox.node.v1.RecallResponse
+	(*Notes_Incarnation)(nil),       // 11: swarmbox.node.v1.Notes.Incarnation
+	(*Change)(nil),                  // 12: swarmbox.node.v1.Change
+	(*Panel)(nil),                   // 13: swarmbox.node.v1.Panel
+	(*FindSnapshotRequest)(nil),     // 14: swarmbox.node.v1.FindSnapshotRequest
+	(*v1.ListSnapshotsRequest)(nil), // 15: swarmbox.v1.ListSnapshotsRequest
+	(*PrepareImageRequest)(nil),     // 16: swarmbox.node.v1.PrepareImageRequest
+	(*v1.ListImagesRequest)(nil),    // 17: swarmbox.v1.ListImagesRequest
+	(*v1.RemoveImageRequest)(nil),   // 18: swarmbox.v1.RemoveImageRequest
+	(*ConvertLayerRequest)(nil),     // 19: swarmbox.node.v1.ConvertLayerRequest
+	(*FindLayerRequest)(nil),        // 20: swarmbox.node.v1.FindLayerRequest
+	(*ReadLayerRequest)(nil),        // 21: swarmbox.node.v1.ReadLayerRequest
+	(*UseImageRequest)(nil),         // 22: swarmbox.node.v1.UseImageRequest
+	(*StoreLayerRequest)(nil),       // 23: swarmbox.node.v1.StoreLayerRequest
+	(*KeepImageRequest)(nil),        // 24: swarmbox.node.v1.KeepImageRequest
+	(*BuildStepRequest)(nil),        // 25: swarmbox.node.v1.BuildStepRequest
+	(*StorePieceRequest)(nil),       // 26: swarmbox.node.v1.StorePieceRequest
+	(*FoundSnapshot)(nil),           // 27: swarmbox.node.v1.FoundSnapshot
+	(*StoredSnapshots)(nil),         // 28: swarmbox.node.v1.StoredSnapshots
+	(*PrepareImageResponse)(nil),    // 29: swarmbox.node.v1.PrepareImageResponse
+	(*v1.ListImagesResponse)(nil),   // 30: swarmbox.v1.ListImagesResponse
+	(*v1.Empty)(nil),                // 31: swarmbox.v1.Empty
+	(*ConvertLayerProgress)(nil),    // 32: swarmbox.node.v1.ConvertLayerProgress
+	(*FindLayerResponse)(nil),       // 33: swarmbox.node.v1.FindLayerResponse
+	(*ReadLayerResponse)(nil),       // 34: swarmbox.node.v1.ReadLayerResponse
+	(*UseImageResponse)(nil),        // 35: swarmbox.node.v1.UseImageResponse
+	(*KeepImageResponse)(nil),       // 36: swarmbox.node.v1.KeepImageResponse
+	(*BuildStepResponse)(nil),       // 37: swarmbox.node.v1.BuildStepResponse
 }
 var file_node_v1_collector_proto_depIdxs = []int32{
 	12, // 0: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
@@ -1034,31 +1044,37 @@ var file_node_v1_collector_proto_depIdxs = []int32{
 	1,  // 13: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
 	7,  // 14: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
 	14, // 15: swarmbox.node.v1.Collector.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
-	9,  // 16: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
-	15, // 17: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
-	16, // 18: swarmbox.node.v1.Collector.ListImages:input_type -> swarmbox.v1.ListImagesRequest
-	17, // 19: swarmbox.node.v1.Collector.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
-	18, // 20: swarmbox.node.v1.Collector.ConvertLayer:input_type -> swarmbox.node.v1.ConvertLayerRequest
-	19, // 21: swarmbox.node.v1.Collector.FindLayer:input_type -> swarmbox.node.v1.FindLayerRequest
-	20, // 22: swarmbox.node.v1.Collector.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
-	21, // 23: swarmbox.node.v1.Collector.UseImage:input_type -> swarmbox.node.v1.UseImageRequest
-	22, // 24: swarmbox.node.v1.Collector.StoreLayer:input_type -> swarmbox.node.v1.StoreLayerRequest
-	23, // 25: swarmbox.node.v1.Collector.KeepImage:input_type -> swarmbox.node.v1.KeepImageRequest
-	2,  // 26: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	8,  // 27: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	24, // 28: swarmbox.node.v1.Collector.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
-	10, // 29: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	25, // 30: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	26, // 31: swarmbox.node.v1.Collector.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	27, // 32: swarmbox.node.v1.Collector.RemoveImage:output_type -> swarmbox.v1.Empty
-	28, // 33: swarmbox.node.v1.Collector.ConvertLayer:output_type -> swarmbox.node.v1.ConvertLayerProgress
-	29, // 34: swarmbox.node.v1.Collector.FindLayer:output_type -> swarmbox.node.v1.FindLayerResponse
-	30, // 35: swarmbox.node.v1.Collector.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
-	31, // 36: swarmbox.node.v1.Collector.UseImage:output_type -> swarmbox.node.v1.UseImageResponse
-	27, // 37: swarmbox.node.v1.Collector.StoreLayer:output_type -> swarmbox.v1.Empty
-	32, // 38: swarmbox.node.v1.Collector.KeepImage:output_type -> swarmbox.node.v1.KeepImageResponse
-	26, // [26:39] is the sub-list for method output_type
-	13, // [13:26] is the sub-list for method input_type
+	15, // 16: swarmbox.node.v1.Collector.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
+	9,  // 17: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	16, // 18: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
+	17, // 19: swarmbox.node.v1.Collector.ListImages:input_type -> swarmbox.v1.ListImagesRequest
+	18, // 20: swarmbox.node.v1.Collector.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
+	19, // 21: swarmbox.node.v1.Collector.ConvertLayer:input_type -> swarmbox.node.v1.ConvertLayerRequest
+	20, // 22: swarmbox.node.v1.Collector.FindLayer:input_type -> swarmbox.node.v1.FindLayerRequest
+	21, // 23: swarmbox.node.v1.Collector.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
+	22, // 24: swarmbox.node.v1.Collector.UseImage:input_type -> swarmbox.node.v1.UseImageRequest
+	23, // 25: swarmbox.node.v1.Collector.StoreLayer:input_type -> swarmbox.node.v1.StoreLayerRequest
+	24, // 26: swarmbox.node.v1.Collector.KeepImage:input_type -> swarmbox.node.v1.KeepImageRequest
+	25, // 27: swarmbox.node.v1.Collector.BuildStep:input_type -> swarmbox.node.v1.BuildStepRequest
+	26, // 28: swarmbox.node.v1.Collector.StorePiece:input_type -> swarmbox.node.v1.StorePieceRequest
+	2,  // 29: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	8,  // 30: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	27, // 31: swarmbox.node.v1.Collector.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	28, // 32: swarmbox.node.v1.Collector.ListSnapshots:output_type -> swarmbox.node.v1.StoredSnapshots
+	10, // 33: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	29, // 34: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	30, // 35: swarmbox.node.v1.Collector.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	31, // 36: swarmbox.node.v1.Collector.RemoveImage:output_type -> swarmbox.v1.Empty
+	32, // 37: swarmbox.node.v1.Collector.ConvertLayer:output_type -> swarmbox.node.v1.ConvertLayerProgress
+	33, // 38: swarmbox.node.v1.Collector.FindLayer:output_type -> swarmbox.node.v1.FindLayerResponse
+	34, // 39: swarmbox.node.v1.Collector.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
+	35, // 40: swarmbox.node.v1.Collector.UseImage:output_type -> swarmbox.node.v1.UseImageResponse
+	31, // 41: swarmbox.node.v1.Collector.StoreLayer:output_type -> swarmbox.v1.Empty
+	36, // 42: swarmbox.node.v1.Collector.KeepImage:output_type -> swarmbox.node.v1.KeepImageResponse
+	37, // 43: swarmbox.node.v1.Collector.BuildStep:output_type -> swarmbox.node.v1.BuildStepResponse
+	31, // 44: swarmbox.node.v1.Collector.StorePiece:output_type -> swarmbox.v1.Empty
+	29, // [29:45] is the sub-list for method output_type
+	13, // [13:29] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -1069,6 +1085,7 @@ func file_node_v1_collector_proto_init() {
 	if File_node_v1_collector_proto != nil {
 		return
 	}
+	file_node_v1_builds_proto_init()
 	file_node_v1_common_proto_init()
 	file_node_v1_images_proto_init()
 	file_node_v1_snapshots_proto_init()

@@ -22,19 +22,22 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Collector_Ship_FullMethodName         = "/swarmbox.node.v1.Collector/Ship"
-	Collector_Read_FullMethodName         = "/swarmbox.node.v1.Collector/Read"
-	Collector_FindSnapshot_FullMethodName = "/swarmbox.node.v1.Collector/FindSnapshot"
-	Collector_Recall_FullMethodName       = "/swarmbox.node.v1.Collector/Recall"
-	Collector_PrepareImage_FullMethodName = "/swarmbox.node.v1.Collector/PrepareImage"
-	Collector_ListImages_FullMethodName   = "/swarmbox.node.v1.Collector/ListImages"
-	Collector_RemoveImage_FullMethodName  = "/swarmbox.node.v1.Collector/RemoveImage"
-	Collector_ConvertLayer_FullMethodName = "/swarmbox.node.v1.Collector/ConvertLayer"
-	Collector_FindLayer_FullMethodName    = "/swarmbox.node.v1.Collector/FindLayer"
-	Collector_ReadLayer_FullMethodName    = "/swarmbox.node.v1.Collector/ReadLayer"
-	Collector_UseImage_FullMethodName     = "/swarmbox.node.v1.Collector/UseImage"
-	Collector_StoreLayer_FullMethodName   = "/swarmbox.node.v1.Collector/StoreLayer"
-	Collector_KeepImage_FullMethodName    = "/swarmbox.node.v1.Collector/KeepImage"
+	Collector_Ship_FullMethodName          = "/swarmbox.node.v1.Collector/Ship"
+	Collector_Read_FullMethodName          = "/swarmbox.node.v1.Collector/Read"
+	Collector_FindSnapshot_FullMethodName  = "/swarmbox.node.v1.Collector/FindSnapshot"
+	Collector_ListSnapshots_FullMethodName = "/swarmbox.node.v1.Collector/ListSnapshots"
+	Collector_Recall_FullMethodName        = "/swarmbox.node.v1.Collector/Recall"
+	Collector_PrepareImage_FullMethodName  = "/swarmbox.node.v1.Collector/PrepareImage"
+	Collector_ListImages_FullMethodName    = "/swarmbox.node.v1.Collector/ListImages"
+	Collector_RemoveImage_FullMethodName   = "/swarmbox.node.v1.Collector/RemoveImage"
+	Collector_ConvertLayer_FullMethodName  = "/swarmbox.node.v1.Collector/ConvertLayer"
+	Collector_FindLayer_FullMethodName     = "/swarmbox.node.v1.Collector/FindLayer"
+	Collector_ReadLayer_FullMethodName     = "/swarmbox.node.v1.Collector/ReadLayer"
+	Collector_UseImage_FullMethodName      = "/swarmbox.node.v1.Collector/UseImage"
+	Collector_StoreLayer_FullMethodName    = "/swarmbox.node.v1.Collector/StoreLayer"
+	Collector_KeepImage_FullMethodName     = "/swarmbox.node.v1.Collector/KeepImage"
+	Collector_BuildStep_FullMethodName     = "/swarmbox.node.v1.Collector/BuildStep"
+	Collector_StorePiece_FullMethodName    = "/swarmbox.node.v1.Collector/StorePiece"
 )
 
 // CollectorClient is the client API for Collector service.
@@ -48,6 +51,7 @@ type CollectorClient interface {
 	Read(ctx context.Context, in *Extent, opts ...grpc.CallOption) (*ReadResponse, error)
 	// FindSnapshot looks in the store.
 	FindSnapshot(ctx context.Context, in *FindSnapshotRequest, opts ...grpc.CallOption) (*FoundSnapshot, error)
+	ListSnapshots(ctx context.Context, in *v1.ListSnapshotsRequest, opts ...grpc.CallOption) (*StoredSnapshots, error)
 	// Recall returns the bytes of many extents, as far as the collector has them in memory.
 	Recall(ctx context.Context, in *RecallRequest, opts ...grpc.CallOption) (*RecallResponse, error)
 	// PrepareImage begins to fetch and convert an image if need be, and says how far that has got.
@@ -66,6 +70,10 @@ type CollectorClient interface {
 	StoreLayer(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreLayerRequest, v1.Empty], error)
 	// KeepImage writes a root, which keeps an image's layers in the store.
 	KeepImage(ctx context.Context, in *KeepImageRequest, opts ...grpc.CallOption) (*KeepImageResponse, error)
+	// BuildStep finds the image that a step of a build has made, or makes it.
+	BuildStep(ctx context.Context, in *BuildStepRequest, opts ...grpc.CallOption) (*BuildStepResponse, error)
+	// StorePiece keeps a piece of a build's context for some hours.
+	StorePiece(ctx context.Context, in *StorePieceRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 }
 
 type collectorClient struct {
@@ -100,6 +108,16 @@ func (c *collectorClient) FindSnapshot(ctx context.Context, in *FindSnapshotRequ
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FoundSnapshot)
 	err := c.cc.Invoke(ctx, Collector_FindSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *collectorClient) ListSnapshots(ctx context.Context, in *v1.ListSnapshotsRequest, opts ...grpc.CallOption) (*StoredSnapshots, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StoredSnapshots)
+	err := c.cc.Invoke(ctx, Collector_ListSnapshots_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -218,6 +236,26 @@ func (c *collectorClient) KeepImage(ctx context.Context, in *KeepImageRequest, o
 	return out, nil
 }
 
+func (c *collectorClient) BuildStep(ctx context.Context, in *BuildStepRequest, opts ...grpc.CallOption) (*BuildStepResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BuildStepResponse)
+	err := c.cc.Invoke(ctx, Collector_BuildStep_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *collectorClient) StorePiece(ctx context.Context, in *StorePieceRequest, opts ...grpc.CallOption) (*v1.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Empty)
+	err := c.cc.Invoke(ctx, Collector_StorePiece_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CollectorServer is the server API for Collector service.
 // All implementations must embed UnimplementedCollectorServer
 // for forward compatibility.
@@ -229,6 +267,7 @@ type CollectorServer interface {
 	Read(context.Context, *Extent) (*ReadResponse, error)
 	// FindSnapshot looks in the store.
 	FindSnapshot(context.Context, *FindSnapshotRequest) (*FoundSnapshot, error)
+	ListSnapshots(context.Context, *v1.ListSnapshotsRequest) (*StoredSnapshots, error)
 	// Recall returns the bytes of many extents, as far as the collector has them in memory.
 	Recall(context.Context, *RecallRequest) (*RecallResponse, error)
 	// PrepareImage begins to fetch and convert an image if need be, and says how far that has got.
@@ -247,6 +286,10 @@ type CollectorServer interface {
 	StoreLayer(grpc.ClientStreamingServer[StoreLayerRequest, v1.Empty]) error
 	// KeepImage writes a root, which keeps an image's layers in the store.
 	KeepImage(context.Context, *KeepImageRequest) (*KeepImageResponse, error)
+	// BuildStep finds the image that a step of a build has made, or makes it.
+	BuildStep(context.Context, *BuildStepRequest) (*BuildStepResponse, error)
+	// StorePiece keeps a piece of a build's context for some hours.
+	StorePiece(context.Context, *StorePieceRequest) (*v1.Empty, error)
 	mustEmbedUnimplementedCollectorServer()
 }
 
@@ -265,6 +308,9 @@ func (UnimplementedCollectorServer) Read(context.Context, *Extent) (*ReadRespons
 }
 func (UnimplementedCollectorServer) FindSnapshot(context.Context, *FindSnapshotRequest) (*FoundSnapshot, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindSnapshot not implemented")
+}
+func (UnimplementedCollectorServer) ListSnapshots(context.Context, *v1.ListSnapshotsRequest) (*StoredSnapshots, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSnapshots not implemented")
 }
 func (UnimplementedCollectorServer) Recall(context.Context, *RecallRequest) (*RecallResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recall not implemented")
@@ -295,6 +341,12 @@ func (UnimplementedCollectorServer) StoreLayer(grpc.ClientStreamingServer[StoreL
 }
 func (UnimplementedCollectorServer) KeepImage(context.Context, *KeepImageRequest) (*KeepImageResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method KeepImage not implemented")
+}
+func (UnimplementedCollectorServer) BuildStep(context.Context, *BuildStepRequest) (*BuildStepResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method BuildStep not implemented")
+}
+func (UnimplementedCollectorServer) StorePiece(context.Context, *StorePieceRequest) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method StorePiece not implemented")
 }
 func (UnimplementedCollectorServer) mustEmbedUnimplementedCollectorServer() {}
 func (UnimplementedCollectorServer) testEmbeddedByValue()                   {}
@@ -367,6 +419,24 @@ func _Collector_FindSnapshot_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CollectorServer).FindSnapshot(ctx, req.(*FindSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Collector_ListSnapshots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.ListSnapshotsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CollectorServer).ListSnapshots(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Collector_ListSnapshots_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CollectorServer).ListSnapshots(ctx, req.(*v1.ListSnapshotsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -533,6 +603,42 @@ func _Collector_KeepImage_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Collector_BuildStep_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BuildStepRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CollectorServer).BuildStep(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Collector_BuildStep_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CollectorServer).BuildStep(ctx, req.(*BuildStepRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Collector_StorePiece_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StorePieceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CollectorServer).StorePiece(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Collector_StorePiece_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CollectorServer).StorePiece(ctx, req.(*StorePieceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Collector_ServiceDesc is the grpc.ServiceDesc for Collector service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -551,6 +657,10 @@ var Collector_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindSnapshot",
 			Handler:    _Collector_FindSnapshot_Handler,
+		},
+		{
+			MethodName: "ListSnapshots",
+			Handler:    _Collector_ListSnapshots_Handler,
 		},
 		{
 			MethodName: "Recall",
@@ -583,6 +693,14 @@ var Collector_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "KeepImage",
 			Handler:    _Collector_KeepImage_Handler,
+		},
+		{
+			MethodName: "BuildStep",
+			Handler:    _Collector_BuildStep_Handler,
+		},
+		{
+			MethodName: "StorePiece",
+			Handler:    _Collector_StorePiece_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

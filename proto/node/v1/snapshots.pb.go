@@ -31,6 +31,8 @@ type FindSnapshotRequest struct {
 	Abandoned bool `protobuf:"varint,2,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// For a collector: no other can convert its first image again, so with a damaged layer it is lost for good.
 	NoOtherMender bool `protobuf:"varint,3,opt,name=no_other_mender,json=noOtherMender,proto3" json:"no_other_mender,omitempty"`
+	// For a collector: delete it, if it is stored.
+	Remove        bool `protobuf:"varint,4,opt,name=remove,proto3" json:"remove,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +84,13 @@ func (x *FindSnapshotRequest) GetAbandoned() bool {
 func (x *FindSnapshotRequest) GetNoOtherMender() bool {
 	if x != nil {
 		return x.NoOtherMender
+	}
+	return false
+}
+
+func (x *FindSnapshotRequest) GetRemove() bool {
+	if x != nil {
+		return x.Remove
 	}
 	return false
 }
@@ -176,22 +185,83 @@ func (x *FoundSnapshot) GetMayBeStored() bool {
 	return false
 }
 
+// StoredSnapshots is a page of ListSnapshots, of every tenant.
+type StoredSnapshots struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By name. They have no file.
+	Images        map[string]*Image `protobuf:"bytes,1,rep,name=images,proto3" json:"images,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	NextPageToken string            `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredSnapshots) Reset() {
+	*x = StoredSnapshots{}
+	mi := &file_node_v1_snapshots_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredSnapshots) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredSnapshots) ProtoMessage() {}
+
+func (x *StoredSnapshots) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_snapshots_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredSnapshots.ProtoReflect.Descriptor instead.
+func (*StoredSnapshots) Descriptor() ([]byte, []int) {
+	return file_node_v1_snapshots_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoredSnapshots) GetImages() map[string]*Image {
+	if x != nil {
+		return x.Images
+	}
+	return nil
+}
+
+func (x *StoredSnapshots) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 var File_node_v1_snapshots_proto protoreflect.FileDescriptor
 
 const file_node_v1_snapshots_proto_rawDesc = "" +
 	"\n" +
-	"\x17node/v1/snapshots.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x14node/v1/images.proto\"o\n" +
+	"\x17node/v1/snapshots.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x14node/v1/images.proto\"\x87\x01\n" +
 	"\x13FindSnapshotRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tabandoned\x18\x02 \x01(\bR\tabandoned\x12&\n" +
-	"\x0fno_other_mender\x18\x03 \x01(\bR\rnoOtherMender\"\x92\x02\n" +
+	"\x0fno_other_mender\x18\x03 \x01(\bR\rnoOtherMender\x12\x16\n" +
+	"\x06remove\x18\x04 \x01(\bR\x06remove\"\x92\x02\n" +
 	"\rFoundSnapshot\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.swarmbox.v1.Snapshot.StateR\x05state\x12-\n" +
 	"\x05image\x18\x02 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12.\n" +
 	"\x04fork\x18\x04 \x01(\v2\x1a.swarmbox.v1.CreateRequestR\x04fork\x12!\n" +
 	"\fneeds_mender\x18\x05 \x01(\bR\vneedsMender\x12\"\n" +
-	"\rmay_be_stored\x18\x06 \x01(\bR\vmayBeStoredB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
+	"\rmay_be_stored\x18\x06 \x01(\bR\vmayBeStored\"\xd4\x01\n" +
+	"\x0fStoredSnapshots\x12E\n" +
+	"\x06images\x18\x01 \x03(\v2-.swarmbox.node.v1.StoredSnapshots.ImagesEntryR\x06images\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x1aR\n" +
+	"\vImagesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05value:\x028\x01B3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
 
 var (
 	file_node_v1_snapshots_proto_rawDescOnce sync.Once
@@ -205,25 +275,29 @@ func file_node_v1_snapshots_proto_rawDescGZIP() []byte {
 	return file_node_v1_snapshots_proto_rawDescData
 }
 
-var file_node_v1_snapshots_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_node_v1_snapshots_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_node_v1_snapshots_proto_goTypes = []any{
 	(*FindSnapshotRequest)(nil), // 0: swarmbox.node.v1.FindSnapshotRequest
 	(*FoundSnapshot)(nil),       // 1: swarmbox.node.v1.FoundSnapshot
-	(v1.Snapshot_State)(0),      // 2: swarmbox.v1.Snapshot.State
-	(*Image)(nil),               // 3: swarmbox.node.v1.Image
-	(*v1.Error)(nil),            // 4: swarmbox.v1.Error
-	(*v1.CreateRequest)(nil),    // 5: swarmbox.v1.CreateRequest
+	(*StoredSnapshots)(nil),     // 2: swarmbox.node.v1.StoredSnapshots
+	nil,                         // 3: swarmbox.node.v1.StoredSnapshots.ImagesEntry
+	(v1.Snapshot_State)(0),      // 4: swarmbox.v1.Snapshot.State
+	(*Image)(nil),               // 5: swarmbox.node.v1.Image
+	(*v1.Error)(nil),            // 6: swarmbox.v1.Error
+	(*v1.CreateRequest)(nil),    // 7: swarmbox.v1.CreateRequest
 }
 var file_node_v1_snapshots_proto_depIdxs = []int32{
-	2, // 0: swarmbox.node.v1.FoundSnapshot.state:type_name -> swarmbox.v1.Snapshot.State
-	3, // 1: swarmbox.node.v1.FoundSnapshot.image:type_name -> swarmbox.node.v1.Image
-	4, // 2: swarmbox.node.v1.FoundSnapshot.error:type_name -> swarmbox.v1.Error
-	5, // 3: swarmbox.node.v1.FoundSnapshot.fork:type_name -> swarmbox.v1.CreateRequest
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 0: swarmbox.node.v1.FoundSnapshot.state:type_name -> swarmbox.v1.Snapshot.State
+	5, // 1: swarmbox.node.v1.FoundSnapshot.image:type_name -> swarmbox.node.v1.Image
+	6, // 2: swarmbox.node.v1.FoundSnapshot.error:type_name -> swarmbox.v1.Error
+	7, // 3: swarmbox.node.v1.FoundSnapshot.fork:type_name -> swarmbox.v1.CreateRequest
+	3, // 4: swarmbox.node.v1.StoredSnapshots.images:type_name -> swarmbox.node.v1.StoredSnapshots.ImagesEntry
+	5, // 5: swarmbox.node.v1.StoredSnapshots.ImagesEntry.value:type_name -> swarmbox.node.v1.Image
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_snapshots_proto_init() }
@@ -238,7 +312,7 @@ func file_node_v1_snapshots_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_snapshots_proto_rawDesc), len(file_node_v1_snapshots_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

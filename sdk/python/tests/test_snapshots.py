@@ -39,3 +39,24 @@ def test_a_result_names_its_snapshot(client: swarmbox.Client, registry: str) -> 
 def test_a_snapshot_needs_an_image(client: swarmbox.Client) -> None:
     with client.start() as plain, pytest.raises(swarmbox.BadRequest, match="image"):
         plain.snapshot()
+
+
+def test_a_deleted_snapshot_is_gone_and_its_forks_go_on(
+    client: swarmbox.Client, registry: str
+) -> None:
+    job = Job([], idle=True, image=f"{registry}/busybox:test", disk_mib=64)
+    with client.start(job) as parent:
+        parent.write_file("/state", "kept")
+        kept, deleted = parent.snapshot(), parent.snapshot(key="group")
+        with parent.fork(key="group")[0] as fork:
+            client.remove_image(deleted)
+            client.remove_image(deleted)
+            with fork.fork()[0] as later:
+                assert later.read_file("/state") == b"kept"
+        assert client.snapshot_state(kept, wait_s=60) == SnapshotState.STORED
+        assert client.snapshots(parent.id) == [kept]
+        assert {kept, deleted} & set(client.snapshots()) == {kept}
+        with pytest.raises(swarmbox.Expired, match="deleted"):
+            client.snapshot_state(deleted)
+        with pytest.raises(swarmbox.Expired, match="deleted"):
+            parent.snapshot(key="group")

@@ -9,6 +9,7 @@ from ._client import AsyncClient
 from ._command import AsyncCommand
 from ._errors import (
     BadRequest,
+    BuildFailed,
     Conflict,
     Expired,
     Forbidden,
@@ -46,6 +47,7 @@ __all__ = [
     "AsyncSandbox",
     "AsyncShell",
     "BadRequest",
+    "BuildFailed",
     "Client",
     "Command",
     "CommandRecord",

@@ -3,11 +3,14 @@
 import contextlib
 import json
 import os
+import sys
 import time
+import uuid
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Self
+from typing import Self, TextIO
 
+from ._build import Build
 from ._errors import Unavailable, describe_progress
 from ._execs import Execs
 from ._inside import Inside
@@ -117,6 +120,58 @@ class AsyncClient:
                     return status.digest
                 line.show(describe_progress(status))
 
+    async def build(
+        self,
+        path: str | os.PathLike[str],
+        *,
+        dockerfile: str | os.PathLike[str] = "Dockerfile",
+        build_args: Mapping[str, str] | None = None,
+        target: str = "",
+        tag: str = "",
+        secrets: Mapping[str, bytes] | None = None,
+        registry_auth: Mapping[str, tuple[str, str]] | None = None,
+        allow_network: Sequence[str] | None = None,
+        no_cache: bool = False,
+        cpu_millis: int = 0,
+        memory_mib: int = 0,
+        disk_mib: int = 0,
+        run: str = "",
+        progress: bool | TextIO | None = None,
+    ) -> str:
+        """Make an image from a directory, and return its name, for `Job.image`.
+
+        It raises `BuildFailed` if the Dockerfile is at fault. The limits are those of each RUN.
+
+        Args:
+            dockerfile: Absolute, or relative to `path`.
+            tag: Also name it `build:TAG`, until another image gets that tag.
+            secrets: By ID, for `RUN --mount=type=secret`.
+            registry_auth: A user and a password for each registry, such as "ghcr.io".
+            allow_network: What a RUN may reach. By default, all that the operator permits.
+            progress: Whether or where to show the steps and their output. By default they go to
+                stderr, if that is a terminal.
+        """
+        request = pb.BuildRequest(
+            run=run,
+            build_args=build_args,
+            target=target,
+            tag=tag,
+            secrets=secrets,
+            allow_network=allow_network,
+            no_network=allow_network is not None and not allow_network,
+            no_cache_key=uuid.uuid4().hex if no_cache else "",
+            cpu_millis=cpu_millis,
+            memory_mib=memory_mib,
+            disk_mib=disk_mib,
+        )
+        for registry, auth in (registry_auth or {}).items():
+            entry = request.registry_auth[registry]
+            entry.username, entry.password = auth
+        if progress is None:
+            progress = sys.stderr.isatty()
+        log = sys.stderr if progress is True else progress or None
+        return await Build(self._transport, Path(path), request, log).run(Path(path, dockerfile))
+
     async def images(self) -> dict[str, str]:
         """Return the digest of each image that has been pulled, by its full name."""
         request, digests = pb.ListImagesRequest(), {}
@@ -129,7 +184,7 @@ class AsyncClient:
             request.page_token = page.next_page_token
 
     async def remove_image(self, image: str, registry_auth: tuple[str, str] | None = None) -> None:
-        """Forget an image. Its sandboxes go on, and a later job pulls it again."""
+        """Forget an image, or delete a snapshot. Its sandboxes go on."""
         request = pb.RemoveImageRequest(image=image)
         if registry_auth:
             request.registry_auth.username, request.registry_auth.password = registry_auth
@@ -138,6 +193,18 @@ class AsyncClient:
     def attach(self, sandbox_id: str) -> AsyncSandbox:
         """Use a sandbox that was started elsewhere."""
         return AsyncSandbox(self._inside, self._execs, sandbox_id, self._starts.start_fork)
+
+    async def snapshots(self, sandbox_id: str = "") -> Sequence[str]:
+        """Return the names of the stored snapshots, or of one sandbox's."""
+        request = pb.ListSnapshotsRequest(sandbox=sandbox_id)
+        names: list[str] = []
+        while True:
+            how, reply = reading(_STORE_WAIT_S), pb.ListSnapshotsResponse
+            page = await self._transport.call("ListSnapshots", request, reply, how)
+            names += (snapshot.image for snapshot in page.snapshots)
+            if not page.next_page_token:
+                return sorted(names)
+            request.page_token = page.next_page_token
 
     async def snapshot_state(self, image: str, *, wait_s: float = 0) -> SnapshotState:
         """Say where a snapshot is, after waiting for up to `wait_s` while it is pending."""

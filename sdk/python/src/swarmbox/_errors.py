@@ -85,6 +85,27 @@ class Forbidden(SwarmboxError):
     """The caller, or the sandbox's user, may not do this."""
 
 
+class BuildFailed(Exception):
+    """A Dockerfile or its context is at fault. A failure of the platform is a `SwarmboxError`."""
+
+    line = 0
+    """From 1, or 0 if it is about no one line."""
+    exit_code: int | None = None
+    """If a RUN failed."""
+    output = b""
+    """The last 16 KiB that it printed."""
+
+    @classmethod
+    def _of(cls, failure: pb.BuildFailure) -> "BuildFailed":
+        where = f"line {failure.line} of the Dockerfile: " if failure.line else ""
+        output = failure.output.decode(errors="replace")
+        error = cls(f"{where}{failure.message}\n{output}".rstrip())
+        error.line, error.output = failure.line, failure.output
+        if failure.HasField("exit"):
+            error.exit_code = failure.exit.exit_code
+        return error
+
+
 _CODES = [
     (pb.Error.bad_request, grpc.StatusCode.INVALID_ARGUMENT, BadRequest),
     (pb.Error.not_found, grpc.StatusCode.NOT_FOUND, NotFound),

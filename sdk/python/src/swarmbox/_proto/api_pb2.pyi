@@ -278,8 +278,15 @@ class RemoveImageRequest(_message.Message):
     def __init__(self, image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ...) -> None: ...
 
 class ImageConfig(_message.Message):
-    __slots__ = ("command", "env", "working_dir", "user", "entrypoint_words")
+    __slots__ = ("command", "env", "working_dir", "user", "entrypoint_words", "shell", "on_build", "labels")
     class EnvEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+    class LabelsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
         VALUE_FIELD_NUMBER: _ClassVar[int]
@@ -291,12 +298,171 @@ class ImageConfig(_message.Message):
     WORKING_DIR_FIELD_NUMBER: _ClassVar[int]
     USER_FIELD_NUMBER: _ClassVar[int]
     ENTRYPOINT_WORDS_FIELD_NUMBER: _ClassVar[int]
+    SHELL_FIELD_NUMBER: _ClassVar[int]
+    ON_BUILD_FIELD_NUMBER: _ClassVar[int]
+    LABELS_FIELD_NUMBER: _ClassVar[int]
     command: _containers.RepeatedScalarFieldContainer[str]
     env: _containers.ScalarMap[str, str]
     working_dir: str
     user: str
     entrypoint_words: int
-    def __init__(self, command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., working_dir: _Optional[str] = ..., user: _Optional[str] = ..., entrypoint_words: _Optional[int] = ...) -> None: ...
+    shell: _containers.RepeatedScalarFieldContainer[str]
+    on_build: _containers.RepeatedScalarFieldContainer[str]
+    labels: _containers.ScalarMap[str, str]
+    def __init__(self, command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., working_dir: _Optional[str] = ..., user: _Optional[str] = ..., entrypoint_words: _Optional[int] = ..., shell: _Optional[_Iterable[str]] = ..., on_build: _Optional[_Iterable[str]] = ..., labels: _Optional[_Mapping[str, str]] = ...) -> None: ...
+
+class BuildRequest(_message.Message):
+    __slots__ = ("run", "dockerfile", "dockerignore", "build_args", "target", "secrets", "registry_auth", "allow_network", "no_network", "no_cache_key", "cpu_millis", "memory_mib", "disk_mib", "tag", "files", "listed", "shown", "waited_s")
+    class BuildArgsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+    class SecretsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: bytes
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ...) -> None: ...
+    class RegistryAuthEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: RegistryAuth
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[_Union[RegistryAuth, _Mapping]] = ...) -> None: ...
+    class ShownEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    DOCKERFILE_FIELD_NUMBER: _ClassVar[int]
+    DOCKERIGNORE_FIELD_NUMBER: _ClassVar[int]
+    BUILD_ARGS_FIELD_NUMBER: _ClassVar[int]
+    TARGET_FIELD_NUMBER: _ClassVar[int]
+    SECRETS_FIELD_NUMBER: _ClassVar[int]
+    REGISTRY_AUTH_FIELD_NUMBER: _ClassVar[int]
+    ALLOW_NETWORK_FIELD_NUMBER: _ClassVar[int]
+    NO_NETWORK_FIELD_NUMBER: _ClassVar[int]
+    NO_CACHE_KEY_FIELD_NUMBER: _ClassVar[int]
+    CPU_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    MEMORY_MIB_FIELD_NUMBER: _ClassVar[int]
+    DISK_MIB_FIELD_NUMBER: _ClassVar[int]
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    FILES_FIELD_NUMBER: _ClassVar[int]
+    LISTED_FIELD_NUMBER: _ClassVar[int]
+    SHOWN_FIELD_NUMBER: _ClassVar[int]
+    WAITED_S_FIELD_NUMBER: _ClassVar[int]
+    run: str
+    dockerfile: bytes
+    dockerignore: bytes
+    build_args: _containers.ScalarMap[str, str]
+    target: str
+    secrets: _containers.ScalarMap[str, bytes]
+    registry_auth: _containers.MessageMap[str, RegistryAuth]
+    allow_network: _containers.RepeatedScalarFieldContainer[str]
+    no_network: bool
+    no_cache_key: str
+    cpu_millis: int
+    memory_mib: int
+    disk_mib: int
+    tag: str
+    files: _containers.RepeatedCompositeFieldContainer[ContextFile]
+    listed: _containers.RepeatedScalarFieldContainer[bytes]
+    shown: _containers.ScalarMap[str, int]
+    waited_s: float
+    def __init__(self, run: _Optional[str] = ..., dockerfile: _Optional[bytes] = ..., dockerignore: _Optional[bytes] = ..., build_args: _Optional[_Mapping[str, str]] = ..., target: _Optional[str] = ..., secrets: _Optional[_Mapping[str, bytes]] = ..., registry_auth: _Optional[_Mapping[str, RegistryAuth]] = ..., allow_network: _Optional[_Iterable[str]] = ..., no_network: bool = ..., no_cache_key: _Optional[str] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., disk_mib: _Optional[int] = ..., tag: _Optional[str] = ..., files: _Optional[_Iterable[_Union[ContextFile, _Mapping]]] = ..., listed: _Optional[_Iterable[bytes]] = ..., shown: _Optional[_Mapping[str, int]] = ..., waited_s: _Optional[float] = ...) -> None: ...
+
+class ContextFile(_message.Message):
+    __slots__ = ("path", "mode", "size", "modified_ns", "target", "sha256")
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    MODE_FIELD_NUMBER: _ClassVar[int]
+    SIZE_FIELD_NUMBER: _ClassVar[int]
+    MODIFIED_NS_FIELD_NUMBER: _ClassVar[int]
+    TARGET_FIELD_NUMBER: _ClassVar[int]
+    SHA256_FIELD_NUMBER: _ClassVar[int]
+    path: bytes
+    mode: int
+    size: int
+    modified_ns: int
+    target: bytes
+    sha256: bytes
+    def __init__(self, path: _Optional[bytes] = ..., mode: _Optional[int] = ..., size: _Optional[int] = ..., modified_ns: _Optional[int] = ..., target: _Optional[bytes] = ..., sha256: _Optional[bytes] = ...) -> None: ...
+
+class BuildEvent(_message.Message):
+    __slots__ = ("text", "log", "end", "image", "failure", "need")
+    TEXT_FIELD_NUMBER: _ClassVar[int]
+    LOG_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    IMAGE_FIELD_NUMBER: _ClassVar[int]
+    FAILURE_FIELD_NUMBER: _ClassVar[int]
+    NEED_FIELD_NUMBER: _ClassVar[int]
+    text: bytes
+    log: str
+    end: int
+    image: str
+    failure: BuildFailure
+    need: BuildNeed
+    def __init__(self, text: _Optional[bytes] = ..., log: _Optional[str] = ..., end: _Optional[int] = ..., image: _Optional[str] = ..., failure: _Optional[_Union[BuildFailure, _Mapping]] = ..., need: _Optional[_Union[BuildNeed, _Mapping]] = ...) -> None: ...
+
+class BuildFailure(_message.Message):
+    __slots__ = ("line", "message", "exit", "output")
+    LINE_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    EXIT_FIELD_NUMBER: _ClassVar[int]
+    OUTPUT_FIELD_NUMBER: _ClassVar[int]
+    line: int
+    message: str
+    exit: ExecEvent.Exit
+    output: bytes
+    def __init__(self, line: _Optional[int] = ..., message: _Optional[str] = ..., exit: _Optional[_Union[ExecEvent.Exit, _Mapping]] = ..., output: _Optional[bytes] = ...) -> None: ...
+
+class BuildNeed(_message.Message):
+    __slots__ = ("list", "hash", "upload", "look_ahead_files", "look_ahead_skips")
+    LIST_FIELD_NUMBER: _ClassVar[int]
+    HASH_FIELD_NUMBER: _ClassVar[int]
+    UPLOAD_FIELD_NUMBER: _ClassVar[int]
+    LOOK_AHEAD_FILES_FIELD_NUMBER: _ClassVar[int]
+    LOOK_AHEAD_SKIPS_FIELD_NUMBER: _ClassVar[int]
+    list: _containers.RepeatedScalarFieldContainer[bytes]
+    hash: _containers.RepeatedScalarFieldContainer[bytes]
+    upload: _containers.RepeatedCompositeFieldContainer[BuildPiece]
+    look_ahead_files: int
+    look_ahead_skips: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, list: _Optional[_Iterable[bytes]] = ..., hash: _Optional[_Iterable[bytes]] = ..., upload: _Optional[_Iterable[_Union[BuildPiece, _Mapping]]] = ..., look_ahead_files: _Optional[int] = ..., look_ahead_skips: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
+class BuildPiece(_message.Message):
+    __slots__ = ("name", "parts")
+    class Part(_message.Message):
+        __slots__ = ("path", "offset", "size")
+        PATH_FIELD_NUMBER: _ClassVar[int]
+        OFFSET_FIELD_NUMBER: _ClassVar[int]
+        SIZE_FIELD_NUMBER: _ClassVar[int]
+        path: bytes
+        offset: int
+        size: int
+        def __init__(self, path: _Optional[bytes] = ..., offset: _Optional[int] = ..., size: _Optional[int] = ...) -> None: ...
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    PARTS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    parts: _containers.RepeatedCompositeFieldContainer[BuildPiece.Part]
+    def __init__(self, name: _Optional[str] = ..., parts: _Optional[_Iterable[_Union[BuildPiece.Part, _Mapping]]] = ...) -> None: ...
+
+class UploadBuildPieceRequest(_message.Message):
+    __slots__ = ("run", "name", "data")
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    run: str
+    name: str
+    data: bytes
+    def __init__(self, run: _Optional[str] = ..., name: _Optional[str] = ..., data: _Optional[bytes] = ...) -> None: ...
 
 class CreateSnapshotRequest(_message.Message):
     __slots__ = ("id", "key", "keep_s")
@@ -315,6 +481,22 @@ class GetSnapshotRequest(_message.Message):
     image: str
     wait_s: float
     def __init__(self, image: _Optional[str] = ..., wait_s: _Optional[float] = ...) -> None: ...
+
+class ListSnapshotsRequest(_message.Message):
+    __slots__ = ("sandbox", "page_token")
+    SANDBOX_FIELD_NUMBER: _ClassVar[int]
+    PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    sandbox: str
+    page_token: str
+    def __init__(self, sandbox: _Optional[str] = ..., page_token: _Optional[str] = ...) -> None: ...
+
+class ListSnapshotsResponse(_message.Message):
+    __slots__ = ("snapshots", "next_page_token")
+    SNAPSHOTS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    snapshots: _containers.RepeatedCompositeFieldContainer[Snapshot]
+    next_page_token: str
+    def __init__(self, snapshots: _Optional[_Iterable[_Union[Snapshot, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
 
 class Snapshot(_message.Message):
     __slots__ = ("image", "state", "sandbox", "digest", "expires_us", "error", "fork")

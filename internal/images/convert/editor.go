@@ -1,0 +1,91 @@
+package convert
+
+import (
+	"archive/tar"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/images"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// This lets a build read and change a composed tree. Its paths are absolute and clean.
+
+func (t *Tree) at(name string) *inode {
+	if name == "/" {
+		return t.root
+	}
+	return t.find(name)
+}
+
+// Stat returns nil if nothing is at a path. It does not follow a link at its end.
+func (t *Tree) Stat(name string) *apiv1.ContextFile {
+	n := t.at(name)
+	if n == nil {
+		return nil
+	}
+	file := &apiv1.ContextFile{Path: []byte(name), Mode: uint32(n.mode), ModifiedNs: n.modified.UnixNano()}
+	if n.is(unix.S_IFLNK) {
+		file.Target = []byte(n.target)
+	} else {
+		file.Size = n.size + int64(len(n.target))
+	}
+	return file
+}
+
+// List returns the names in a directory, in order.
+func (t *Tree) List(dir string) []string { return slices.Sorted(maps.Keys(t.at(dir).entries)) }
+
+// An OpenFile has what Stat leaves out.
+type OpenFile struct {
+	UID, GID int
+	// PAXRecords has its attributes, as a tar header would.
+	PAXRecords map[string]string
+	Content    io.Reader
+	// Inode is equal for all of its names.
+	Inode any
+}
+
+// Open takes the path of something that Compose has made.
+func (t *Tree) Open(name string) OpenFile {
+	n := t.at(name)
+	file := OpenFile{UID: int(n.uid), GID: int(n.gid), PAXRecords: recordsOf(n.attributes), Inode: n, Content: strings.NewReader(n.target)}
+	if n.size > 0 {
+		file.Content = io.NewSectionReader(images.NewDisk(t.blobs...), n.offset, n.size)
+	}
+	return file
+}
+
+// An Editor writes one more layer, and lays each entry over its tree at once. The tree cannot read the new files.
+type Editor struct {
+	*Tree
+	writer *LayerWriter
+	// Changed says whether the layer has any entry.
+	Changed bool
+}
+
+// Edit is called after Compose.
+func (t *Tree) Edit(writer *LayerWriter) *Editor {
+	t.layer++
+	e := &Editor{Tree: t, writer: writer}
+	writer.onEntry = func(entry *nodev1.ImageEntry) error {
+		e.Changed = true
+		return t.change(entry, nil)
+	}
+	return e
+}
+
+// Add never takes a name for a whiteout.
+func (e *Editor) Add(header *tar.Header, content io.Reader) error {
+	return e.writer.add(header, func() (hasHoles bool, err error) { return false, e.writer.fill(0, header.Size, content) })
+}
+
+// Remove writes the entry of a device, which unlike a whiteout also takes away what this layer has made.
+func (e *Editor) Remove(name string) error {
+	return e.writer.write(name, &nodev1.ImageEntry{Kind: nodev1.ImageEntry_DEVICE})
+}

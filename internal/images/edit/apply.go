@@ -1,0 +1,212 @@
+package edit
+
+import (
+	"archive/tar"
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/moby/patternmatcher"
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/images/convert"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// maxImageFiles may be copied from an image by one edit.
+const maxImageFiles = 1 << 20
+
+// ErrChanged is for a file of the context whose bytes are not those that were hashed.
+var ErrChanged = errors.New("it has changed during the build")
+
+var typeflags = map[uint32]byte{
+	unix.S_IFDIR: tar.TypeDir, unix.S_IFREG: tar.TypeReg, unix.S_IFLNK: tar.TypeSymlink, unix.S_IFIFO: tar.TypeFifo,
+}
+
+// A Target is an image that is getting one more layer.
+type Target struct {
+	*convert.Editor
+	accounts accounts
+}
+
+// NewTarget takes a tree that has been composed.
+func NewTarget(tree *convert.Tree, layer *convert.LayerWriter) (*Target, error) {
+	users, usersErr := tree.ReadTable("passwd")
+	groups, groupsErr := tree.ReadTable("group")
+	return &Target{tree.Edit(layer), accounts{users, groups}}, errors.Join(usersErr, groupsErr)
+}
+
+// A copier carries out one edit.
+type copier struct {
+	*Target
+	edit       *nodev1.ImageEdit
+	from       *convert.Tree
+	pieces     io.Reader
+	owner      func() (owner, error) // which need not exist unless something is made
+	chmod      func(*tar.Header)
+	firstNames map[any]string // by inode in from
+	inodes     map[string]any // the inverse
+}
+
+// Apply takes the tree of the edit's from, or else its Pieces end to end.
+func (t *Target) Apply(edit *nodev1.ImageEdit, from *convert.Tree, pieces io.Reader) (err error) {
+	c := &copier{Target: t, edit: edit, from: from, pieces: pieces, firstNames: map[any]string{}, inodes: map[string]any{}}
+	c.owner = sync.OnceValues(func() (owner, error) { return t.accounts.find(edit.Chown) })
+	if c.chmod, err = parseChmod(edit.Chmod); err != nil {
+		return err
+	}
+	if edit.Restore {
+		return c.restore()
+	}
+	files := edit.Files
+	if from != nil {
+		if files, err = Select(from, edit.Selection, maxImageFiles); err != nil {
+			return err
+		}
+	}
+	destination, err := resolve(c, edit.Destination)
+	if err == nil && edit.Replace && c.Stat(destination) != nil {
+		err = c.Remove(destination)
+	}
+	if err == nil && strings.HasSuffix(edit.Destination, "/") {
+		err = c.makeDirectories(destination)
+	}
+	if err != nil {
+		return err
+	}
+	return c.copyAll(files, destination)
+}
+
+func (c *copier) copyAll(files []*nodev1.CopiedFile, destination string) error {
+	for _, file := range files {
+		if err := c.copy(file, destination); err != nil {
+			return fmt.Errorf("%.200q: %w", file.Source.GetPath(), err)
+		}
+	}
+	return nil
+}
+
+// restore undoes a mount, with the empty directories that were made for it.
+func (c *copier) restore() error {
+	at, err := resolve(c.from, c.edit.Destination)
+	if err == nil && c.Stat(at) != nil {
+		err = c.Remove(at)
+	}
+	if original := c.from.Stat(at); err == nil && original != nil {
+		s := &selector{Files: c.from, excludes: &patternmatcher.PatternMatcher{}, most: maxImageFiles}
+		if err := s.addTree(&nodev1.CopiedFile{Source: original}); err != nil {
+			return err
+		}
+		return c.copyAll(s.found, at)
+	}
+	for dir := path.Dir(at); err == nil && c.from.Stat(dir) == nil && Is(c.Stat(dir), unix.S_IFDIR) && len(c.List(dir)) == 0; dir = path.Dir(dir) {
+		err = c.Remove(dir)
+	}
+	return err
+}
+
+func (c *copier) makeDirectories(dir string) error {
+	switch found := c.Stat(dir); {
+	case Is(found, unix.S_IFDIR):
+		return nil
+	case found != nil:
+		return fmt.Errorf("%q is not a directory", dir)
+	}
+	owner, err := c.owner()
+	if err == nil {
+		err = c.makeDirectories(path.Dir(dir))
+	}
+	if err != nil {
+		return err
+	}
+	return c.Add(&tar.Header{Name: dir, Typeflag: tar.TypeDir, Mode: 0o755, Uid: owner.uid, Gid: owner.gid, ModTime: time.Now()}, nil)
+}
+
+func (c *copier) copy(file *nodev1.CopiedFile, destination string) error {
+	source, opened := file.Source, convert.OpenFile{Content: bytes.NewReader(file.Content)}
+	sum, errWrongSum := source.GetSha256(), ErrChanged
+	if c.from != nil {
+		opened, sum, errWrongSum = c.from.Open(string(source.Path)), c.edit.Sha256, errors.New("it does not have that --checksum")
+	} else if len(sum) > 0 {
+		opened.Content = io.LimitReader(c.pieces, source.Size)
+	}
+	if len(sum) == 0 {
+		return c.write(file, opened, destination)
+	}
+	hash := sha256.New()
+	opened.Content = io.TeeReader(opened.Content, hash)
+	err := c.write(file, opened, destination)
+	if _, err := io.Copy(io.Discard, opened.Content); err != nil { // an archive may end before its file
+		return err
+	}
+	if !bytes.Equal(hash.Sum(nil), sum) {
+		return errWrongSum
+	}
+	return err
+}
+
+func (c *copier) write(file *nodev1.CopiedFile, opened convert.OpenFile, destination string) (err error) {
+	source := file.Source
+	header := &tar.Header{
+		Name: path.Join(destination, string(file.To)), Typeflag: typeflags[source.GetMode()&unix.S_IFMT], Mode: int64(source.GetMode() &^ unix.S_IFMT),
+		Size: source.GetSize(), Linkname: string(source.GetTarget()), ModTime: time.Unix(0, source.GetModifiedNs()),
+		Uid: opened.UID, Gid: opened.GID, PAXRecords: opened.PAXRecords,
+	}
+	if file.Named && c.edit.Unpack && header.Typeflag == tar.TypeReg {
+		var isArchive bool
+		if opened.Content, isArchive = sniff(opened.Content); isArchive {
+			return c.unpack(opened.Content, destination)
+		}
+	}
+	switch intoDirectory := Is(c.Stat(destination), unix.S_IFDIR); {
+	case header.Typeflag == 0: // a socket or a device
+		return nil
+	case len(file.To) == 0 && intoDirectory: // which keeps its own owner and mode
+		return nil
+	case file.Named && !intoDirectory:
+		header.Name = destination
+	}
+	if opened.Inode != nil && header.Typeflag == tar.TypeReg {
+		if first := c.firstNames[opened.Inode]; c.inodes[first] == opened.Inode {
+			header.Typeflag, header.Linkname = tar.TypeLink, first
+		}
+		c.firstNames[opened.Inode] = header.Name
+	}
+	c.inodes[header.Name] = opened.Inode
+	return c.place("/", header, opened.Content, false)
+}
+
+// place follows the links of the image on the way to an entry. A directory also follows one at its own name, as /lib often is.
+func (c *copier) place(root string, header *tar.Header, content io.Reader, replacesAnyKind bool) error {
+	dir, err := resolveIn(c, root, path.Dir(header.Name))
+	header.Name = path.Join(dir, path.Base(header.Name))
+	if err == nil && header.Typeflag == tar.TypeDir {
+		header.Name, err = resolveIn(c, root, header.Name)
+	}
+	if err == nil {
+		err = c.makeDirectories(path.Dir(header.Name))
+	}
+	if err != nil {
+		return err
+	}
+	if old := c.Stat(header.Name); !replacesAnyKind && old != nil && Is(old, unix.S_IFDIR) != (header.Typeflag == tar.TypeDir) {
+		return fmt.Errorf("it cannot replace %q, since only one of them is a directory", header.Name)
+	}
+	if c.edit.Chown != "" {
+		owner, err := c.owner()
+		if err != nil {
+			return err
+		}
+		header.Uid, header.Gid = owner.uid, owner.gid
+	}
+	if c.chmod(header); header.Typeflag == tar.TypeSymlink {
+		header.Mode = 0o777
+	}
+	return c.Add(header, content)
+}

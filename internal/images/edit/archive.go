@@ -1,0 +1,67 @@
+package edit
+
+import (
+	"archive/tar"
+	"bufio"
+	"bytes"
+	"compress/bzip2"
+	"fmt"
+	"io"
+	"path"
+
+	"github.com/ulikunitz/xz"
+
+	"github.com/swarmbox/swarmbox/internal/images/convert"
+)
+
+// maxSniffedBytes has room for bzip2's largest block.
+const maxSniffedBytes = 2 << 20
+
+func decompress(file io.Reader) (io.ReadCloser, error) {
+	buffered := bufio.NewReader(file)
+	switch start, _ := buffered.Peek(xz.HeaderLen); { // an error comes again at the next read
+	case bytes.HasPrefix(start, []byte("BZh")):
+		return io.NopCloser(bzip2.NewReader(buffered)), nil
+	case xz.ValidHeader(start):
+		plain, err := xz.NewReader(buffered)
+		return io.NopCloser(plain), err
+	}
+	return convert.Decompress(buffered)
+}
+
+// sniff tells a tar archive by its content, as Docker does, and returns the file from its start again.
+func sniff(file io.Reader) (_ io.Reader, isArchive bool) {
+	var start bytes.Buffer
+	plain, err := decompress(io.TeeReader(io.LimitReader(file, maxSniffedBytes), &start))
+	if err == nil {
+		_, err = tar.NewReader(plain).Next()
+		plain.Close()
+	}
+	return io.MultiReader(&start, file), err == nil
+}
+
+// unpack keeps every name and link within the destination, as Docker does.
+func (c *copier) unpack(file io.Reader, destination string) error {
+	plain, err := decompress(file)
+	if err != nil {
+		return err
+	}
+	defer plain.Close()
+	for archive := tar.NewReader(plain); ; {
+		header, err := archive.Next()
+		switch {
+		case err == io.EOF:
+			return c.makeDirectories(destination)
+		case err != nil:
+			return err
+		case header.Typeflag == tar.TypeXGlobalHeader || path.Join("/", header.Name) == "/":
+			continue
+		case header.Typeflag == tar.TypeLink:
+			header.Linkname = path.Join(destination, path.Join("/", header.Linkname))
+		}
+		header.Name = path.Join(destination, path.Join("/", header.Name))
+		if err := c.place(destination, header, archive, true); err != nil {
+			return fmt.Errorf("%.200q: %w", header.Name, err)
+		}
+	}
+}

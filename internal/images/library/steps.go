@@ -1,0 +1,209 @@
+package library
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/images"
+	"github.com/swarmbox/swarmbox/internal/images/convert"
+	"github.com/swarmbox/swarmbox/internal/images/edit"
+	"github.com/swarmbox/swarmbox/internal/images/registry"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// The cache of builds is a root for each step. It lasts for keepFor after its last use.
+
+const (
+	// maxSteps may be under way or waiting. A call waits for one for stepPatience.
+	maxSteps                  = 64
+	stepPatience, stepTimeout = 2 * time.Second, time.Hour
+)
+
+// steps are those under way. They go on without their callers, so a call through another scheduler joins them.
+type steps struct {
+	mu     sync.Mutex
+	byRoot map[string]*step
+}
+
+type step struct {
+	done chan struct{}
+	resp *nodev1.BuildStepResponse
+	err  error
+}
+
+// BuildStep finds a step's image, or makes it if the request has a parent.
+func (l *Library) BuildStep(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev1.BuildStepResponse, error) {
+	if !sandbox.IsBuiltRoot(req.Root) || !rootPattern.MatchString(req.Root) {
+		return nil, sandbox.BadRequest("%.100q is not the root of a step", req.Root)
+	}
+	s, err := l.joinStep(req)
+	switch {
+	case err != nil:
+		return nil, err
+	case s == nil && req.Replace:
+		return &nodev1.BuildStepResponse{}, l.DropRoots(ctx, req.Root)
+	case s == nil:
+		return l.findStep(ctx, req)
+	}
+	select {
+	case <-s.done:
+		return s.resp.CloneVT(), s.err
+	case <-time.After(stepPatience):
+		return &nodev1.BuildStepResponse{UnderWay: true}, nil
+	}
+}
+
+// joinStep returns nil if the step is not under way, and the request only looks.
+func (l *Library) joinStep(req *nodev1.BuildStepRequest) (*step, error) {
+	all := &l.steps
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	switch s := all.byRoot[req.Root]; {
+	case s != nil || req.Parent == nil:
+		return s, nil
+	case len(all.byRoot) == maxSteps:
+		return nil, sandbox.Refused("the collector has as many steps of builds as it may")
+	case all.byRoot == nil:
+		all.byRoot = map[string]*step{}
+	}
+	s := &step{done: make(chan struct{})}
+	all.byRoot[req.Root] = s
+	go func() {
+		defer close(s.done)
+		ctx, cancel := context.WithTimeout(l.ctx, stepTimeout)
+		defer cancel()
+		s.resp, s.err = l.makeStep(ctx, req)
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		delete(all.byRoot, req.Root)
+	}()
+	return s, nil
+}
+
+func (l *Library) findStep(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev1.BuildStepResponse, error) {
+	record, err := l.shelf.readMark(ctx, rootPrefix+req.Root)
+	image, until := record.GetImage(), time.Unix(record.GetUntilS(), 0)
+	if err == nil && image == nil && req.IsNamed {
+		image, until, err = l.Root(ctx, req.Root)
+	}
+	if image == nil {
+		return &nodev1.BuildStepResponse{}, unavailable(err)
+	}
+	layers := layersOf(image.File)
+	if !req.IsNamed { // the steps before it have looked at the others
+		layers = layers[max(len(layers)-1, 0):]
+	}
+	state, err := l.conditionOf(ctx, layers)
+	if err != nil || state == beyondRepair {
+		return &nodev1.BuildStepResponse{Lost: true}, unavailable(err)
+	}
+	if time.Until(until) < keepFor-touchEvery {
+		_ = l.KeepRoot(ctx, req.Root, image, time.Now().Add(keepFor)) // or else its next use does
+	}
+	return &nodev1.BuildStepResponse{Image: image}, nil
+}
+
+func (l *Library) makeStep(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev1.BuildStepResponse, error) {
+	if found, err := l.findStep(ctx, req); err != nil || found.Image != nil && (!req.Replace || isSameImage(found.Image, req.Parent)) {
+		return found, err
+	}
+	if missing, err := l.shelf.missingPieces(ctx, req); err != nil || len(missing) > 0 {
+		return &nodev1.BuildStepResponse{Missing: missing}, unavailable(err)
+	}
+	image, err := l.editImage(ctx, req)
+	if errors.Is(err, edit.ErrChanged) { // so some piece is not what its name says
+		err = cmp.Or(unavailable(l.shelf.removePieces(ctx, req)), err)
+	}
+	if err != nil {
+		return nil, blame(ctx, err)
+	}
+	missing, err := l.shelf.adopt(ctx, layersOf(image.File))
+	if err == nil && len(missing) > 0 {
+		err = errors.New("the store lacks a layer of the image: it has lost that, or the cells do not share one store")
+	}
+	if err == nil {
+		err = l.shelf.writeCopies(ctx, rootPrefix+req.Root, &nodev1.ImageRecord{Image: image, UntilS: time.Now().Add(keepFor).Unix()})
+	}
+	return &nodev1.BuildStepResponse{Image: image}, unavailable(err)
+}
+
+// blame gives bad_request for a step's own fault.
+func blame(ctx context.Context, err error) error {
+	if known, ok := errors.AsType[*apiv1.Error](err); ok {
+		return known
+	}
+	if _, isOutage := errors.AsType[registry.Outage](err); isOutage || errors.Is(err, images.ErrDamaged) || ctx.Err() != nil {
+		return unavailable(err)
+	}
+	return sandbox.BadRequest("%v", err)
+}
+
+// editImage adds no layer if the edits change nothing.
+func (l *Library) editImage(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev1.Image, error) {
+	image := images.WithConfig(req.Parent, cmp.Or(req.Config, req.Parent.Config))
+	if len(req.Edits) == 0 {
+		return image, nil
+	}
+	place := &place{registry: req.Tenant} // so one tenant cannot take every place
+	if err := l.editing.take(ctx, place); err != nil {
+		return nil, err
+	}
+	defer l.editing.leave(place)
+	growLarge := sync.OnceValue(func() error { return l.editing.growLarge(ctx, place) })
+	compose := func(file *nodev1.ImageFile) (*convert.Tree, error) {
+		manifest, err := images.ManifestOf(file)
+		if err != nil {
+			return nil, err
+		}
+		return l.compose(ctx, manifest, growLarge)
+	}
+	tree, err := compose(image.File)
+	if err != nil {
+		return nil, err
+	}
+	if image.HighNames, err = tree.HighNames(image.Config.GetUser()); err != nil {
+		return nil, err
+	}
+	spool, err := newSpool()
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	defer spool.file.Close()
+	writer := convert.NewLayerWriter(spool, l.maxBytes)
+	writer.BeforeGrowingLarge = growLarge
+	target, err := edit.NewTarget(tree, writer)
+	for i := 0; err == nil && i < len(req.Edits); i++ {
+		var from *convert.Tree
+		if req.Edits[i].From != nil {
+			if from, err = compose(req.Edits[i].From); err != nil {
+				return nil, err
+			}
+		}
+		err = target.Apply(req.Edits[i], from, &pieceReader{ctx: ctx, shelf: l.shelf, tenant: req.Tenant, left: edit.Pieces(req.Edits[i])})
+	}
+	if err != nil {
+		return nil, err
+	}
+	if req.Config != nil {
+		req.Config.WorkingDir = tree.WorkingDir(req.Config.WorkingDir)
+	}
+	if !target.Changed {
+		return image, nil
+	}
+	if err := tree.Check(); err != nil {
+		return nil, err
+	}
+	layer, err := writer.CloseUnique()
+	if err != nil {
+		return nil, err
+	}
+	if err := l.shelf.putLayer(ctx, layer, spool); err != nil {
+		return nil, unavailable(err)
+	}
+	return images.Compose(image, layer)
+}
