@@ -41,12 +41,14 @@ type server struct {
 	baseImage   string
 	tokens      AccessTokens
 	uploadBytes *semaphore.Weighted
+	templates   *templates
+	builds      *builds
 }
 
 // Routes has a handler for each of E2B's paths, by its pattern for http.ServeMux. Those that are not served answer with an
 // error that says so.
 func Routes(config Config) map[string]http.Handler {
-	s := server{config.Client, config.BaseImage, config.Tokens, semaphore.NewWeighted(maxUploadingBytes)}
+	s := server{config.Client, config.BaseImage, config.Tokens, semaphore.NewWeighted(maxUploadingBytes), &templates{}, &builds{byID: map[string]*build{}}}
 	routes := map[string]http.Handler{
 		"POST /sandboxes":                 rest(s.create),
 		"POST /v2/sandboxes":              rest(s.create),
@@ -61,6 +63,15 @@ func Routes(config Config) map[string]http.Handler {
 
 		"POST /sandboxes/{id}/snapshots": rest(s.snapshot),
 		"POST /sandboxes/{id}/fork":      rest(s.fork),
+		"GET /snapshots":                 rest(s.listSnapshots),
+
+		"POST /v3/templates":                          rest(s.requestBuild),
+		"GET /templates/{name}/files/{hash}":          rest(s.linkToUpload),
+		"PUT /templates/{name}/files/{hash}":          daemon(s.receiveUpload), // rest would cut it short
+		"POST /v2/templates/{name}/builds/{build}":    rest(s.startBuild),
+		"GET /templates/{name}/builds/{build}/status": rest(s.buildStatus),
+		"GET /templates/aliases/{name}":               rest(s.getTemplate),
+		"DELETE /templates/{name}":                    rest(s.deleteTemplate),
 
 		"GET /health": daemon(s.health),
 		"GET /files":  daemon(s.download),

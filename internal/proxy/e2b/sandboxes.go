@@ -19,7 +19,7 @@ import (
 const (
 	// run holds every sandbox that is made through this API.
 	run = "e2b"
-	// baseTemplate is E2B's default. Any other template is the name of an image.
+	// baseTemplate is E2B's default. Any other template has been built, or is the name of an image.
 	baseTemplate  = "base"
 	templateLabel = "e2b.template"
 	// E2B sizes a sandbox by its template. Here these keys of its metadata do.
@@ -48,26 +48,25 @@ type createRequest struct {
 	VolumeMounts []json.RawMessage
 }
 
-func (c *createRequest) spec(key, baseImage string) (*apiv1.CreateRequest, error) {
+func (c *createRequest) template() string {
+	if cmp.Or(c.TemplateID, baseTemplate) != baseTemplate {
+		return c.TemplateID
+	}
+	return cmp.Or(c.Metadata[ImageMetadata], baseTemplate)
+}
+
+func (c *createRequest) spec(key, image string, sizes map[string]string) (*apiv1.CreateRequest, error) {
 	if c.AutoPause || len(c.MCP)+len(c.IAM)+len(c.VolumeMounts) > 0 {
 		return nil, sandbox.BadRequest("pausing at a timeout, MCP, IAM and volumes are not served by Swarmbox: see its docs/e2b.md")
 	}
-	template := cmp.Or(c.TemplateID, baseTemplate)
-	if template == baseTemplate {
-		template = cmp.Or(c.Metadata[ImageMetadata], template)
-	}
 	spec := &apiv1.CreateRequest{
 		Run: run, Key: key, Idle: true, Env: c.EnvVars, TimeoutS: cmp.Or(c.Timeout, defaultTimeoutS),
-		Labels: map[string]string{templateLabel: template},
+		Labels: map[string]string{templateLabel: c.template()},
 	}
 	maps.Copy(spec.Labels, c.Metadata)
-	if template == baseTemplate {
-		spec.Image, spec.WritableRoot = baseImage, baseImage == ""
-	} else {
-		spec.Image = template
-	}
+	spec.Image, spec.WritableRoot = image, image == ""
 	for name, field := range map[string]*uint32{cpuMetadata: &spec.CpuMillis, memoryMetadata: &spec.MemoryMib} {
-		n, err := strconv.ParseUint(cmp.Or(c.Metadata[name], "0"), 10, 32)
+		n, err := strconv.ParseUint(cmp.Or(c.Metadata[name], sizes[name], "0"), 10, 32)
 		if err != nil {
 			return nil, sandbox.BadRequest("the metadata %s must be a whole number", name)
 		}
@@ -110,7 +109,11 @@ func (s server) create(w http.ResponseWriter, r *http.Request) error {
 	if err := readJSON(r, &request); err != nil {
 		return err
 	}
-	spec, err := request.spec(r.Header.Get("Idempotency-Key"), s.baseImage)
+	image, config, err := s.imageOf(r.Context(), request.template())
+	if err != nil {
+		return err
+	}
+	spec, err := request.spec(r.Header.Get("Idempotency-Key"), image, config.GetLabels())
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package e2b
 import (
 	"cmp"
 	"net/http"
+	"strconv"
 	"sync"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -38,8 +39,34 @@ func (s server) snapshot(w http.ResponseWriter, r *http.Request) error {
 	if snapshot.Error != nil {
 		return snapshot.Error
 	}
-	writeJSON(w, http.StatusCreated, map[string]any{"snapshotID": snapshot.Image, "names": []string{}})
+	writeJSON(w, http.StatusCreated, snapshotInfo(snapshot))
 	return nil
+}
+
+func (s server) listSnapshots(w http.ResponseWriter, r *http.Request) error {
+	query := r.URL.Query()
+	snapshots, err := s.client.ListSnapshots(r.Context(), query.Get("sandboxID"))
+	if err != nil {
+		return err
+	}
+	limit, _ := strconv.Atoi(query.Get("limit")) // by default all
+	page := []map[string]any{}
+	for _, snapshot := range snapshots {
+		if snapshot.Image < query.Get("nextToken") || query.Has("name") { // which none has
+			continue
+		}
+		if limit > 0 && len(page) == limit {
+			w.Header().Set("X-Next-Token", snapshot.Image)
+			break
+		}
+		page = append(page, snapshotInfo(snapshot))
+	}
+	writeJSON(w, http.StatusOK, page)
+	return nil
+}
+
+func snapshotInfo(snapshot *apiv1.Snapshot) map[string]any {
+	return map[string]any{"snapshotID": snapshot.Image, "names": []string{}}
 }
 
 type forkResult struct {

@@ -13,6 +13,10 @@ from harbor.environments.capabilities import (
     EnvironmentCapabilities,
     EnvironmentResourceCapabilities,
 )
+from harbor.environments.definition import (
+    require_agent_environment_definition,
+    should_use_prebuilt_docker_image,
+)
 from harbor.models.task.config import NetworkMode, NetworkPolicy
 
 from ._adapters import MEMORY_WITH_NO_LIMIT_MIB, check_scorable, delayed, failure_to_start
@@ -33,12 +37,13 @@ _DISK_WITH_NO_LIMIT_MIB, _DISK_REQUEST_MIB = 64 << 10, 4 << 10
 
 
 class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
-    """One sandbox for each trial, in the task's `docker_image`, on the cluster in SWARMBOX_URL.
+    """One sandbox for each trial, on the cluster in SWARMBOX_URL, which also builds Dockerfiles.
 
     Options, each given as `--environment-kwarg NAME=VALUE`:
         public_network: What stands in for the internet, for a task that asks for that:
             destinations with commas between. Unless the operator permits them, it is refused.
         sandbox_timeout_s: When a sandbox that Harbor did not stop is killed.
+        build_memory_mib: What each RUN of a Dockerfile may use, unless its task has more.
     """
 
     def __init__(
@@ -46,11 +51,13 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
         *args: Any,
         public_network: str = "public",
         sandbox_timeout_s: float = 24 * 3600,
+        build_memory_mib: int = MEMORY_WITH_NO_LIMIT_MIB,
         **kwargs: Any,
     ) -> None:
         super().__init__(*args, **kwargs)
         self._public_network = [host.strip() for host in public_network.split(",") if host.strip()]
         self._sandbox_timeout_s = float(sandbox_timeout_s)
+        self._build_memory_mib = int(build_memory_mib)
         self._undo = contextlib.AsyncExitStack()
         self._started: AsyncSandbox | None = None
         self._spoiled: SandboxLost | None = None
@@ -82,19 +89,18 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
         )
 
     def _validate_definition(self) -> None:
-        if not self.task_env_config.docker_image:
-            raise ValueError(
-                "Swarmbox builds no images: build the task's Dockerfile, push it to a registry, "
-                "and set docker_image under [environment] in task.toml"
-            )
+        require_agent_environment_definition(
+            self.environment_dir, docker_image=self.task_env_config.docker_image
+        )
         if (self.environment_dir / "docker-compose.yaml").exists():
             raise ValueError("Swarmbox runs one container for a task, and not Docker Compose")
 
     async def start(self, force_build: bool) -> None:
+        client = await self._undo.enter_async_context(AsyncClient())
         job = Job(
             [],
             idle=True,
-            image=self.task_env_config.docker_image,
+            image=await self._image(client, force_build),
             env=self._startup_env(),
             labels={"task": self.environment_name, "trial": self.session_id},
             cpu_millis=round(1000 * (self._effective_cpus or 0)),
@@ -107,7 +113,6 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
             job.cpu_millis, job.cpu_request_millis = _CPU_WITH_NO_LIMIT_MILLIS, _CPU_REQUEST_MILLIS
         if not job.disk_mib:
             job.disk_mib, job.disk_request_mib = _DISK_WITH_NO_LIMIT_MIB, _DISK_REQUEST_MIB
-        client = await self._undo.enter_async_context(AsyncClient())
         sandbox = await client.start(job, run=_RUN, progress=False)
         self._started = await self._undo.enter_async_context(sandbox)
         workdir = self.task_env_config.workdir or "/"
@@ -119,6 +124,16 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
             raise OSError(f"cannot make Harbor's directories, which needs bash: {made.stderr}")
         await sandbox.run_entrypoint()
         await self._upload_environment_dir_after_start()
+
+    async def _image(self, client: AsyncClient, force_build: bool) -> str:
+        image: str = self.task_env_config.docker_image
+        if should_use_prebuilt_docker_image(
+            self.environment_dir, docker_image=image, force_build=force_build
+        ):
+            return image
+        # Under Docker, a task's limits and network do not apply to its build.
+        memory_mib = max(self._effective_memory_mb or 0, self._build_memory_mib)
+        return await client.build(self.environment_dir, memory_mib=memory_mib, progress=False)
 
     async def stop(self, delete: bool) -> None:
         self._started = None

@@ -223,6 +223,48 @@ def test_snapshots_and_forks_copy_files(registry: str) -> None:
                 assert fork.commands.run("cat /note; echo $A; rm /note").stdout == "hib\n"
 
 
+def test_snapshots_are_listed_and_deleted(registry: str) -> None:
+    with e2b.Sandbox.create(f"{registry}/busybox:test") as box:
+        first, second = sorted(box.create_snapshot().snapshot_id for _ in range(2))
+        pages = box.list_snapshots(limit=1)
+        assert [pages.next_items()[0].snapshot_id for _ in range(2)] == [first, second]
+        assert not pages.has_next
+        assert e2b.Sandbox.delete_snapshot(first) and not e2b.Sandbox.delete_snapshot(first)
+        assert [found.snapshot_id for found in box.list_snapshots().next_items()] == [second]
+
+
+def test_templates_are_built(registry: str, tmp_path: Path) -> None:
+    (tmp_path / "some dir").mkdir()
+    (tmp_path / "some dir/it's").write_text("copied")
+    name = f"template-{uuid.uuid4()}"
+    template = (
+        e2b.Template(file_context_path=tmp_path)
+        .from_image(f"{registry}/debian:test")
+        .run_cmd("echo $(whoami) $PWD $(sudo whoami) >/tmp/log")
+        .set_envs({"A": 'say "a"', "B": "$A!"})
+        .set_user("guest")
+        .copy("some dir", "here", mode=0o700)
+        .run_cmd("whoami >/root-ran", user="root")
+    )
+    assert not e2b.Template.exists(name)
+    built = e2b.Template.build(template, name, cpu_count=1, memory_mb=128)
+    with e2b.Sandbox.create(built.template_id) as box:
+        script = "echo $(cat /tmp/log /root-ran here/*) $B $PWD $(stat -c '%U %a' here/*)"
+        expected = 'user /home/user root root copied say "a"! /home/guest guest 700\n'
+        assert (box.commands.run(script).stdout, box.get_info().memory_mb) == (expected, 128)
+
+    with pytest.raises(e2b.BuildException, match=r"code 3.*\nwhy"):
+        failing = e2b.Template().from_template(name).run_cmd("echo why; exit 3")
+        e2b.Template.build(failing, name, memory_mb=128)
+    with pytest.raises(e2b.BuildException, match="not served by Swarmbox"):
+        e2b.Template.build(e2b.Template().from_template(name).set_start_cmd("a", "b"), name)
+    again = e2b.Template().from_template(name).run_cmd("whoami >again")
+    e2b.Template.build(again, name, cpu_count=1, memory_mb=128)
+    with e2b.Sandbox.create(name) as box:
+        assert box.files.read("again") == "guest\n"
+    assert e2b.Sandbox.delete_snapshot(name) and not e2b.Template.exists(name)
+
+
 def test_files_with_only_busybox(registry: str) -> None:
     with e2b.Sandbox.create(f"{registry}/busybox:test") as box:
         box.files.write("/a/b", "hi")

@@ -31,13 +31,14 @@ SMALL = OFFLINE + "memory_mb = 256\n"
 def trial(
     cluster: Cluster, directory: Path, agent: str, image: str, settings: str = SMALL, test: str = ""
 ) -> Any:
-    """`test` is run before the task's own test, which gives 0 if it fails."""
+    """`image` may be a Dockerfile. `test` runs before the task's own, which gives 0 if it fails."""
     if not HARBOR.exists():
         pytest.xfail("Harbor needs Python 3.12, which this machine lacks")
-    image_line = f'docker_image = "{image}"'
-    config = f"""[environment]\n{image_line}\nworkdir = "/app"
+    is_built = image.startswith("FROM ")
+    image_line = "" if is_built else f'docker_image = "{image}"\nworkdir = "/app"'
+    config = f"""[environment]\n{image_line}
 {settings}env = {{ WORD = "hello" }}\n"""
-    files = TASK | {"task.toml": config}
+    files = TASK | {"task.toml": config} | ({"environment/Dockerfile": image} if is_built else {})
     if test:
         files["tests/test.sh"] = TASK["tests/test.sh"].replace("\n", f"\n{test} || rm sum.txt\n", 1)
     for name, content in files.items():
@@ -68,6 +69,11 @@ def verdict(result: Any) -> object:
     """The error that ended a trial, or else its reward."""
     error = result["exception_info"]
     return error["exception_message"] if error else result["verifier_result"]["rewards"]["reward"]
+
+
+def test_a_tasks_dockerfile_is_built(cluster: Cluster, registry: str, tmp_path: Path) -> None:
+    dockerfile = f"FROM {registry}/debian:test\nWORKDIR /w\nCOPY *.txt n\nRUN mv n numbers.txt"
+    assert verdict(trial(cluster, tmp_path, "oracle", dockerfile)) == 1
 
 
 def test_the_entrypoint_has_run_and_a_log_grows(
