@@ -96,7 +96,7 @@ siege:
 	go test -count=1 -v ./test/siege
 
 fault-deps:
-	@scripts/need gcc:gcc nft:nftables mkfs.ext4:e2fsprogs
+	@scripts/need gcc:gcc nft:nftables mkfs.ext4:e2fsprogs busybox:busybox-static
 
 test-deps: fault-deps begin-debian-image
 	@scripts/need gcc:gcc python3:python3 chromium:chromium ip:iproute2 nsenter:util-linux

@@ -805,3 +805,8 @@ These followed a second failed run.
 | The tests of kept inits name an init from the worker's side. One after Landlock now stays, and must show nothing. They also check times of birth and serial numbers. | They went by the time of `/proc`, which was a trace. | |
 | `TestABrokersThreadsTakeNone...` reads `pids.max` in a sandbox of another run | A run's second sandbox now has its init's thread there, as its third had. | |
 | The independent plan *inits* passes no flag | Every plan now has kept inits. | |
+## The independent check's `snapshot-in-time`
+
+It broke when forks had been "refused for 10 s on end". In the record, one fork was refused from 31.2 s to 33.0 s, in an outage of the store, and then ran. Another was refused once at 57.2 s, and ran 0.22 s later.
+A fork that runs is recorded from its first attempt, and the rule ordered calls by when they were sent. So that success came before its own refusals, which then seemed to join the later one.
+The rule now orders them by when they returned. Its planted bug is still caught, and the innocent record has this case. Nobody else has checked this yet.

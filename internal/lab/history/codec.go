@@ -37,6 +37,7 @@ const (
 	kindMemory
 	kindNetwork
 	kindPause
+	kindBuild
 )
 
 var blanks = [...]func() Record{
@@ -60,6 +61,7 @@ var blanks = [...]func() Record{
 	kindPause:    func() Record { return new(Pause) },
 	kindExec:     func() Record { return new(Exec) },
 	kindSnapshot: func() Record { return new(Snapshot) },
+	kindBuild:    func() Record { return new(Build) },
 	kindVisit:    func() Record { return new(Visit) },
 	kindMemory:   func() Record { return new(Memory) },
 }

@@ -62,6 +62,15 @@ func Serve(ctx context.Context, address string, w *workload.Workload) (*Registry
 		r.notes.MiB += float64(bytes) / (1 << 20)
 		group.Go(func() error { return r.push(ctx, i, bytes) })
 	}
+	if w.Images.Builders > 0 {
+		group.Go(func() error {
+			layer, err := imagetest.Busybox()
+			if err == nil {
+				_, err = server.Push(ctx, workload.BuildBase, imagetest.Image(v1.Config{}, layer))
+			}
+			return err
+		})
+	}
 	if err := group.Wait(); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("make the workload's images: %w", err)

@@ -116,6 +116,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, calm <-chan struct
 		g.calls.Go(func() { g.changeNetworks(calls) })
 	}
 	trainers := g.startTrainers(ctx, start)
+	g.startBuilders(calls)
 	g.startForkers(calls)
 	g.offer(calls, start)
 	select {

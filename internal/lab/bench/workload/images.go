@@ -22,7 +22,12 @@ type Images struct {
 	RegistryDown bool `json:"registry_down,omitempty"`
 	// Forkers is how many trainers take snapshots of a sandbox of their own, and fork it, besides the phases' load.
 	Forkers int `json:"forkers,omitempty"`
+	// Builders is how many trainers build new Dockerfiles meanwhile.
+	Builders int `json:"builders,omitempty"`
 }
+
+// BuildBase is the image that builders start from. It has this machine's busybox.
+const BuildBase = "busybox:latest"
 
 // ImageName is the name of the ith image in a registry.
 func ImageName(registry string, i int) string { return fmt.Sprintf("%s/bench-%d:latest", registry, i) }
@@ -36,7 +41,7 @@ func (p *problems) images(w *Workload) {
 		return
 	}
 	p.need(images.Count > 0 && images.Count <= maxImages, "images.count must be from 1 to %d", maxImages)
-	p.need(images.Forkers >= 0, "images.forkers must not be negative")
+	p.need(images.Forkers >= 0 && images.Builders >= 0, "images.forkers and images.builders must not be negative")
 	p.need(images.Zipf >= 0, "a zipf must not be negative")
 	p.distribution("images.mib", images.MiB, true)
 	p.need(images.PullFirst || !images.RegistryDown, "images.registry_down needs pull_first")

@@ -74,6 +74,7 @@ func Run(ctx context.Context, parts []history.Part, shard Shard) (*Findings, err
 	if shard.Index == 0 {
 		judges[0].sources()
 		judges[0].cursors()
+		judges[0].allBuilds()
 		judges[0].allSnapshots()
 		judges[0].collection()
 	}

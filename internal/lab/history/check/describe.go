@@ -67,6 +67,12 @@ func describe(start history.Time, record history.Record) string {
 		return line(r.InForce, "fault %s on %d nodes (%s) until %s", r.Do, len(r.Nodes), strings.Join(r.Nodes[:min(len(r.Nodes), shown)], " "), at(r.Undoing))
 	case *history.Visit:
 		return line(r.At, "feed of %s (resumed=%t, last caught up at %s) -> %s", r.Run, r.Resumed, at(r.CaughtUp), reply(r.Code, "caught up"))
+	case *history.Build:
+		var calls []string
+		for _, c := range r.Calls {
+			calls = append(calls, fmt.Sprintf("from %s to %s -> %s", at(c.Sent), at(c.Returned), reply(c.Code, "%s%s %s %q", c.Blame, c.Image, c.Lot, c.Log)))
+		}
+		return line(r.Calls[0].Sent, "builds of %q: %s", r.Want, strings.Join(calls, "; "))
 	case *history.Snapshot:
 		var calls []string
 		for _, c := range r.Calls {

@@ -124,6 +124,9 @@ const (
 	execOutput
 	execAnswered
 	execInTime
+	buildFinishes
+	buildExact
+	buildOnce
 	snapshotOnce
 	snapshotExact
 	snapshotForward
@@ -190,6 +193,9 @@ var rules = [ruleCount]struct{ name, promise string }{
 	pauseHolds:           {"pause.holds", "a sandbox stands still from a confirmed pause until its resume, runs after that, and its command says so"},
 	networkHolds:         {"network.holds", "a sandbox reaches what the last confirmed change allows, and no more, on open connections either"},
 	execInTime:           {"exec.in-time", "a command adds at most 10 s while its worker and any scheduler are well"},
+	buildFinishes:        {"build.finishes", "a sound Dockerfile gives an image, whichever nodes fail"},
+	buildExact:           {"build.exact", "a built image has what each step wrote, once and in order"},
+	buildOnce:            {"build.once", "builds share an equal RUN"},
 	snapshotOnce:         {"snapshot.once", "a sandbox and a key give one snapshot"},
 	snapshotExact:        {"snapshot.exact", "a fork has its parent's files as they were at the snapshot"},
 	snapshotForward:      {"snapshot.forward", "a snapshot that is stored or lost stays so"},

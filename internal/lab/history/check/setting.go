@@ -22,6 +22,7 @@ type setting struct {
 	closed    map[string]bool // by source
 	watches   []*history.Watch
 	gaps      []*history.Gap
+	builds    []*history.Build
 	snapshots []*history.Snapshot
 	stalls    []*history.Stall
 	runKills  map[string][]*history.Kill
@@ -84,6 +85,8 @@ func (s *setting) add(record history.Record) {
 		s.memory[r.Worker] = append(s.memory[r.Worker], r)
 	case *history.Gap:
 		s.gaps = append(s.gaps, r)
+	case *history.Build:
+		s.builds = append(s.builds, r)
 	case *history.Snapshot:
 		s.snapshots = append(s.snapshots, r)
 	case *history.Stall:
