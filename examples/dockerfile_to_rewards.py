@@ -42,11 +42,14 @@ def small(command: list[str], image: str, key: str | None = None) -> swarmbox.Jo
 def roll_out(client: swarmbox.Client, image: str) -> list[str]:
     """Return a snapshot of each rollout's files."""
     with contextlib.ExitStack() as boxes:
-        parent = boxes.enter_context(client.start(small([], image)))
+        run = boxes.enter_context(client.run())
+        parent = boxes.enter_context(client.start(small([], image), run=run.name))
         assert parent.exec(["sh", "-c", SET_UP]).ok
         forks = [boxes.enter_context(fork) for fork in parent.fork(len(EDITS))]
         for fork, edit in zip(forks, EDITS, strict=True):
             fork.exec(["sed", "-i", f"s|return .*|return {edit}|", "median.py"])
+        run.pause()  # as a trainer would while it needs the cores, or is down
+        run.resume()
         return [fork.snapshot() for fork in forks]
 
 
