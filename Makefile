@@ -8,7 +8,7 @@ COMMIT := $(shell git describe --always --abbrev=12 --exclude='*' --dirty=+chang
 .PHONY: build demo quick test test-deps lint go-test generate check-generated clean
 
 build:
-	go generate ./internal/worker/runtime/linux/helper ./internal/lab/payload
+	go generate ./internal/worker/runtime/linux/helper ./internal/worker/warm/guest ./internal/lab/payload
 	CGO_ENABLED=0 go build -buildvcs=$(IN_GIT) $(BUILD_FLAGS) -ldflags '$(LINK_FLAGS) -X main.commit=$(COMMIT)' -o bin/swarmbox ./cmd/swarmbox
 
 demo: build
@@ -81,7 +81,7 @@ test-upgrade: build fault-deps
 .PHONY: independent
 CHECK ?= all
 independent: build $(CURDIR)/.venv/installed
-	@scripts/need nft:nftables mkfs.ext4:e2fsprogs busybox:busybox-static ip:iproute2 nsenter:util-linux /usr/bin/python3:python3
+	@scripts/need nft:nftables mkfs.ext4:e2fsprogs busybox:busybox-static ip:iproute2 nsenter:util-linux /usr/bin/python3:python3 /usr/bin/f2py3:python3-numpy
 	python3 test/independent/run.py self-test
 	python3 test/independent/run.py $(CHECK)
 
@@ -96,11 +96,11 @@ siege:
 	go test -count=1 -v ./test/siege
 
 fault-deps:
-	@scripts/need gcc:gcc nft:nftables mkfs.ext4:e2fsprogs busybox:busybox-static
+	@scripts/need gcc:gcc nft:nftables mkfs.ext4:e2fsprogs busybox:busybox-static /usr/bin/f2py3:python3-numpy
 
 test-deps: fault-deps begin-debian-image
 	@scripts/need gcc:gcc python3:python3 chromium:chromium ip:iproute2 nsenter:util-linux
-	@scripts/need /usr/bin/python3:python3 busybox:busybox-static
+	@scripts/need /usr/bin/python3:python3 busybox:busybox-static /usr/bin/isympy3:isympy3
 	@$(MAKE) -s -j $(TOOLS)/weed $(TOOLS)/helm # side by side, since each takes a minute or more
 
 lint: $(TOOLS)/staticcheck check-generated

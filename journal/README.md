@@ -55,6 +55,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | | |
 |---|---|
 | [sandbox-starts.md](sandbox-starts.md) | Why starts pile up in the kernel, and what each cure gains |
+| [warm-python.md](warm-python.md) | Why a warm Python is restored from a file, and not forked |
 | [sandbox-memory.md](sandbox-memory.md) | What an idle sandbox costs, and why there are lean ones |
 | [one-host-speed.md](one-host-speed.md) | The nodes shared one session, and so one share of the CPU; the mount lock is what is left |
 | [fence-on-a-full-host.md](fence-on-a-full-host.md) | Killing takes time, so a crowded host has a shorter lease |

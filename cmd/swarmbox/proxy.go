@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
@@ -17,11 +19,21 @@ import (
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
 func init() { root.AddCommand(proxyCommand(), keeperCommand()) }
 
-const e2bBaseImageHelp = "the image for E2B's default template (default: the workers' default root)"
+// addProxyFlags adds the flags that up has too, and returns what they set.
+func addProxyFlags(flags *pflag.FlagSet) *proxy.Config {
+	config := &proxy.Config{}
+	flags.StringVar(&config.E2BBaseImage, "e2b-base-image", "", "the image for E2B's default template (default: the workers' default root)")
+	flags.Func("run-code-preload", "Python `modules` to preload for /run_code, such as numpy,sympy", func(list string) error {
+		config.RunCodePreload = append(config.RunCodePreload, strings.Split(list, ",")...)
+		return sandbox.CheckModules(config.RunCodePreload)
+	})
+	return config
+}
 
 func proxyCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -40,7 +52,7 @@ reason, the command and all its descendants are killed first.`,
 	}
 	cmd.Flags().SetInterspersed(false)
 	listen := cmd.Flags().String("listen", "127.0.0.1:0", "a loopback HOST:PORT to serve on; port 0 is any that is free")
-	baseImage := cmd.Flags().String("e2b-base-image", "", e2bBaseImageHelp)
+	config := addProxyFlags(cmd.Flags())
 	withSession(cmd, func(ctx context.Context, s session, command []string) error {
 		if !rpc.IsLoopback(*listen) {
 			return fmt.Errorf("--listen must be a loopback HOST:PORT, and %s is not: run a proxy on each machine that calls one", *listen)
@@ -56,10 +68,11 @@ reason, the command and all its descendants are killed first.`,
 		if err != nil {
 			return err
 		}
+		config.Listener, config.Client, config.Logger = link.Hold(listener), s.Client, slog.Default()
 		failed := make(chan error, 1)
 		go func() {
 			// A signal is the command's to act on, and it may make calls while it does.
-			failed <- proxy.Serve(context.WithoutCancel(ctx), proxy.Config{Listener: link.Hold(listener), Client: s.Client, E2BBaseImage: *baseImage, Logger: slog.Default()})
+			failed <- proxy.Serve(context.WithoutCancel(ctx), *config)
 			link.Kill()
 		}()
 		code, err := link.Wait()
@@ -91,8 +104,9 @@ func keeperCommand() *cobra.Command {
 }
 
 // serveLocal serves a local cluster's own address until ctx ends. That has the proxy's protocols, and the public API too.
-func serveLocal(ctx context.Context, c *cluster.Cluster, baseImage string) (url string, err error) {
-	config, settings := proxy.Config{E2BBaseImage: baseImage, Logger: slog.Default()}, client.Config{URLs: c.URLs()}
+func serveLocal(ctx context.Context, c *cluster.Cluster, config proxy.Config) (url string, err error) {
+	config.Logger = slog.Default()
+	settings := client.Config{URLs: c.URLs()}
 	var schedulers []string
 	for _, n := range c.Role(cluster.Scheduler) {
 		schedulers = append(schedulers, n.Address)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/ledger"
+	"github.com/swarmbox/swarmbox/internal/proxy"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 )
 
@@ -56,7 +57,7 @@ left out keeps its last value. Workers can be added then, but not cells or ledge
 	flags.BoolVar(&config.AllowNoLimits, "allow-no-limits", false, "where this user cannot make cgroups, run sandboxes with no limit on memory or CPU")
 	flags.BoolVar(&config.AllowUntraced, "allow-untraced", false, allowUntracedHelp)
 	flags.BoolVar(&config.TLS, "tls", false, "make credentials in DIR/credentials, and require them on every port")
-	e2bBaseImage := flags.String("e2b-base-image", "", e2bBaseImageHelp)
+	served := addProxyFlags(flags)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		saved, found, err := cluster.SavedPlan(config.Dir)
@@ -69,7 +70,7 @@ left out keeps its last value. Workers can be added then, but not cells or ledge
 		if found && config.Retention != saved.Retention {
 			config.ReplacedRetention = cmp.Or(saved.Retention, ledger.DefaultRetention)
 		}
-		return up(cmd.Context(), config, *e2bBaseImage, cmd.OutOrStdout(), cmd.ErrOrStderr())
+		return up(cmd.Context(), config, *served, cmd.OutOrStdout(), cmd.ErrOrStderr())
 	}
 	return cmd
 }
@@ -96,7 +97,7 @@ func keepSavedValues(flags *pflag.FlagSet, plan *cluster.Plan, saved cluster.Pla
 	}
 }
 
-func up(ctx context.Context, config cluster.Config, e2bBaseImage string, out, notes io.Writer) error {
+func up(ctx context.Context, config cluster.Config, served proxy.Config, out, notes io.Writer) error {
 	c, err := startLocal(ctx, config, notes)
 	if ctx.Err() != nil && err != nil {
 		return nil
@@ -105,7 +106,7 @@ func up(ctx context.Context, config cluster.Config, e2bBaseImage string, out, no
 		return err
 	}
 	defer c.Close()
-	url, err := serveLocal(ctx, c, e2bBaseImage)
+	url, err := serveLocal(ctx, c, served)
 	if err != nil {
 		return err
 	}

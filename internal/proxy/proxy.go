@@ -32,6 +32,8 @@ type Config struct {
 	Client   *client.Client
 	// E2BBaseImage, if set, is the image for E2B's default template.
 	E2BBaseImage string
+	// RunCodePreload are the modules to preload for the Python of /run_code.
+	RunCodePreload []string
 	// Credentials, if set, are a scheduler's. They turn on TLS, and ask each caller for the cluster's token.
 	Credentials *credentials.Node
 	// Relay, if set, gets gRPC and every other path.
@@ -48,7 +50,7 @@ func Serve(ctx context.Context, config Config) error {
 	for pattern, handler := range e2b.Routes(e2b.Config{Client: config.Client, BaseImage: config.E2BBaseImage, Tokens: tokens, HungUp: hungUp}) {
 		routes.Handle(pattern, requireToken(config.Credentials, tokens, handler))
 	}
-	routes.Handle("POST "+runCodePath, requireToken(config.Credentials, nil, runcode.Handler(config.Client, config.Logger)))
+	routes.Handle("POST "+runCodePath, requireToken(config.Credentials, nil, runcode.Handler(config.Client, config.Logger, config.RunCodePreload...)))
 
 	// No connection is closed for being idle, since its caller might be sending a call just then.
 	server := &http.Server{

@@ -77,7 +77,7 @@ func Normalize(spec *Spec) error {
 		return BadRequest("root %s", nameRule)
 	}
 	return cmp.Or(CheckRun(spec.Run), CheckKey(spec.Key), CheckTimeout(spec.TimeoutS),
-		CheckCommand(spec.Command, spec.Env), checkLabels(spec.Labels), checkFiles(spec), normalizeImage(spec), checkRequests(spec))
+		CheckCommand(spec.Command, spec.Env), checkLabels(spec.Labels), checkFiles(spec), normalizeImage(spec), checkRequests(spec), checkPreload(spec))
 }
 
 const nameRule = "must be 1 to 128 letters, digits or any of - _ . : @ + =, and not only dots"

@@ -23,6 +23,7 @@ func (w *worker) Place(req *nodev1.PlaceRequest, stream nodev1.Worker_PlaceServe
 	homes := topology.FirstHomes(len(w.cfg.Ledgers))
 	for i, spec := range req.Specs {
 		boxes[i] = newBox(spec)
+		w.templates.YieldTo(spec)
 		if len(spec.Command) == 0 && !spec.Idle && !req.Void { // the runtimes count on this much of what schedulers check
 			return sandbox.BadRequest("command must name a program")
 		}

@@ -365,6 +365,7 @@ func (w *worker) fence(inc *incarnation) error {
 	if inc.enclosure == nil {
 		return nil
 	}
+	defer w.templates.Clear()
 	defer inc.snapshots.Wait()
 	return inc.enclosure.Close()
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker/execs"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/snapshots"
+	"github.com/swarmbox/swarmbox/internal/worker/warm"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -39,6 +40,7 @@ type box struct {
 	releaseImage func()
 	releaseDisk  func()
 	ticket       *admission.Ticket
+	warm         *warm.Job     // from its start, if it has preload
 	spec         *sandbox.Spec // dropped at the start, since it can be large
 
 	// Guarded by the worker's mu.
@@ -157,11 +159,12 @@ func (w *worker) start(inc *incarnation, b *box) {
 	w.mu.Unlock()
 
 	defer time.AfterFunc(timing.PublishEvery, func() { w.noteAccepted(inc, b) }).Stop()
-	vacate := sync.OnceFunc(func() { w.vacate(b) })
+	b.warm = w.templates.Begin(inc.ctx, inc.enclosure, spec)
+	vacate := sync.OnceFunc(func() { b.warm.End(func() { w.vacate(b) }) })
 	var process runtime.Process
 	var err error
 	if !killed {
-		process, err = inc.enclosure.Start(ctx, b.id, spec, func(result *apiv1.Result) { w.finish(inc, b, result) }, func() {
+		process, err = inc.enclosure.Start(b.warm.Context(ctx), b.id, spec, func(result *apiv1.Result) { w.finish(inc, b, result) }, func() {
 			inc.snapshots.TakeAtExit(b.snapshots) // it keeps its room until then
 			vacate()
 		})
@@ -235,6 +238,7 @@ func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 	result.AcceptedUs, result.ImageDigest = b.ticket.WonAt.UnixMicro(), b.image.GetDigest()
 	result.Snapshot = inc.snapshots.Promise(b.id, b.snapshots, result)
 	result.Worker, result.Commands = w.cfg.Name, b.history.Records()
+	b.warm.Explain(result)
 	encoded := segment.Encode(result)
 	defer buffers.Pool.Put(&encoded)
 

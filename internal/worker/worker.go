@@ -38,6 +38,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker/execs"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/spool"
+	"github.com/swarmbox/swarmbox/internal/worker/warm"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -83,6 +84,7 @@ type worker struct {
 	disk       *disk
 	runtime    runtime.Runtime
 	images     *cache.Cache
+	templates  *warm.Templates
 	spool      *spool.Spool
 	ledger     *ledgerclient.Cell
 	bulkLedger *ledgerclient.Cell // the same, through other connections
@@ -145,6 +147,7 @@ func Run(ctx context.Context, cfg Config) error {
 	w.info.Name, w.info.Address, w.info.Host = cfg.Name, cmp.Or(cfg.Advertise, cfg.Listener.Addr().String()), cfg.Host
 	w.info.Zone = cfg.Zone
 	w.info.Boot, w.info.Pid, w.info.PreferredWitness = rand.Uint64(), uint32(os.Getpid()), cfg.PreferredWitness
+	w.templates = w.newTemplates()
 	w.desk = admission.New(admission.Config{
 		Cell: uint32(cfg.Cell), Kind: kind, SpoolBytes: cfg.SpoolBytes, ScratchMiB: cfg.ScratchMiB, Needs: w.runtime.Needs, Host: w.runtime.Host(),
 	})

@@ -32,6 +32,9 @@ func (c Console) Result(result *apiv1.Result) error {
 	for _, destination := range result.RefusedDestinations {
 		c.Note("it was refused %s, which --allow-network does not cover", destination)
 	}
+	if result.ColdReason != "" {
+		c.Note("it started without --preload: %q", result.ColdReason)
+	}
 	c.Reason(result.Reason)
 	c.Unscorable(result)
 	if result.ExitCode == 0 && (result.Truncated || len(result.UnreadFiles) > 0) {

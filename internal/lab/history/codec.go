@@ -38,6 +38,7 @@ const (
 	kindNetwork
 	kindPause
 	kindBuild
+	kindReward
 )
 
 var blanks = [...]func() Record{
@@ -55,6 +56,7 @@ var blanks = [...]func() Record{
 	kindFault:    func() Record { return new(Fault) },
 	kindSource:   func() Record { return new(Source) },
 	kindWatch:    func() Record { return new(Watch) },
+	kindReward:   func() Record { return new(Reward) },
 	kindGap:      func() Record { return new(Gap) },
 	kindStall:    func() Record { return new(Stall) },
 	kindNetwork:  func() Record { return new(Network) },

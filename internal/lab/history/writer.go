@@ -90,6 +90,8 @@ func (w *Writer) Add(record Record) {
 		w.put(BucketOf(r.ID), r)
 	case *Network:
 		w.put(BucketOf(r.ID), r)
+	case *Reward:
+		w.put(BucketOf(r.Draw), r)
 	case *Exec:
 		w.put(BucketOf(SandboxKey(r.Key)), r)
 	case *Proc:

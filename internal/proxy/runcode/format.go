@@ -31,6 +31,8 @@ type request struct {
 	MemoryLimitMB  int64             `json:"memory_limit_MB"`
 	Files          map[string][]byte `json:"files"`
 	FetchFiles     []string          `json:"fetch_files"`
+	// Preload is our own addition.
+	Preload []string `json:"preload"`
 }
 
 // A response has run_result, stdout, stderr and files added by writeJSON.
@@ -82,6 +84,9 @@ func (req request) spec() (*sandbox.Spec, error) {
 		MemoryMib:      uint32(min(max(req.MemoryLimitMB, 0), math.MaxUint32)), // -1 asks for the default
 		TimeoutS:       req.RunTimeout,
 		MaxResultBytes: sandbox.MaxResultBytes, // SandboxFusion's requests have no limit of their own
+	}
+	if req.Language == "python" {
+		spec.Preload = req.Preload
 	}
 	for path, content := range req.Files {
 		if content != nil {

@@ -38,13 +38,14 @@ type Cluster interface {
 	Kill(ctx context.Context, id string) (*apiv1.Sandbox, error)
 }
 
-// Handler runs each request in a sandbox of its own, in the run "run_code".
-func Handler(cluster Cluster, logger *slog.Logger) http.Handler {
-	return &handler{cluster: cluster, logger: logger, warn: rate.Sometimes{Interval: warnEvery}}
+// Handler runs each request in a sandbox of its own, in the run "run_code". preload is for requests that have none.
+func Handler(cluster Cluster, logger *slog.Logger, preload ...string) http.Handler {
+	return &handler{cluster: cluster, preload: preload, logger: logger, warn: rate.Sometimes{Interval: warnEvery}}
 }
 
 type handler struct {
 	cluster Cluster
+	preload []string
 	logger  *slog.Logger
 	warn    rate.Sometimes
 }
@@ -53,6 +54,9 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	status, answer := http.StatusOK, response{}
 	req, err := readRequest(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+	if req.Preload == nil {
+		req.Preload = h.preload
+	}
 	begun := false
 	if err == nil {
 		done := make(chan struct{})

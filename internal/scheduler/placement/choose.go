@@ -71,6 +71,9 @@ func (s *Search) next(now time.Time, specs []*sandbox.Spec) *Offer {
 	if specs[0].Image != "" {
 		return s.nextOnArc(now, specs)
 	}
+	if offer := s.offerNearTemplate(now, specs); offer != nil {
+		return offer
+	}
 	cells := s.view.cells
 	for _, pass := range [...]struct{ silent, lastResort bool }{{}, {silent: true}, {lastResort: true}} {
 		try := func(c *cell) *Offer {

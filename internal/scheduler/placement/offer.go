@@ -131,7 +131,7 @@ func (o *Offer) Answered(now time.Time, resp *nodev1.PlaceResponse) {
 	if resp.Behind == nodev1.PlaceResponse_STARTS {
 		o.worker.lateAt = now
 	}
-	if o.Specs[0].Image != "" && slices.ContainsFunc(resp.Placements, refusedForRoom) && !o.cell.isHeldUpByHost(now, o.worker, sandbox.Shape(o.Specs[0])) {
+	if arcName(o.Specs[0]) != "" && slices.ContainsFunc(resp.Placements, refusedForRoom) && !o.cell.isHeldUpByHost(now, o.worker, sandbox.Shape(o.Specs[0])) {
 		v.widenArc(now, o)
 	}
 	if resp.Behind >= nodev1.PlaceResponse_STARTS {

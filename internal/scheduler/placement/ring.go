@@ -92,8 +92,8 @@ func (v *View) widenArc(now time.Time, o *Offer) {
 	if v.surpluses == nil || len(v.surpluses) >= maxSurpluses {
 		v.surpluses = map[string]surplus{}
 	}
-	image := o.Specs[0].Image
-	v.surpluses[image] = surplus{max(v.surpluses[image].now(now), min(2*o.surplus+1, maxSurplus)), now}
+	name := arcName(o.Specs[0])
+	v.surpluses[name] = surplus{max(v.surpluses[name].now(now), min(2*o.surplus+1, maxSurplus)), now}
 }
 
 // fetchers are the workers that a search has found to be still fetching an image.
@@ -130,7 +130,7 @@ func (s *Search) offerOnArc(now time.Time, specs []*sandbox.Spec, lastResort boo
 	}
 	point := sandbox.PinnedImage(spec).GetPoint()
 	if point == 0 {
-		point = pointOf(spec.Image)
+		point = pointOf(arcName(spec))
 	}
 	start, _ := slices.BinarySearchFunc(v.ring, point, func(p ringPlace, point uint64) int { return cmp.Compare(p.point, point) })
 	limit := len(v.ring)
@@ -144,7 +144,7 @@ func (s *Search) offerOnArc(now time.Time, specs []*sandbox.Spec, lastResort boo
 	own := len(v.ring)
 	isBarred := func(w *worker) bool { return distance(w) >= own && slices.Contains(lateHosts, w.host) }
 	weigh := func(c *cell, w *worker) float64 {
-		if slices.Contains(fetching.workers, w) || isBarred(w) {
+		if slices.Contains(fetching.workers, w) || isBarred(w) || spec.Image == "" && now.Sub(c.heardAt) >= SilentAfter {
 			return 0
 		}
 		return s.weigh(now, c, w, spec, lastResort)
@@ -153,7 +153,7 @@ func (s *Search) offerOnArc(now time.Time, specs []*sandbox.Spec, lastResort boo
 	// Walk the arc, and draw from it in proportion to weight. Further on, one worker stands for a stretch of them.
 	var drawn ringPlace
 	var total float64
-	surplus, length := v.surpluses[spec.Image].now(now), 0
+	surplus, length := v.surpluses[arcName(spec)].now(now), 0
 	for wanted, forHosts := minArc+int(surplus), 0; length < limit && wanted > 0; {
 		stretch := min(1+length/shortArc, limit-length)
 		place := v.ring[(start+length+v.random.IntN(stretch))%len(v.ring)]

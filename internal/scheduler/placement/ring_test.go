@@ -18,8 +18,9 @@ type model struct {
 	views []*View
 	free  map[string]int64
 	// has is by worker and image. A worker that is asked for an image it lacks has it after the next fetch.
-	has    map[[2]string]bool
-	offers int
+	has     map[[2]string]bool
+	offers  int
+	preload []string
 }
 
 func newModel(schedulers, cells, workersPerCell int) *model {
@@ -44,7 +45,7 @@ func (m *model) create(n int, image string, allHaveIt bool) bool {
 	v := m.views[n%len(m.views)]
 	search := v.Search(uint32(n / len(m.views) % len(v.cells)))
 	for range 8 {
-		offer := search.next(now, []*sandbox.Spec{{CpuMillis: 1000, MemoryMib: 512, Image: image}})
+		offer := search.next(now, []*sandbox.Spec{{CpuMillis: 1000, MemoryMib: 512, Image: image, Preload: m.preload}})
 		if offer == nil {
 			return false
 		}

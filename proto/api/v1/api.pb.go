@@ -685,6 +685,9 @@ type CreateRequest struct {
 	MemoryRequestMib uint32 `protobuf:"varint,600,opt,name=memory_request_mib,json=memoryRequestMib,proto3" json:"memory_request_mib,omitempty"`
 	// The CPU time that all its processes may use, past which it ends with the reason cpu_limit. Default: no limit.
 	CpuTimeS float64 `protobuf:"fixed64,601,opt,name=cpu_time_s,json=cpuTimeS,proto3" json:"cpu_time_s,omitempty"`
+	// Up to 64 Python modules. If command begins with python, it may start from a copy of an interpreter
+	// that has imported them already. See docs/preload.md.
+	Preload []string `protobuf:"bytes,840,rep,name=preload,proto3" json:"preload,omitempty"`
 	// Set anew for each attempt. It is not part of what is asked for.
 	Date          *Date `protobuf:"bytes,320,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -936,6 +939,13 @@ func (x *CreateRequest) GetCpuTimeS() float64 {
 		return x.CpuTimeS
 	}
 	return 0
+}
+
+func (x *CreateRequest) GetPreload() []string {
+	if x != nil {
+		return x.Preload
+	}
+	return nil
 }
 
 func (x *CreateRequest) GetDate() *Date {
@@ -3104,6 +3114,8 @@ type Result struct {
 	// Up to 16 destinations that allow_network kept it from, each HOST:PORT, or a name that it could not
 	// look up. A sandbox that never had a network has none.
 	RefusedDestinations []string `protobuf:"bytes,620,rep,name=refused_destinations,json=refusedDestinations,proto3" json:"refused_destinations,omitempty"`
+	// Why a sandbox that had preload started a new interpreter all the same, for people to read.
+	ColdReason string `protobuf:"bytes,840,opt,name=cold_reason,json=coldReason,proto3" json:"cold_reason,omitempty"`
 	// The name of the worker that ran it.
 	Worker string `protobuf:"bytes,621,opt,name=worker,proto3" json:"worker,omitempty"`
 	// Up to 32 of its commands, in order of start: the last 16, and earlier ones, with failures preferred.
@@ -3273,6 +3285,13 @@ func (x *Result) GetRefusedDestinations() []string {
 		return x.RefusedDestinations
 	}
 	return nil
+}
+
+func (x *Result) GetColdReason() string {
+	if x != nil {
+		return x.ColdReason
+	}
+	return ""
 }
 
 func (x *Result) GetWorker() string {
@@ -6784,7 +6803,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x03 \x01(\bR\n" +
-	"executable\"\xd8\t\n" +
+	"executable\"\xf3\t\n" +
 	"\rCreateRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -6821,7 +6840,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\rmax_processes\x18+ \x01(\rR\fmaxProcesses\x12-\n" +
 	"\x12memory_request_mib\x18\xd8\x04 \x01(\rR\x10memoryRequestMib\x12\x1d\n" +
 	"\n" +
-	"cpu_time_s\x18\xd9\x04 \x01(\x01R\bcpuTimeS\x12&\n" +
+	"cpu_time_s\x18\xd9\x04 \x01(\x01R\bcpuTimeS\x12\x19\n" +
+	"\apreload\x18\xc8\x06 \x03(\tR\apreload\x12&\n" +
 	"\x04date\x18\xc0\x02 \x01(\v2\x11.swarmbox.v1.DateR\x04date\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -7044,7 +7064,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"ask_worker\x18\x03 \x01(\bR\taskWorker\"4\n" +
 	"\vWaitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\x9c\x06\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xbe\x06\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12+\n" +
@@ -7067,7 +7087,9 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\fimage_digest\x18\x1e \x01(\tR\vimageDigest\x12 \n" +
 	"\bsnapshot\x18\xc4\x04 \x01(\tH\x00R\bsnapshot\x88\x01\x01\x12(\n" +
 	"\x05usage\x18\x0e \x01(\v2\x12.swarmbox.v1.UsageR\x05usage\x122\n" +
-	"\x14refused_destinations\x18\xec\x04 \x03(\tR\x13refusedDestinations\x12\x17\n" +
+	"\x14refused_destinations\x18\xec\x04 \x03(\tR\x13refusedDestinations\x12 \n" +
+	"\vcold_reason\x18\xc8\x06 \x01(\tR\n" +
+	"coldReason\x12\x17\n" +
 	"\x06worker\x18\xed\x04 \x01(\tR\x06worker\x127\n" +
 	"\bcommands\x18\xee\x04 \x03(\v2\x1a.swarmbox.v1.CommandRecordR\bcommands\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +

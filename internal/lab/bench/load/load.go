@@ -112,6 +112,9 @@ func (g *Generator) Run(ctx context.Context, start time.Time, calm <-chan struct
 	for n := range g.Workload.Pausers {
 		g.calls.Go(func() { g.pauseAgainAndAgain(calls, n) })
 	}
+	for range g.Workload.Scorers {
+		g.calls.Go(func() { g.score(calls) })
+	}
 	if g.Workload.NetworkChangers > 0 {
 		g.calls.Go(func() { g.changeNetworks(calls) })
 	}

@@ -42,6 +42,8 @@ type Workload struct {
 	Execs        Execs       `json:"execs,omitzero"`
 	// Pausers is how many further sandboxes are paused and resumed throughout, half of them by their runs.
 	Pausers uint16 `json:"pausers,omitzero"`
+	// Scorers is how many further clients run Python programs with preload throughout.
+	Scorers uint16 `json:"scorers,omitzero"`
 	// NetworkChangers is how many further sandboxes open and close their networks throughout.
 	NetworkChangers uint16  `json:"network_changers,omitzero"`
 	Faults          []Fault `json:"faults"`

@@ -98,6 +98,7 @@ func read(ctx context.Context, parts []history.Part, bucket int, visit func(hist
 type bucket struct {
 	number    int
 	sandboxes map[string]*sandbox
+	rewards   []*history.Reward
 	networks  []*history.Network
 	pauses    []*history.Pause
 	commands  map[string]map[string]*command // by the sandbox's key, and then their own
@@ -134,6 +135,8 @@ func (b *bucket) add(record history.Record) {
 		}
 	case *history.Pause:
 		b.pauses = append(b.pauses, r)
+	case *history.Reward:
+		b.rewards = append(b.rewards, r)
 	case *history.Network:
 		b.networks = append(b.networks, r)
 	case *history.Exec:
@@ -179,6 +182,7 @@ func (j *judge) bucket(b *bucket) {
 		delete(b.commands, key.key)
 	}
 	j.pausesHold(b.pauses)
+	j.rewards(b.rewards)
 	j.networks(b.networks)
 	for _, strays := range b.commands {
 		j.commands(nil, strays)

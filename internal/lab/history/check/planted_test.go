@@ -34,6 +34,7 @@ var scenes = map[string]scene{
 	"keys that expire": expiringKeys, "a run's name used again": reusedRun, "a resumed reader": resumedReader, "a damaged store": damagedStore,
 	"keys that are freed": freedKeys, "late answers": lateAnswers, "commands": commands, "networks": networks, "pauses": pauses,
 	"builds":           builds,
+	"rewards":          rewards,
 	"snapshots":        snapshots,
 	"an accepted loss": acceptedLoss, "an accepted loss of keys": acceptedKeyLoss, "a lost index": lostIndex,
 	"a restored segment": restoredSegment, "an eviction": eviction,

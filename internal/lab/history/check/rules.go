@@ -127,6 +127,8 @@ const (
 	buildFinishes
 	buildExact
 	buildOnce
+	preloadTrue
+	preloadApart
 	snapshotOnce
 	snapshotExact
 	snapshotForward
@@ -196,6 +198,8 @@ var rules = [ruleCount]struct{ name, promise string }{
 	buildFinishes:        {"build.finishes", "a sound Dockerfile gives an image, whichever nodes fail"},
 	buildExact:           {"build.exact", "a built image has what each step wrote, once and in order"},
 	buildOnce:            {"build.once", "builds share an equal RUN"},
+	preloadTrue:          {"preload.true", "a program with preload does what it would in a new interpreter, and sees nothing of another"},
+	preloadApart:         {"preload.apart", "warm programs draw different random numbers"},
 	snapshotOnce:         {"snapshot.once", "a sandbox and a key give one snapshot"},
 	snapshotExact:        {"snapshot.exact", "a fork has its parent's files as they were at the snapshot"},
 	snapshotForward:      {"snapshot.forward", "a snapshot that is stored or lost stays so"},

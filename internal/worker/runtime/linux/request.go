@@ -66,7 +66,7 @@ func (p *process) describeLimits(q *request, spec *sandbox.Spec) {
 }
 
 // describeSandbox writes what run_sandbox reads.
-func (p *process) describeSandbox(q *request, spec *sandbox.Spec) error {
+func (p *process) describeSandbox(q *request, spec *sandbox.Spec, savedPython *os.File) error {
 	q.text(p.container.userFor(""))
 	q.number(int64(len(spec.OutputFiles)))
 	for _, path := range spec.OutputFiles {
@@ -77,6 +77,7 @@ func (p *process) describeSandbox(q *request, spec *sandbox.Spec) error {
 	if err := q.stdin(spec.Stdin); err != nil {
 		return err
 	}
+	q.lend(savedPython)
 	command := &apiv1.ExecRequest{Command: spec.Command, TimeoutS: spec.TimeoutS}
 	toJoin := p.berth.cgroups
 	if toJoin.initThreads() > 0 && len(spec.Command) <= maxThreadArguments {

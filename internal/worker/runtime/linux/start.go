@@ -179,7 +179,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 		err = p.berth.setPidsMax(p.maxProcesses + p.berth.cgroups.initThreads())
 	}
 	if err == nil {
-		err = p.describeSandbox(q, spec)
+		err = p.describeSandbox(q, spec, runtime.TemplateOf(ctx))
 	}
 	if err == nil && e.fenced() { // the wait at the gate may have been long
 		err = runtime.ErrFenced

@@ -256,6 +256,10 @@ def _settings(job: Job, run: str) -> pb.CreateRequest:
     if job.snapshot_at_exit or job.snapshot_keep_s:
         request.snapshot_at_exit = job.snapshot_at_exit
         request.snapshot_keep_s = job.snapshot_keep_s
+    if job.preload:
+        if isinstance(job.preload, str):
+            raise TypeError("preload must be a list of modules, and not one string")
+        request.preload.extend(job.preload)
     if job.root or job.writable_root:
         request.root, request.writable_root = job.root, job.writable_root
     return request

@@ -108,6 +108,8 @@ class Job:
     """It has no command, and is there for `exec`. Only its timeout or a kill ends it."""
     allow_network: Sequence[str] = ()
     """The HOST:PORT destinations that it may connect to. By default it has no network."""
+    preload: Sequence[str] = ()
+    """Modules that workers may keep imported, for a command that begins with `python3`."""
 
 
 @dataclass(slots=True, unsafe_hash=True)
@@ -197,6 +199,8 @@ class Result(ExecResult):
     worker: str = ""
     commands: Sequence[CommandRecord] = ()
     """Up to 32: the last 16, and earlier ones, with failures preferred."""
+    cold_reason: str = field(default="", compare=False)
+    """Why a job with `preload` started a new interpreter all the same."""
 
 
 LossCause = Literal[
@@ -305,6 +309,7 @@ def from_result(result: pb.Result, key: str) -> Result:
         result.snapshot,
         refused_destinations=tuple(result.refused_destinations),
         worker=result.worker,
+        cold_reason=result.cold_reason,
         commands=tuple(map(_from_record, result.commands)),
         usage=from_usage(result.usage),
     )

@@ -124,7 +124,7 @@ class File(_message.Message):
     def __init__(self, path: _Optional[str] = ..., content: _Optional[bytes] = ..., executable: bool = ...) -> None: ...
 
 class CreateRequest(_message.Message):
-    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root", "tag", "idle", "allow_network", "image", "registry_auth", "user", "disk_mib", "snapshot_at_exit", "snapshot_keep_s", "pinned_image", "whole_image", "first_attempt", "cpu_request_millis", "disk_request_mib", "max_processes", "memory_request_mib", "cpu_time_s", "date")
+    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root", "tag", "idle", "allow_network", "image", "registry_auth", "user", "disk_mib", "snapshot_at_exit", "snapshot_keep_s", "pinned_image", "whole_image", "first_attempt", "cpu_request_millis", "disk_request_mib", "max_processes", "memory_request_mib", "cpu_time_s", "preload", "date")
     class EnvEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -170,6 +170,7 @@ class CreateRequest(_message.Message):
     MAX_PROCESSES_FIELD_NUMBER: _ClassVar[int]
     MEMORY_REQUEST_MIB_FIELD_NUMBER: _ClassVar[int]
     CPU_TIME_S_FIELD_NUMBER: _ClassVar[int]
+    PRELOAD_FIELD_NUMBER: _ClassVar[int]
     DATE_FIELD_NUMBER: _ClassVar[int]
     run: str
     key: str
@@ -202,8 +203,9 @@ class CreateRequest(_message.Message):
     max_processes: int
     memory_request_mib: int
     cpu_time_s: float
+    preload: _containers.RepeatedScalarFieldContainer[str]
     date: Date
-    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ..., tag: _Optional[bytes] = ..., idle: bool = ..., allow_network: _Optional[_Iterable[str]] = ..., image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., user: _Optional[str] = ..., disk_mib: _Optional[int] = ..., snapshot_at_exit: bool = ..., snapshot_keep_s: _Optional[float] = ..., pinned_image: _Optional[bytes] = ..., whole_image: bool = ..., first_attempt: bool = ..., cpu_request_millis: _Optional[int] = ..., disk_request_mib: _Optional[int] = ..., max_processes: _Optional[int] = ..., memory_request_mib: _Optional[int] = ..., cpu_time_s: _Optional[float] = ..., date: _Optional[_Union[Date, _Mapping]] = ...) -> None: ...
+    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ..., tag: _Optional[bytes] = ..., idle: bool = ..., allow_network: _Optional[_Iterable[str]] = ..., image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., user: _Optional[str] = ..., disk_mib: _Optional[int] = ..., snapshot_at_exit: bool = ..., snapshot_keep_s: _Optional[float] = ..., pinned_image: _Optional[bytes] = ..., whole_image: bool = ..., first_attempt: bool = ..., cpu_request_millis: _Optional[int] = ..., disk_request_mib: _Optional[int] = ..., max_processes: _Optional[int] = ..., memory_request_mib: _Optional[int] = ..., cpu_time_s: _Optional[float] = ..., preload: _Optional[_Iterable[str]] = ..., date: _Optional[_Union[Date, _Mapping]] = ...) -> None: ...
 
 class RegistryAuth(_message.Message):
     __slots__ = ("username", "password")
@@ -638,7 +640,7 @@ class WaitRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., wait_s: _Optional[float] = ...) -> None: ...
 
 class Result(_message.Message):
-    __slots__ = ("id", "exit_code", "reason", "stdout", "stderr", "files", "truncated", "run", "key", "labels", "accepted_us", "started_us", "ended_us", "unread_files", "tag", "image_digest", "snapshot", "usage", "refused_destinations", "worker", "commands")
+    __slots__ = ("id", "exit_code", "reason", "stdout", "stderr", "files", "truncated", "run", "key", "labels", "accepted_us", "started_us", "ended_us", "unread_files", "tag", "image_digest", "snapshot", "usage", "refused_destinations", "cold_reason", "worker", "commands")
     class LabelsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -665,6 +667,7 @@ class Result(_message.Message):
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     USAGE_FIELD_NUMBER: _ClassVar[int]
     REFUSED_DESTINATIONS_FIELD_NUMBER: _ClassVar[int]
+    COLD_REASON_FIELD_NUMBER: _ClassVar[int]
     WORKER_FIELD_NUMBER: _ClassVar[int]
     COMMANDS_FIELD_NUMBER: _ClassVar[int]
     id: str
@@ -686,9 +689,10 @@ class Result(_message.Message):
     snapshot: str
     usage: Usage
     refused_destinations: _containers.RepeatedScalarFieldContainer[str]
+    cold_reason: str
     worker: str
     commands: _containers.RepeatedCompositeFieldContainer[CommandRecord]
-    def __init__(self, id: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., truncated: bool = ..., run: _Optional[str] = ..., key: _Optional[str] = ..., labels: _Optional[_Mapping[str, str]] = ..., accepted_us: _Optional[int] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., unread_files: _Optional[_Iterable[_Union[UnreadFile, _Mapping]]] = ..., tag: _Optional[bytes] = ..., image_digest: _Optional[str] = ..., snapshot: _Optional[str] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ..., refused_destinations: _Optional[_Iterable[str]] = ..., worker: _Optional[str] = ..., commands: _Optional[_Iterable[_Union[CommandRecord, _Mapping]]] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., truncated: bool = ..., run: _Optional[str] = ..., key: _Optional[str] = ..., labels: _Optional[_Mapping[str, str]] = ..., accepted_us: _Optional[int] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., unread_files: _Optional[_Iterable[_Union[UnreadFile, _Mapping]]] = ..., tag: _Optional[bytes] = ..., image_digest: _Optional[str] = ..., snapshot: _Optional[str] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ..., refused_destinations: _Optional[_Iterable[str]] = ..., cold_reason: _Optional[str] = ..., worker: _Optional[str] = ..., commands: _Optional[_Iterable[_Union[CommandRecord, _Mapping]]] = ...) -> None: ...
 
 class Usage(_message.Message):
     __slots__ = ("cpu_s", "peak_memory_mib", "stalled_s", "frozen_s", "starved")

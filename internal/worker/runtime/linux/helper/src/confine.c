@@ -31,7 +31,7 @@ static _Thread_local bool is_sealed; // this is the parked thread that forks a h
 // Closing on exec would be too late: a path such as /proc/self/fd/7/.. could lead out before that.
 // A container's user namespaces stay open too, until one has been entered, and so do a pipe and a socket.
 void close_all_but_channel(void) {
-    const unsigned kept[] = {channel, sandbox.program_users, sandbox.clerk_users, sandbox.starting[1], sandbox.listeners_out};
+    const unsigned kept[] = {channel, sandbox.program_users, sandbox.clerk_users, sandbox.starting[1], sandbox.listeners_out, sandbox.saved_python};
     for (unsigned first = STDERR_FILENO + 1, next = 0; next != ~0U; first = next + 1) {
         next = ~0U;
         for (size_t i = 0; i < COUNT(kept); i++)

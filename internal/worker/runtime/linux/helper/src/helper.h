@@ -40,7 +40,7 @@ enum { LEASE_FD = 3, SPAWN_FD, FIRST_LOCK_FD, LAST_LOCK_FD, EXECUTABLE_FD };
 extern int channel;
 
 enum { UMOUNT_DETACH = 2 };
-enum { MAX_PASSED_FDS = 12 };
+enum { MAX_PASSED_FDS = 16 };
 
 // A request is a sequence of numbers and strings, and the descriptors that came with it.
 struct request {
@@ -153,6 +153,7 @@ extern struct sandbox {
     int starting[2];
     bool may_stay; // its init may, for another sandbox
     int listeners_out; // a socket, by which a new program hands its init the listener of its seal
+    int saved_python;  // the template of a warm job that is starting, or 0
 } sandbox;
 static inline bool in_container(void) { return sandbox.program_users; }
 enum { IDS_PER_CONTAINER = 1 << 16 };
@@ -361,6 +362,12 @@ bool await_no_live_children(int64_t until_us, int stop); // true if none is, or 
 struct usage { int64_t cpu_us, peak_kib; } children_usage(struct children *);
 void forget_usage(void); // of the children that have been reaped so far
 void kill_every_process(void);
+
+// ---- warm.c ----
+
+char **name_saved_python(char **variables); // returns them, with one more if there is one
+void pass_saved_python(void);               // in a program
+void close_saved_python(void);
 
 // ---- program.c: running something as the sandbox's user, and watching it ----
 

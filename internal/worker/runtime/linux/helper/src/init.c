@@ -172,9 +172,12 @@ static bool run_sandbox(struct request *request, const int locks[2]) {
     program = (struct program){.output = &output, .obey = obey_for_sandbox, .idle = take_number(request)};
     program.stop = program.idle ? lifeline : -1; // others hear of the fence when it kills their program
     int input = take_fd(request);
+    int saved_python = take_fd(request);
+    sandbox.saved_python = MAX(saved_python, 0);
     open_output(&output);
     start_program(&program, birth, input, request);
     if (input >= 0) close(input);
+    close_saved_python();
     for (int i = 0; i < 2; i++) close(locks[i]);
 
     enum reason reason = watch_program(&program);

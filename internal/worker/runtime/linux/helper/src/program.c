@@ -63,6 +63,7 @@ static void execute(struct request *request) {
     const char *way = from_working_dir(directory);
     if (strcmp(way, ".")) must(chdir(way), directory);
     set_environment(home);
+    pass_saved_python();
     sigset_t none;
     sigemptyset(&none);
     sigprocmask(SIG_SETMASK, &none, NULL);
@@ -128,7 +129,7 @@ static void spawn_program(void) {
 void start_program(struct program *program, enum birth birth, int input, struct request *request) {
     program->timeout_us = take_number(request);
     command = take_strings(request);
-    variables = take_strings(request);
+    variables = name_saved_python(take_strings(request));
     launch = (typeof(launch)){birth, {input, program->output->write_ends[0], program->output->write_ends[1]}, request, false};
     int64_t started_us = now_us(CLOCK_REALTIME);
     program->began_us = now_us(CLOCK_MONOTONIC);

@@ -1,0 +1,140 @@
+package warm
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"path"
+	"regexp"
+	"strings"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+)
+
+const (
+	maxManifestBytes = 4 << 20
+	// maxSubmodules and maxProgramBytes bound the search of a job's text.
+	maxSubmodules, maxProgramBytes = 256, 1 << 20
+	// anyVariable stands for a walk of the whole environment.
+	anyVariable = "*"
+)
+
+// A manifest says what a template's imports depended on, and so which jobs would have got the same from importing for themselves.
+// A sandbox wrote it: see describe in guest/template.py.
+type manifest struct {
+	directory  string // the working directory, without links
+	entries    set    // the names in it
+	variables  set    // that were read
+	modules    set    // the top-level names that were looked for
+	paths      set    // the files that were looked for or read
+	searched   set    // the directories in which any new name could matter
+	submodules []submodule
+}
+
+type set map[string]bool
+
+// A submodule, such as urllib.parse, is one that importing its package does not bring.
+type submodule struct {
+	name, top, attribute string
+	imported             *regexp.Regexp
+}
+
+func parseManifest(text string) (*manifest, error) {
+	m := &manifest{entries: set{}, variables: set{}, modules: set{}, paths: set{}, searched: set{}}
+	sets := map[string]set{"entry": m.entries, "variable": m.variables, "module": m.modules, "path": m.paths, "searched": m.searched}
+	for entry := range strings.SplitSeq(strings.TrimSuffix(text, "\x00"), "\x00") {
+		switch kind, value, _ := strings.Cut(entry, " "); {
+		case sets[kind] != nil:
+			sets[kind][value] = true
+		case kind == "directory":
+			m.directory = value
+		case kind == "submodule" && len(m.submodules) < maxSubmodules && sandbox.IsModuleName(value):
+			top, _, _ := strings.Cut(value, ".")
+			imported := regexp.MustCompile(`(?m)(^|;)[ \t]*(from|import([ \t][\w., \t]*,)?)[ \t]*` + regexp.QuoteMeta(value) + `\b`)
+			m.submodules = append(m.submodules, submodule{value, top, path.Ext(value), imported})
+		default:
+			return nil, fmt.Errorf("its imports cannot be followed, at %.64q", entry)
+		}
+	}
+	if m.variables[anyVariable] || m.variables["SWARMBOX_ID"] {
+		return nil, errors.New("a module reads SWARMBOX_ID, or the whole environment, when it is imported")
+	}
+	return m, nil
+}
+
+// check fails if a job might behave otherwise in the template than in a new interpreter.
+func (m *manifest) check(spec *sandbox.Spec, r recipe) error {
+	for name, value := range spec.Env {
+		if had, ok := r.sandbox.Env[name]; m.variables[name] && (!ok || had != value) {
+			return fmt.Errorf("it sets %.64s, which Python or a module reads as it starts", name)
+		}
+	}
+	program := spec.Command[len(r.interpreter):]
+	var text []byte
+	switch {
+	case len(program) == 0 || program[0] == "-":
+		text = spec.Stdin
+	case program[0] == "-c":
+		text = []byte(program[1])
+	}
+	budget := maxProgramBytes
+	err := m.checkText(text, &budget)
+	for _, file := range spec.Files {
+		if err = cmp.Or(err, m.checkFile(path.Clean(file.Path))); err == nil && path.Ext(file.Path) == ".py" {
+			err = m.checkText(file.Content, &budget)
+		}
+	}
+	return err
+}
+
+// checkFile fails for a file that the imports would have found.
+func (m *manifest) checkFile(name string) error {
+	first, _, _ := strings.Cut(name, "/")
+	module, _, _ := strings.Cut(first, ".")
+	matters := m.entries[first] || m.modules[module] && mayBeModule(first)
+	for at := path.Join("/", m.directory, name); !matters; at = path.Dir(at) {
+		matters = m.searched[at] || m.paths[at] && len(at) > len(m.directory)
+		if at == "/" {
+			break
+		}
+	}
+	if matters {
+		return fmt.Errorf("its file %.64q could change what is imported", name)
+	}
+	return nil
+}
+
+func mayBeModule(name string) bool {
+	extension := path.Ext(name)
+	return extension == "" || extension == ".py" || extension == ".pyc" || extension == ".so"
+}
+
+var (
+	quotedName  = regexp.MustCompile(`["']\w+["']|\w+=`)
+	pathChanges = regexp.MustCompile(`sys\.path(\.insert|\[[^]]*\] *=| *=)`)
+)
+
+// checkText fails for a program that seems to prepare for its imports, or to use a submodule which it has not imported.
+// That is an error in a new interpreter.
+func (m *manifest) checkText(text []byte, budget *int) error {
+	if *budget -= len(text); *budget < 0 {
+		return fmt.Errorf("it has over %d bytes of Python", maxProgramBytes)
+	}
+	if pathChanges.Match(text) {
+		return errors.New("it changes sys.path")
+	}
+	if bytes.Contains(text, []byte("environ")) || bytes.Contains(text, []byte("putenv")) {
+		for _, match := range quotedName.FindAll(text, -1) {
+			if name := bytes.Trim(match, `"'=`); m.variables[string(name)] {
+				return fmt.Errorf("it may set %.64s before its imports", name)
+			}
+		}
+	}
+	for _, s := range m.submodules {
+		if bytes.Contains(text, []byte(s.top)) && bytes.Contains(text, []byte(s.attribute)) && !s.imported.Match(text) {
+			return fmt.Errorf("it may use %s without importing it", s.name)
+		}
+	}
+	return nil
+}

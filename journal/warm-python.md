@@ -1,0 +1,59 @@
+# Warm Python: restore a saved process, and fork nothing
+
+**The problem.** A short Python program cost 30 ms of CPU with no imports, 170 with numpy and 572 with sympy, nearly all of it the interpreter's start.
+A prototype forked a warm interpreter into new namespaces for 5.8, 7.3 and 11.5 ms. But it ran the image's code as root, and two of its children drew the same `numpy.random.rand()`.
+
+## How a warm process gets into a sandbox
+
+| option | |
+|---|---|
+| The template forks, and its child confines itself | It needs `CAP_SYS_ADMIN` and `CAP_SETUID` in a process that has run the image's code. Not built. |
+| The template is a sandbox, and a helper confines its child | No call moves another process into a pid or user namespace, or changes its uid. Calls injected by `ptrace` have the child's rights. The child would also keep the template's seal, broker and parent. Not built. |
+| Sandboxes that are started ahead | They save the wait, and no CPU. Not built. |
+| CRIU | It restores as root, from a dump that hostile code has shaped. Not tried. |
+| **A sandbox saves its own memory, and the job's program maps it** | Chosen. |
+
+The job is started by the same code as any other, up to its `exec` of the image's real Python. The helper's only part is to leave one descriptor open and name it in `LD_AUDIT`.
+glibc's linker loads that file before any library. Its first 64 KiB are the restorer, which unmaps the new process and maps the saved one. Whatever fails, it can still `exec` the same command, cold.
+So walls, limits, usage and the fence needed no code, and a hostile template can only harm jobs that would have run that image's code anyway.
+
+Every step is open to a process without capabilities: `PR_SET_MM_MAP` for the heap's and arguments' bounds, `mremap` for the vDSO, and the thread's own pointers.
+A restorer that was a program of its own would have left `/proc/self/exe` wrong, and only a capability changes that.
+
+## The same as cold
+
+- **The template is saved between `Py_InitializeFromConfig` and `Py_RunMain`.** A runner in Python, such as `runpy`, would show in every traceback and in the depth of recursion.
+  The places of `argv` and `run_command` in a `PyConfig` are found by comparing parsed configurations, so one library serves 3.9 to 3.13. The odd programs of `test/images/testdata` give the same on all five.
+- **The imports are rehearsed in a child that has spies**: an audit hook cannot be removed. It refuses effects, and lists the variables, files and names that the imports looked at. A job that touches any runs cold.
+- **The rehearsal also tells which generators to seed.** One whose state is the same in both processes was given a seed, and must keep it. Seeding them all, as Python does `random` after a fork, would break `random.Random(1)` in a grader.
+- Hiding the preloaded modules until they are imported would need a graph of imports, and a finder that a program can see. Instead a program whose text seems to depend on the difference runs cold. That is a guess, so docs/preload.md lists the difference.
+- A warm job is not charged for the template's pages that it only reads. Lowering its limit by the template's size would count the pages that it writes twice, and could fail a program that passes cold. So the template may be at most a quarter of the limit.
+
+## What each step gains
+
+One process at a time, outside a sandbox, on a machine at a load of about 80. Python 3.11, numpy 1.24, sympy 1.11. CPU moved by a quarter between runs, and page faults by 1%.
+
+| ms of CPU (page faults) | no imports | numpy | sympy |
+|---|---|---|---|
+| cold | 19 (825) | 142 (4,520) | 466 (11,230) |
+| restored, with Python's whole finalization | 14 (1,180) | 40 (4,120) | 166 (11,150) |
+| the modules are not taken apart | 9.2 (910) | 21 (2,260) | 67 (4,600) |
+| `Py_FinalizeEx` returns after `atexit` | 4.5 (420) | 12 (1,240) | 58 (3,030) |
+| OpenSSL's clean-up is dropped | | 11 (1,000) | |
+| sympy's late imports are preloaded | | | 12.6 (1,440) |
+| the template is in huge pages | 3.9 | 8.5 | 9.0 |
+| *lost:* filling the holes in Python's heap first | no change (380 for 389) | no change (953 for 999) | |
+
+The cost is page faults: 37% of a numpy job in a sandbox, with 15% more to unmap them, 10% for `mmap` and 10% to open the libraries. The finalization is skipped only if none of the job's live objects has a finalizer.
+
+## Wrong guesses
+
+- That the hard part was the start. It was the end: the prototype called `os._exit`, and a true finalization writes to nearly every page.
+- That holding `sys.stdout` in our own code was harmless. It was then never destroyed, so what finalizers printed was lost. The comparison with cold runs found it.
+- That `import sympy` imports sympy. Its first sum imports 16 more modules, and its first `simplify` 19. The prototype hid this by running the job once in its template.
+- That a fork of a sandbox could copy its whole request. It is idle, so it must not have `preload`.
+
+## Room and placement
+
+A template is made in the room of a job that has just ended. Asking for room of its own would fail on a full worker, which is where it is wanted.
+Jobs without an image go to an arc of workers, [as an image's do](image-placement.md). In the model of 1,000 workers and 16 schedulers, 32 jobs went to 2 workers, and 20,000 took 20,123 offers.

@@ -1,0 +1,169 @@
+package images
+
+import (
+	_ "embed"
+	"strings"
+	"testing"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/internal/lab/imagetest"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+//go:embed testdata/odd-programs.py
+var oddPrograms string
+
+const noTemplateYet = "its worker had no template yet"
+
+func pythonJob(like *apiv1.CreateRequest, args ...string) *apiv1.CreateRequest {
+	req := like.CloneVT()
+	req.Command = append([]string{"python3"}, args...)
+	return req
+}
+
+// settled runs a job until its worker has made a template for it, or has found that it cannot.
+func (l lab) settled(t *testing.T, req *apiv1.CreateRequest) (result *apiv1.Result) {
+	t.Helper()
+	within(t, "a template", func() bool {
+		result = l.run(t, req.CloneVT())
+		return result.ColdReason != noTemplateYet && !strings.Contains(result.ColdReason, "took over")
+	})
+	return result
+}
+
+// compare runs a job with its preload and without, and returns why the first ran cold.
+func (l lab) compare(t *testing.T, name string, req *apiv1.CreateRequest) (coldReason string) {
+	t.Helper()
+	verdict := func(r *apiv1.Result) []any {
+		all := []any{r.Reason, r.ExitCode, string(r.Stdout), string(r.Stderr)}
+		for _, file := range r.Files {
+			all = append(all, string(file.Content))
+		}
+		return all
+	}
+	warm := l.settled(t, req)
+	req.Preload = nil
+	assert.Equal(t, verdict(l.run(t, req)), verdict(warm), name)
+	return warm.ColdReason
+}
+
+func (l lab) compareOddPrograms(t *testing.T, like *apiv1.CreateRequest, heavyModule string) {
+	like.Env, like.OutputFiles, like.Stdin = map[string]string{"OWN": "secret"}, []string{"out"}, []byte("input\n")
+	for i, text := range strings.Split(strings.ReplaceAll(oddPrograms, "numpy", heavyModule), "\n### ")[1:] {
+		name, program, _ := strings.Cut(text, "\n")
+		ways := [][]string{{"main.py", "é"}, {"-c", program, "-x"}, {"-m", "main", ""}, {"-", "last"}}
+		if !strings.HasPrefix(name, "its own") && name != "traceback" {
+			ways = ways[i%len(ways):][:1]
+		}
+		for _, args := range ways {
+			req := pythonJob(like, args...)
+			req.Files = []*apiv1.File{{Path: "main.py", Content: []byte(program)}}
+			if args[0] == "-" {
+				req.Stdin = []byte(program)
+			}
+			assert.Empty(t, l.compare(t, name+", by "+args[0], req), name)
+		}
+	}
+}
+
+// distinct counts the different words that some warm runs of a program print.
+func (l lab) distinct(t *testing.T, runs int, like *apiv1.CreateRequest, program string) int {
+	words := map[string]bool{}
+	within(t, "warm runs", func() bool {
+		result := l.settled(t, pythonJob(like, "-c", "import sys; assert '"+like.Preload[0]+"' in sys.modules; "+program))
+		require.Empty(t, result.ColdReason)
+		if result.ExitCode != 0 { // its addresses have collided with the template's
+			require.Contains(t, string(result.Stderr), "AssertionError")
+			return false
+		}
+		for word := range strings.FieldsSeq(string(result.Stdout)) {
+			words[word] = true
+		}
+		runs--
+		return runs == 0
+	})
+	return len(words)
+}
+
+func TestAWarmJobDoesWhatAColdOneDoes(t *testing.T) {
+	l := start(t, workers(1, 4))
+	numpy := &apiv1.CreateRequest{Preload: []string{"numpy"}, MemoryMib: 256, CpuMillis: 2000}
+	l.compareOddPrograms(t, numpy.CloneVT(), "numpy")
+
+	maths := &apiv1.CreateRequest{Preload: []string{"numpy", "sympy", "multiprocessing"}}
+	require.Equal(t, 4*5, l.distinct(t, 4, maths, "import multiprocessing as m, numpy as n, random, sympy.core.random as r, sympy as s; "+
+		"print(n.random.rand(), random.random(), r.random(), f'{s.Dummy().dummy_index}{s.Dummy._prng.random()}', m.current_process().authkey.hex())"))
+
+	shadowed := pythonJob(numpy, "sub/main.py")
+	shadowed.Files = []*apiv1.File{{Path: "sub/main.py", Content: []byte("import numpy")}, {Path: "sub/numpy.py", Content: []byte("print('mine')")}}
+	l.compare(t, "a module beside a script", shadowed)
+	for why, change := range map[string]func(*apiv1.CreateRequest){
+		`its file "random.py"`: func(r *apiv1.CreateRequest) { r.Files = []*apiv1.File{{Path: "random.py", Content: []byte("exit(4)")}} },
+		"it sets PYTHONMALLOC": func(r *apiv1.CreateRequest) { r.Env = map[string]string{"PYTHONMALLOC": "none"} },
+		"it sets LD_PRELOAD":   func(r *apiv1.CreateRequest) { r.Env = map[string]string{"LD_PRELOAD": "/absent"} },
+		"the option -S":        func(r *apiv1.CreateRequest) { r.Command = []string{"python3", "-S", "-c", "import numpy"} },
+		"begin with python":    func(r *apiv1.CreateRequest) { r.Command = []string{"true"} },
+		"without importing it": func(r *apiv1.CreateRequest) { r.Command[2] = "import urllib; urllib.parse" },
+		"named 'absent'":       func(r *apiv1.CreateRequest) { r.Preload, r.Command[2] = []string{"absent"}, "import absent" },
+		"more memory_mib":      func(r *apiv1.CreateRequest) { r.Preload, r.Command[2], r.MemoryMib = []string{"asyncio"}, "pass", 32 },
+	} {
+		req := pythonJob(numpy, "-c", "import numpy")
+		change(req)
+		assert.Contains(t, l.compare(t, why, req), why)
+	}
+	settings := pythonJob(numpy, "-uO", "-c", "import os, time; assert 0; print(hash('a'), 'é', time.tzname); os._exit(0)")
+	settings.Env = map[string]string{"PYTHONHASHSEED": "5", "PYTHONIOENCODING": "latin-1", "TZ": "XYZ3"}
+	assert.Empty(t, l.compare(t, "settings", settings))
+
+	for _, bad := range []*apiv1.CreateRequest{pythonJob(&apiv1.CreateRequest{Preload: []string{"a; b"}}), {Idle: true, Preload: []string{"numpy"}}} {
+		_, err := l.Create(t.Context(), bad)
+		require.ErrorIs(t, err, client.ErrBadRequest)
+	}
+}
+
+func TestAnImagesModulesArePreloadedOnlyIfJobsCanShareThem(t *testing.T) {
+	unfit := map[string][2]string{ // each module's text, and why it is refused
+		"threads": {"import threading, time; threading.Thread(target=time.sleep, args=[99], daemon=True).start()", "threads"},
+		"keeps":   {"file = open('/etc/passwd')", "open files"},
+		"shares":  {"import mmap; memory = mmap.mmap(-1, 4096)", "shared memory"},
+		"prints":  {"print('hello')", `prints "hello"`},
+		"writes":  {"open('/tmp/made', 'w').close()", "changes /tmp/made"},
+		"reads":   {"import sys; text = sys.stdin.buffer.read()", "standard input"},
+		"argues":  {"import sys; first = sys.argv[0]", "sys.argv"},
+		"draws":   {"import random; number = random.random()", "random number"},
+		"mints":   {"import uuid; token = uuid.uuid4()", "os.urandom"},
+	}
+	const packages = "usr/lib/python3/dist-packages/"
+	files := []imagetest.Entry{
+		imagetest.File(packages+"grader.py", 0o644, "import os, random; fixed, own, level = random.Random(1), random.Random(), os.getenv('LEVEL')"),
+	}
+	for name, module := range unfit {
+		files = append(files, imagetest.File(packages+name+".py", 0o644, module[0]))
+	}
+	l := start(t, workers(1, 4))
+	debian, err := imagetest.Debian()
+	require.NoError(t, err)
+	image := l.push(t, "python:warm", v1.Config{WorkingDir: "/job", Env: []string{"LEVEL=1"}}, debian, imagetest.Layer(append(files, imagetest.Dir("job", 0o777))...))
+	l.compareOddPrograms(t, &apiv1.CreateRequest{Image: image, User: "nobody", Preload: []string{"decimal"}, MemoryMib: 256}, "decimal")
+
+	grader := &apiv1.CreateRequest{Image: image, Preload: []string{"grader"}}
+	require.Equal(t, 1+3, l.distinct(t, 3, grader, "import grader; print(grader.fixed.random(), grader.own.random())"))
+	require.Equal(t, 1, l.distinct(t, 3, grader, "import grader; print(grader.level); grader.level += 'x'; open(grader.__file__, 'w').write('level = 2')"))
+	levelled := pythonJob(grader, "-c", "import grader; print(grader.level)")
+	levelled.Env = map[string]string{"LEVEL": "2"}
+	assert.Contains(t, l.compare(t, "a variable", levelled), "it sets LEVEL")
+
+	parent, err := l.Create(t.Context(), pythonJob(grader, "-c", "import time; time.sleep(3600)"))
+	require.NoError(t, err)
+	forks, err := l.Fork(t.Context(), parent.Id, "", 1)
+	require.NoError(t, err)
+	require.NoError(t, forks[0].Err)
+
+	for name, module := range unfit {
+		assert.Contains(t, l.settled(t, pythonJob(&apiv1.CreateRequest{Image: image, Preload: []string{name}}, "-c", "pass")).ColdReason, module[1])
+	}
+}
