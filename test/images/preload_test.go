@@ -139,6 +139,7 @@ func TestAnImagesModulesArePreloadedOnlyIfJobsCanShareThem(t *testing.T) {
 	}
 	const packages = "usr/lib/python3/dist-packages/"
 	files := []imagetest.Entry{
+		imagetest.File(packages+"early.pth", 0o644, "import os, random; random.early = random.Random(); os.getenv('EARLY')"),
 		imagetest.File(packages+"grader.py", 0o644, "import os, random; fixed, own, level = random.Random(1), random.Random(), os.getenv('LEVEL')"),
 	}
 	for name, module := range unfit {
@@ -151,11 +152,13 @@ func TestAnImagesModulesArePreloadedOnlyIfJobsCanShareThem(t *testing.T) {
 	l.compareOddPrograms(t, &apiv1.CreateRequest{Image: image, User: "nobody", Preload: []string{"decimal"}, MemoryMib: 256}, "decimal")
 
 	grader := &apiv1.CreateRequest{Image: image, Preload: []string{"grader"}}
-	require.Equal(t, 1+3, l.distinct(t, 3, grader, "import grader; print(grader.fixed.random(), grader.own.random())"))
+	require.Equal(t, 1+2*3, l.distinct(t, 3, grader, "import grader; print(grader.fixed.random(), grader.own.random(), grader.random.early.random())"))
 	require.Equal(t, 1, l.distinct(t, 3, grader, "import grader; print(grader.level); grader.level += 'x'; open(grader.__file__, 'w').write('level = 2')"))
-	levelled := pythonJob(grader, "-c", "import grader; print(grader.level)")
-	levelled.Env = map[string]string{"LEVEL": "2"}
-	assert.Contains(t, l.compare(t, "a variable", levelled), "it sets LEVEL")
+	for _, name := range []string{"LEVEL", "EARLY"} {
+		req := pythonJob(grader, "-c", "import grader; print(grader.level)")
+		req.Env = map[string]string{name: "2"}
+		assert.Contains(t, l.compare(t, name, req), "it sets "+name)
+	}
 
 	parent, err := l.Create(t.Context(), pythonJob(grader, "-c", "import time; time.sleep(3600)"))
 	require.NoError(t, err)

@@ -69,9 +69,11 @@ func (ts *Templates) make(ctx context.Context, in runtime.Enclosure, r recipe) (
 	if _, err := run(ctx, in, idle, func(p runtime.Process) error { return t.save(ctx, p, r, saver) }); err != nil {
 		return nil, err
 	}
-	if t.memoryMiB, err = seal(t.file); err != nil {
+	fileMiB, err := seal(t.file)
+	if err != nil {
 		return nil, err
 	}
+	t.memoryMiB += fileMiB
 	if r.sandbox.Image == "" {
 		if t.sources, err = watchSources(ts.runtime.RootDirs(r.sandbox.Root), t.manifest, t.madeAt); err != nil {
 			return nil, err
@@ -111,14 +113,14 @@ func (t *template) save(ctx context.Context, p runtime.Process, r recipe, saver 
 		return err
 	}
 	var manifest strings.Builder
-	if _, err := copyFile(ctx, &manifest, p, manifestPath, maxManifestBytes); err != nil {
+	if err := copyFile(ctx, &manifest, p, manifestPath, maxManifestBytes); err != nil {
 		return err
 	}
 	if t.manifest, err = parseManifest(manifest.String()); err != nil {
 		return err
 	}
-	_, err = copyFile(ctx, t.file, p, imagePath, uint64(min(r.sandbox.MemoryMib/jobShare, sandbox.MemoryRequestMiB(r.sandbox)))<<20)
-	return err
+	t.memoryMiB = int64(manifest.Len()) * manifestGrowth >> 20
+	return copyFile(ctx, t.file, p, imagePath, uint64(min(r.sandbox.MemoryMib/jobShare, sandbox.MemoryRequestMiB(r.sandbox)))<<20)
 }
 
 // importModules runs the saver. It fails if anything is printed, since a warm job would not print that.
@@ -155,15 +157,15 @@ func lastLine(printed []byte) string {
 	return fmt.Sprintf("%.200s", printed[bytes.LastIndexByte(printed, '\n')+1:])
 }
 
-func copyFile(ctx context.Context, to io.Writer, p runtime.Process, path string, maxBytes uint64) (size uint64, err error) {
-	err = p.ReadFile(ctx, &apiv1.ReadFileRequest{Path: path}, func(piece *nodev1.FilePiece) error {
+func copyFile(ctx context.Context, to io.Writer, p runtime.Process, path string, maxBytes uint64) error {
+	var size uint64
+	return p.ReadFile(ctx, &apiv1.ReadFileRequest{Path: path}, func(piece *nodev1.FilePiece) error {
 		if size += uint64(len(piece.Content)); max(size, piece.Size) > maxBytes {
 			return fmt.Errorf("it would take over %d MiB: the job needs more memory_mib", maxBytes>>20)
 		}
 		_, err := to.Write(piece.Content)
 		return err
 	})
-	return size, err
 }
 
 // try shows that this kernel, C library and Python can restore the template, before any job depends on that.

@@ -8,12 +8,15 @@ import (
 	"path"
 	"regexp"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
 const (
-	maxManifestBytes = 4 << 20
+	// A manifest takes at most manifestGrowth times as much once it is parsed.
+	maxManifestBytes, manifestGrowth = 4 << 20, 8
 	// maxSubmodules and maxProgramBytes bound the search of a job's text.
 	maxSubmodules, maxProgramBytes = 256, 1 << 20
 	// anyVariable stands for a walk of the whole environment.
@@ -35,10 +38,7 @@ type manifest struct {
 type set map[string]bool
 
 // A submodule, such as urllib.parse, is one that importing its package does not bring.
-type submodule struct {
-	name, top, attribute string
-	imported             *regexp.Regexp
-}
+type submodule struct{ name, top, attribute string }
 
 func parseManifest(text string) (*manifest, error) {
 	m := &manifest{entries: set{}, variables: set{}, modules: set{}, paths: set{}, searched: set{}}
@@ -51,8 +51,7 @@ func parseManifest(text string) (*manifest, error) {
 			m.directory = value
 		case kind == "submodule" && len(m.submodules) < maxSubmodules && sandbox.IsModuleName(value):
 			top, _, _ := strings.Cut(value, ".")
-			imported := regexp.MustCompile(`(?m)(^|;)[ \t]*(from|import([ \t][\w., \t]*,)?)[ \t]*` + regexp.QuoteMeta(value) + `\b`)
-			m.submodules = append(m.submodules, submodule{value, top, path.Ext(value), imported})
+			m.submodules = append(m.submodules, submodule{value, top, path.Ext(value)})
 		default:
 			return nil, fmt.Errorf("its imports cannot be followed, at %.64q", entry)
 		}
@@ -81,7 +80,7 @@ func (m *manifest) check(spec *sandbox.Spec, r recipe) error {
 	budget := maxProgramBytes
 	err := m.checkText(text, &budget)
 	for _, file := range spec.Files {
-		if err = cmp.Or(err, m.checkFile(path.Clean(file.Path))); err == nil && path.Ext(file.Path) == ".py" {
+		if err = cmp.Or(err, m.checkFile(path.Clean(file.Path))); err == nil && (path.Ext(file.Path) == ".py" || len(program) > 0 && file.Path == program[0]) {
 			err = m.checkText(file.Content, &budget)
 		}
 	}
@@ -111,9 +110,24 @@ func mayBeModule(name string) bool {
 }
 
 var (
-	quotedName  = regexp.MustCompile(`["']\w+["']|\w+=`)
-	pathChanges = regexp.MustCompile(`sys\.path(\.insert|\[[^]]*\] *=| *=)`)
+	pathChanges = regexp.MustCompile(`sys\.path(\.insert|\[[-0-9:]*\] ?=| ?=)`)
+	importOf    = regexp.MustCompile(`(^|[\n;])[ \t]*(from|import([ \t][\w., \t]*,)?)[ \t]*$`)
 )
+
+func isNotInName(r rune) bool { return r != '_' && !unicode.IsLetter(r) && !unicode.IsDigit(r) }
+
+// isImportedBy looks only at the first few mentions, so that no text can make it slow.
+func (s submodule) isImportedBy(text []byte) bool {
+	const mentions, lineBytes = 4, 200
+	for range mentions {
+		before, after, found := bytes.Cut(text, []byte(s.name))
+		if next, _ := utf8.DecodeRune(after); !found || isNotInName(next) && importOf.Match(before[max(0, len(before)-lineBytes):]) {
+			return found
+		}
+		text = after
+	}
+	return false
+}
 
 // checkText fails for a program that seems to prepare for its imports, or to use a submodule which it has not imported.
 // That is an error in a new interpreter.
@@ -125,14 +139,14 @@ func (m *manifest) checkText(text []byte, budget *int) error {
 		return errors.New("it changes sys.path")
 	}
 	if bytes.Contains(text, []byte("environ")) || bytes.Contains(text, []byte("putenv")) {
-		for _, match := range quotedName.FindAll(text, -1) {
-			if name := bytes.Trim(match, `"'=`); m.variables[string(name)] {
+		for name := range bytes.FieldsFuncSeq(text, isNotInName) {
+			if m.variables[string(name)] {
 				return fmt.Errorf("it may set %.64s before its imports", name)
 			}
 		}
 	}
 	for _, s := range m.submodules {
-		if bytes.Contains(text, []byte(s.top)) && bytes.Contains(text, []byte(s.attribute)) && !s.imported.Match(text) {
+		if bytes.Contains(text, []byte(s.top)) && bytes.Contains(text, []byte(s.attribute)) && !s.isImportedBy(text) {
 			return fmt.Errorf("it may use %s without importing it", s.name)
 		}
 	}

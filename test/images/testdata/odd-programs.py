@@ -41,6 +41,8 @@ class A:
 a = A()
 ### a file that is never closed
 f = open("out", "w"); f.write("kept")
+### a file that is frozen
+import gc; f = open("out", "w"); f.write("kept"); gc.freeze()
 ### a file that a preloaded module keeps
 import numpy; numpy.kept = open("out", "w"); numpy.kept.write("kept")
 ### finalizers

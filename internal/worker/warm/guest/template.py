@@ -9,6 +9,7 @@ import sys
 
 __builtins__ = dict(vars(builtins))  # a job may replace any of them
 STANDARD = os.path.dirname(os.__file__)
+REPORT = "SWARMBOX_REHEARSAL"  # in a rehearsal, this variable has the descriptor for what it finds
 
 
 def borrow(name: str) -> object:
@@ -30,7 +31,9 @@ FORGETTERS = {"_destroy", "_removeHandlerRef", "WeakSet.__init__.<locals>._remov
 FORGETTERS |= {f"Weak{kind}Dictionary.__init__.<locals>.remove" for kind in ("Key", "Value")}
 # sympy imports these at its first sum or simplify, which would cost every job 50 ms or more.
 SYMPYS_LATE_IMPORTS = "sympy.tensor.tensor", "sympy.sets.setexpr", "sympy.physics.units"
+Mark = type("Mark", (), {})
 
+marks: list = []  # one object that is known to be the job's
 rehearsal: dict = {}  # what rehearse has found
 unseeded: list = []  # the generators of random numbers that a new interpreter would seed anew
 
@@ -140,10 +143,22 @@ class Spy:
             self.on_path("." if args[0] is None else args[0], "paths" if event == "open" else "listed")
 
 
+def names_in_startup_files() -> set:
+    """Returns the quoted words of the code that ran before any spy could, which may be variables that it read."""
+    paths = [getattr(sys.modules.get(name), "__file__", None) for name in ("sitecustomize", "usercustomize")]
+    paths += [f"{at}/{name}" for at in filter(os.path.isdir, sys.path) for name in os.listdir(at) if name.endswith(".pth")]
+    names = {"PYTHONUSERBASE"}
+    for path in filter(None, paths):
+        with open(path, "rb") as file:
+            names.update(filter(str.isidentifier, os.fsdecode(file.read()).replace("'", '"').split('"')))
+    return names
+
+
 def rehearse(modules: list, saver: str, report: int) -> None:
     """Imports the modules in a child, whose spies no job inherits. It ends as Python does, so all that they print shows."""
     os.dup2(os.open(saver, os.O_RDONLY), 0)  # any file will do
     spy = Spy()
+    spy.found["variables"] |= names_in_startup_files()
     import_all(modules)
     if os.lseek(0, 0, os.SEEK_CUR):
         refuse("a module reads standard input when it is imported")
@@ -177,20 +192,30 @@ def process_state() -> dict:
     }
 
 
-def load(names: str, at_exit: object) -> None:
-    saver = os.environ.pop("LD_PRELOAD")
-    if len(os.listdir("/proc/self/fd")) != 4:
-        refuse("Python keeps a file open when it starts")
-    modules, (theirs, ours) = names.split(), os.pipe()
+def run_rehearsal() -> dict:
+    """Runs our own command again. A mere fork would share what Python's start has drawn."""
+    theirs, ours = os.pipe()
     if not os.fork():
-        os.close(theirs)
-        rehearse(modules, saver, ours)
+        os.set_inheritable(ours, True)
+        with open("/proc/self/cmdline", "rb") as file:
+            command = file.read().split(b"\0")[:-1]
+        os.execve(sys.executable, command, {**os.environ, REPORT: str(ours)})
     os.close(ours)
     with open(theirs, "rb") as report:
         found = report.read()
     if os.wait()[1]:
         os._exit(1)
-    rehearsal.update(marshal.loads(found))
+    return marshal.loads(found)
+
+
+def load(names: str, at_exit: object) -> None:
+    modules = names.split()
+    if REPORT in os.environ:
+        rehearse(modules, os.environ.pop("LD_PRELOAD"), int(os.environ.pop(REPORT)))
+    if len(os.listdir("/proc/self/fd")) != 4:
+        refuse("Python keeps a file open when it starts")
+    rehearsal.update(run_rehearsal())
+    saver = os.environ.pop("LD_PRELOAD")
     os.unlink(saver)  # so that its pages are saved, and not its name
 
     # When atexit lets go of the argument, Python's collector gets the template's objects back, to finalize them.
@@ -249,7 +274,7 @@ def is_shadowed(program: str) -> bool:
     """Says whether the directory that Python is about to put first in sys.path has a module that was preloaded."""
     directory = "."
     if program not in ("-c", "-m", "-", ""):
-        if not os.path.isfile(program):
+        if not os.path.isfile(program) or program.endswith((".zip", ".pyz")):
             return True
         if "/" in program or os.path.islink(program):
             directory = os.path.dirname(os.path.realpath(program))
@@ -278,6 +303,7 @@ def begin_job(argv: list, command: list, environment: list) -> bool:
     if is_shadowed(argv[0]):
         return False
     sys.argv[:] = argv
+    marks.append(Mark())
     if hasattr(sys, "orig_argv"):
         sys.orig_argv[:] = command
     os.environ._data.clear()
@@ -311,7 +337,10 @@ def end_job(get_objects: object = gc.get_objects) -> bool:
     if thread._count() or (id(sys.stdout), id(sys.stderr)) != STREAMS:
         return False
     objects = get_objects()  # only the job's own, since the template's are frozen
-    kinds = {kind for kind in set(map(type, objects)) if issubclass(kind, weakref.ref) or has_finalizer(kind)}
+    kinds = set(map(type, objects))
+    if Mark not in kinds:  # the job has frozen its own too
+        return False
+    kinds = {kind for kind in kinds if issubclass(kind, weakref.ref) or has_finalizer(kind)}
     if not all(map(is_inert, [each for each in objects if type(each) in kinds])):
         return False
     sys.stdout.flush()
