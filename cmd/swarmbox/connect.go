@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -31,7 +32,7 @@ func withSession(cmd *cobra.Command, action func(context.Context, session, []str
 	flags.StringSliceVar(&config.URLs, "url", nil, "schedulers to use, as http://HOST:PORT,... (default: those of --dir)")
 	flags.StringVar(&dir, "dir", cluster.DefaultDir(), "the directory of a cluster that 'swarmbox up' is running")
 	flags.StringVar(&config.CAFile, "ca", "", "the cluster's ca.pem, which turns TLS on (default: that of --dir)")
-	flags.StringVar(&config.Token, "token", "", "the cluster's token; SWARMBOX_TOKEN keeps it out of process listings")
+	flags.StringVar(&config.Token, "token", "", "a tenant's or an operator's token; SWARMBOX_TOKEN keeps it out of process listings")
 	flags.DurationVar(&config.RetryFor, "retry-for", 10*time.Second, "how long to retry when the cluster is full or does not answer")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -72,7 +73,9 @@ func findLocal(dir string, config *client.Config) (err error) {
 		return err
 	}
 	if config.CAFile == "" && strings.HasPrefix(config.URLs[0], "https://") {
-		config.CAFile, config.Token, err = cluster.CredentialsIn(dir).ClientSettings()
+		var operators string
+		config.CAFile, operators, err = cluster.CredentialsIn(dir).ClientSettings()
+		config.Token = cmp.Or(config.Token, operators)
 	}
 	return err
 }

@@ -142,7 +142,7 @@ func schedulerCommand() *cobra.Command {
 		group.Go(func() error { return api.Run(serving) })
 		group.Go(func() error {
 			return gateway.Serve(serving, gateway.Config{
-				Listener: n.listener, API: api, DialPort: api.DialPort, MemoryBytes: memoryMiB << 20,
+				Listener: n.listener, API: api, Tenants: api.Tenants, DialPort: api.DialPort, MemoryBytes: memoryMiB << 20,
 				Draining: terminated.Done(), Network: n.network, Logger: n.logger,
 			})
 		})

@@ -125,6 +125,7 @@ and some of its output is missing. Ctrl-C kills the sandbox.`,
 	flags.Uint32Var(&r.request.CpuRequestMillis, "cpu-request-millis", 0, "the CPU that is reserved for it (default: --cpu-millis)")
 	flags.Uint32Var(&r.request.MemoryMib, "memory-mib", sandbox.DefaultMemoryMiB, "the most memory that it can use")
 	flags.Uint32Var(&r.request.MemoryRequestMib, "memory-request-mib", 0, "the memory that is reserved for it, above which it can be evicted (default: --memory-mib)")
+	flags.Uint32Var(&r.request.Priority, "priority", 0, "from 0 to 9: a higher one gets its tenant's room first")
 	flags.Uint32Var(&r.request.MaxProcesses, "max-processes", 0, "how many processes and threads it may have (default 4096)")
 	flags.StringSliceVar(&r.request.Preload, "preload", nil, "Python modules that workers may keep imported, so that later runs start sooner")
 	flags.Uint32Var(&r.request.MaxResultBytes, "max-result-bytes", sandbox.DefaultResultBytes, "how much output to keep")

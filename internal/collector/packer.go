@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/results/shipment"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -24,6 +25,8 @@ const (
 	maxSegmentBytes = 2 * shipment.SegmentBytes
 	maxWrites       = 8
 	maxQueuedBytes  = 64 << 20
+	// Requests that are sent ahead have a queue of their own, and one write at a time beyond the others'.
+	maxAheadQueuedBytes, aheadSegmentBytes = 8 << 20, 1 << 20
 	// stuckAfter is how long every write may stand still before new requests are refused.
 	stuckAfter = 2 * time.Second
 )
@@ -43,6 +46,7 @@ type outcome struct {
 
 // A packer decides which requests make a segment, and when to write it. It does no I/O.
 type packer struct {
+	ahead                              aheadQueue
 	queue                              []parcel
 	queuedBytes                        int
 	queuedResults                      int
@@ -78,7 +82,39 @@ func (p *packer) moving(now time.Time) bool {
 	return p.writes == 0 || now.Sub(p.progressAt) <= stuckAfter
 }
 
+// refusalOf is refusal, for a request that may have been sent ahead.
+func (p *packer) refusalOf(item parcel, now time.Time) string {
+	switch {
+	case !item.request.Ahead:
+		return p.refusal(now)
+	case item.bytes > shipment.AheadBytes+sandbox.MaxNameBytes || p.ahead.bytes >= maxAheadQueuedBytes:
+		return "it has no room for results that are sent ahead"
+	}
+	return ""
+}
+
+type aheadQueue struct {
+	parcels []parcel
+	bytes   int
+	writing bool
+}
+
+// next returns the parcels of a segment to write now, if there are any.
+func (q *aheadQueue) next() (taken []parcel) {
+	if q.writing {
+		return nil
+	}
+	for left := q.bytes - aheadSegmentBytes; len(q.parcels) > 0 && q.bytes > left; q.parcels = slices.Delete(q.parcels, 0, 1) {
+		taken, q.bytes, q.writing = append(taken, q.parcels[0]), q.bytes-q.parcels[0].bytes, true
+	}
+	return taken
+}
+
 func (p *packer) add(item parcel) {
+	if item.request.Ahead {
+		p.ahead.parcels, p.ahead.bytes = append(p.ahead.parcels, item), p.ahead.bytes+item.bytes
+		return
+	}
 	p.queue = append(p.queue, item)
 	p.awaited = p.awaited || item.request.Awaited
 	p.queuedBytes += item.bytes
@@ -88,6 +124,9 @@ func (p *packer) add(item parcel) {
 // next returns the parcels of a segment to write now. If there are none, it returns how long until
 // there will be, or zero if only add or finished can change that.
 func (p *packer) next(now time.Time) (parcels []parcel, wait time.Duration) {
+	if parcels := p.ahead.next(); parcels != nil {
+		return parcels, 0
+	}
 	if len(p.queue) == 0 || p.writes == maxWrites || !p.window.admits(now) {
 		return nil, 0
 	}
@@ -138,6 +177,10 @@ func (p *packer) take() []parcel {
 
 // finished notes that a write has ended, well or badly.
 func (p *packer) finished(parcels []parcel, now time.Time) {
+	if len(parcels) > 0 && parcels[0].request.GetAhead() {
+		p.ahead.writing = false
+		return
+	}
 	p.writes--
 	for _, item := range parcels {
 		p.window.used -= item.bytes

@@ -88,7 +88,7 @@ func (c *collector) enqueue(p parcel) error {
 	if c.storeErr != nil {
 		return c.unavailable(fmt.Errorf("its store is down: %w", c.storeErr))
 	}
-	if why := c.packer.refusal(time.Now()); why != "" {
+	if why := c.packer.refusalOf(p, time.Now()); why != "" {
 		return c.unavailable(why)
 	}
 	if len(p.request.Shipments) > 0 {

@@ -94,6 +94,7 @@ type ledger struct {
 	killLoans  killLoans
 	collectors collectors
 	digests    digests
+	demands    demands
 	identity   identity
 
 	mu       sync.RWMutex

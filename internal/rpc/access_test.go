@@ -67,7 +67,7 @@ func TestAWorkerMaySendOnlyWhatAnHonestOneCould(t *testing.T) {
 	for why, req := range map[string]*nodev1.PublishRequest{
 		"bytes of a publish": {Changes: slices.Repeat([]*nodev1.Change{{Run: long[:100]}}, 20_000)},
 		"bytes of a change":  {Changes: []*nodev1.Change{{Key: []byte(long[:maxChangeBytes])}}},
-		"a run's name":       {Changes: []*nodev1.Change{{Run: long[:maxNameBytes+1]}}},
+		"a run's name":       {Changes: []*nodev1.Change{{Run: long[:maxRunBytes+1]}}},
 		"not UTF-8":          {Changes: []*nodev1.Change{{Run: "\xff"}}},
 	} {
 		req.Name = "a"

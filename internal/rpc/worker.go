@@ -17,9 +17,13 @@ const (
 	maxJoinBytes, maxNameBytes = 16 << 10, 128
 	// A ledger keeps the rest of a publish until the next, and passes the wanted shapes on to every scheduler.
 	maxPublishBytes, maxWantedShapes = 1 << 20, 64
+	// maxUses is every priority of every tenant.
+	maxUses = 2560
 	// A change has labels, which take about five times their own bytes if they are short.
 	maxChangeBytes  = 10 << 10
 	maxBindingBytes = 512
+	// maxRunBytes has room for a tenant's name before the run's.
+	maxRunBytes = 33 + maxNameBytes
 )
 
 // checkWorkerRequest surrounds every unary call that comes with a certificate.
@@ -34,7 +38,7 @@ func checkWorkerRequest(ctx context.Context, request any, _ *grpc.UnaryServerInf
 			atMost(len(r.Secret), maxNameBytes, "bytes of a secret"))
 	case *nodev1.PublishRequest:
 		err = cmp.Or(checkName(ctx, r.Name), atMost(r.SizeVT(), maxPublishBytes, "bytes of a publish"),
-			atMost(len(r.Wanted), maxWantedShapes, "wanted shapes"), each(r.Changes, checkChange))
+			atMost(len(r.Wanted), maxWantedShapes, "wanted shapes"), atMost(len(r.Uses), maxUses, "uses"), each(r.Changes, checkChange))
 	case *nodev1.ShipRequest:
 		err = cmp.Or(checkName(ctx, r.Worker), each(r.Shipments, func(sh *nodev1.Shipment) error { return checkChange(sh.Exit) }))
 	case *nodev1.DecideRequest:
@@ -66,7 +70,7 @@ func checkName(ctx context.Context, name string) error {
 	return atMost(len(name), maxNameBytes, "bytes of a worker's name")
 }
 
-func checkRun(run string) error { return atMost(len(run), maxNameBytes, "bytes of a run's name") }
+func checkRun(run string) error { return atMost(len(run), maxRunBytes, "bytes of a run's name") }
 
 func checkChange(c *nodev1.Change) error {
 	return cmp.Or(checkRun(c.GetRun()), atMost(c.SizeVT(), maxChangeBytes, "bytes of a change"))

@@ -28,13 +28,18 @@ const maxImageNameBytes, maxUserBytes, maxPasswordBytes = 512, 256, 16 << 10
 // An ImageKey is an image as one client asks for it. Its hash of the password is a quick one, so it must not be
 // printed or stored.
 type ImageKey struct {
-	name, username string
-	password       [sha256.Size]byte
+	name, tenant, username string
+	password               [sha256.Size]byte
 }
 
 // ImageKeyOf takes credentials that may be nil.
 func ImageKeyOf(name string, auth *apiv1.RegistryAuth) ImageKey {
-	return ImageKey{name, auth.GetUsername(), sha256.Sum256([]byte(auth.GetPassword()))}
+	return ImageKey{name, auth.GetTenant(), auth.GetUsername(), sha256.Sum256([]byte(auth.GetPassword()))}
+}
+
+// HasCredentials reports whether auth is more than the name of a tenant.
+func HasCredentials(auth *apiv1.RegistryAuth) bool {
+	return auth.GetUsername() != "" || auth.GetPassword() != ""
 }
 
 // CheckImage checks what can be told without asking a collector. It never repeats the name or the credentials.

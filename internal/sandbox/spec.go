@@ -61,6 +61,8 @@ func Normalize(spec *Spec) error {
 	switch {
 	case len(spec.Tag) > MaxTagBytes:
 		return BadRequest("tag must be at most %d bytes", MaxTagBytes)
+	case spec.Priority > MaxPriority:
+		return BadRequest("priority must be from 0 to %d", MaxPriority)
 	case spec.CpuMillis < MinCPUMillis:
 		return BadRequest("cpu_millis must be at least %d", MinCPUMillis)
 	case spec.MemoryMib < MinMemoryMiB:
@@ -82,9 +84,9 @@ func Normalize(spec *Spec) error {
 
 const nameRule = "must be 1 to 128 letters, digits or any of - _ . : @ + =, and not only dots"
 
-// CheckRun checks the name of a run.
-func CheckRun(run string) error {
-	if !isName(run) {
+// CheckRun checks the name of a run, which may be scoped to a tenant.
+func CheckRun(scoped string) error {
+	if _, run := Unscoped(scoped); !isName(run) {
 		return BadRequest("run %s", nameRule)
 	}
 	return nil

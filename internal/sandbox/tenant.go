@@ -1,6 +1,9 @@
 package sandbox
 
-import "strings"
+import (
+	"cmp"
+	"strings"
+)
 
 // Inside the cluster, a tenant's run is named TENANT~RUN, which scopes its keys, its feed and its lists. The default tenant's
 // name is empty there, and its runs have no prefix. No name that a client gives can hold the mark.
@@ -12,9 +15,23 @@ const (
 	MaxScopedRunBytes = MaxTenantBytes + len(tenantMark) + MaxNameBytes
 )
 
-// Scoped returns what a tenant's run is called inside the cluster.
+// DefaultTenant is what people call the tenant whose name is empty inside the cluster.
+const DefaultTenant = "default"
+
+// TenantNamed returns what a tenant is called inside the cluster.
+func TenantNamed(name string) string {
+	if name == DefaultTenant {
+		return ""
+	}
+	return name
+}
+
+// NameOfTenant is the inverse of TenantNamed.
+func NameOfTenant(tenant string) string { return cmp.Or(tenant, DefaultTenant) }
+
+// Scoped returns what a tenant's run is called inside the cluster. A run that holds the mark stays the tenant's, and CheckRun refuses it.
 func Scoped(tenant, run string) string {
-	if tenant == "" {
+	if tenant == "" && !strings.Contains(run, tenantMark) {
 		return run
 	}
 	return tenant + tenantMark + run

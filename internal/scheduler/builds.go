@@ -7,6 +7,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/build"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/tenants"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -43,7 +44,7 @@ func (s *Scheduler) findBuilt(ctx context.Context, root string) (*nodev1.FoundSn
 }
 
 func (s *Scheduler) prepareBuilt(ctx context.Context, name string) (*apiv1.Image, error) {
-	found, err := s.findBuilt(ctx, sandbox.BuiltRoot(tenantOfCall(ctx), name))
+	found, err := s.findBuilt(ctx, sandbox.BuiltRoot(tenants.Of(ctx), name))
 	switch {
 	case err != nil:
 		return nil, err
@@ -54,13 +55,11 @@ func (s *Scheduler) prepareBuilt(ctx context.Context, name string) (*apiv1.Image
 }
 
 func (s *Scheduler) removeBuilt(ctx context.Context, name string) error {
-	root := sandbox.BuiltRoot(tenantOfCall(ctx), name)
+	root := sandbox.BuiltRoot(tenants.Of(ctx), name)
 	_, err := buildCluster{s}.Step(ctx, &nodev1.BuildStepRequest{Root: root, Replace: true})
 	s.noteSnapshot(root, &nodev1.FoundSnapshot{}, err)
 	return err
 }
-
-func tenantOfCall(context.Context) string { return "" }
 
 // buildCluster adds what a build needs beside the API.
 type buildCluster struct{ *Scheduler }
@@ -81,10 +80,11 @@ func (c buildCluster) FindImage(ctx context.Context, tenant, name string, auth *
 	case sandbox.IsBuilt(name):
 		found, err = c.findBuilt(ctx, sandbox.BuiltRoot(tenant, name))
 	case sandbox.IsSnapshot(name):
-		if found, err = c.findSnapshot(ctx, name); found.GetState() == apiv1.Snapshot_stored {
+		if found, err = c.findOwnSnapshot(ctx, name); found.GetState() == apiv1.Snapshot_stored {
 			found, err = c.confirm(ctx, name, found)
 		}
 	default:
+		tenants.ScopeAuth(tenant, &auth)
 		return c.images.Find(ctx, name, auth, began)
 	}
 	if why := cmp.Or(apiv1.ErrorOf(err), whyUnusable(name, found)); why != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -31,14 +32,19 @@ func (s *Scheduler) askWorkersOfUnknown(ctx context.Context, ids []*nodev1.ID, s
 	if len(unknown) == 0 {
 		return
 	}
-	lost := s.askWorkers(ctx, unknown)
+	lost := s.askWorkers(ctx, unknown, askFencedWithin, nodev1.WorkerClient.Fenced)
+	for _, status := range lost {
+		status.Sandbox.State = apiv1.State_lost
+	}
 	for i, id := range ids {
 		statuses[i] = cmp.Or(lost[sandbox.IDOf(id).String()], statuses[i])
 	}
 }
 
-// askWorkers returns, by ID, the sandboxes that their workers say were fenced.
-func (s *Scheduler) askWorkers(ctx context.Context, ids []*nodev1.ID) map[string]*nodev1.Status {
+// askWorkers returns, by ID, the runs and labels of the sandboxes for which their workers answer a question.
+func (s *Scheduler) askWorkers(ctx context.Context, ids []*nodev1.ID, within time.Duration,
+	question func(nodev1.WorkerClient, context.Context, *nodev1.StatusRequest, ...grpc.CallOption) (*nodev1.StatusResponse, error),
+) map[string]*nodev1.Status {
 	byWorker := map[rpc.Target][]*nodev1.ID{}
 	for _, id := range ids {
 		if name, address := s.view.Owner(sandbox.IDOf(id)); address != "" {
@@ -46,25 +52,25 @@ func (s *Scheduler) askWorkers(ctx context.Context, ids []*nodev1.ID) map[string
 			byWorker[worker] = append(byWorker[worker], id)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, askFencedWithin)
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	var calls errgroup.Group
 	calls.SetLimit(maxFencedAtOnce)
 	var mu sync.Mutex
-	lost := map[string]*nodev1.Status{}
+	told := map[string]*nodev1.Status{}
 	for worker, own := range byWorker {
 		if ctx.Err() != nil {
 			break
 		}
 		calls.Go(func() error {
-			resp, _ := nodev1.NewWorkerClient(s.peers.Conn(worker)).Fenced(ctx, &nodev1.StatusRequest{Ids: own})
+			resp, _ := question(nodev1.NewWorkerClient(s.peers.Conn(worker)), ctx, &nodev1.StatusRequest{Ids: own})
 			mu.Lock()
 			defer mu.Unlock()
 			for i, status := range resp.GetStatuses() {
-				if i < len(own) && status.Sandbox != nil { // a worker speaks only for its own, and only of their loss
+				if i < len(own) && status.Sandbox != nil { // a worker speaks only for its own
 					id := sandbox.IDOf(own[i]).String()
-					lost[id] = &nodev1.Status{Sandbox: &apiv1.Sandbox{
-						Id: id, Worker: worker.Worker, State: apiv1.State_lost, Run: status.Sandbox.Run, Labels: status.Sandbox.Labels,
+					told[id] = &nodev1.Status{Sandbox: &apiv1.Sandbox{
+						Id: id, Worker: worker.Worker, Run: status.Sandbox.Run, Labels: status.Sandbox.Labels,
 					}}
 				}
 			}
@@ -72,5 +78,5 @@ func (s *Scheduler) askWorkers(ctx context.Context, ids []*nodev1.ID) map[string
 		})
 	}
 	_ = calls.Wait() // a worker that fails leaves its sandboxes unknown
-	return lost
+	return told
 }

@@ -170,6 +170,8 @@ func (s *Scheduler) pinSnapshot(k *knownSnapshot, spec *sandbox.Spec) *apiv1.Err
 		return refusal
 	case found.GetImage().GetFile() == nil:
 		return sandbox.ImageOnItsWay(&apiv1.Image{Name: spec.Image, Step: stepReadingTheSnapshot}, time.Since(k.firstAt))
+	case sandbox.IsSnapshot(spec.Image) && found.Image.Tenant != sandbox.TenantOf(spec.Run):
+		return errNoSnapshot(spec.Image)
 	}
 	image := found.Image.CloneVT()
 	if id, err := sandbox.ParseSnapshot(spec.Image); err == nil {

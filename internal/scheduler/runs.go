@@ -25,8 +25,8 @@ func (s *Scheduler) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*
 	if req.WithKeysKept && req.Run == "" {
 		return nil, sandbox.BadRequest("with_keys_kept needs run")
 	}
-	if req.Cursor != "" && sandbox.CheckRun(req.Cursor) != nil {
-		return nil, sandbox.BadRequest("%.64q is not a cursor of this list", req.Cursor)
+	if _, cursor := sandbox.Unscoped(req.Cursor); cursor != "" && sandbox.CheckRun(req.Cursor) != nil {
+		return nil, sandbox.BadRequest("%.64q is not a cursor of this list", cursor)
 	}
 	// The first names of all cells together are among the first of each. One more says whether there is another page.
 	first := &apiv1.ListRunsRequest{Run: req.Run, Cursor: req.Cursor, Limit: limit + 1, WithKeysKept: req.WithKeysKept}

@@ -88,7 +88,7 @@ func (s *Scheduler) cellStatuses(ctx context.Context, cell uint32, req *nodev1.S
 }
 
 func (s *Scheduler) Get(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1.Sandbox, error) {
-	status := s.statuses(ctx, []string{req.Id}, readPatience)[0]
+	status := s.ownStatuses(ctx, []string{req.Id})[0]
 	return unwrap(status.Sandbox, status.Error)
 }
 
@@ -104,7 +104,7 @@ func (s *Scheduler) GetBatch(ctx context.Context, req *apiv1.GetBatchRequest) (*
 		answers.TagSecret = node.TagSecret
 	}
 	answers.WorkerResponded = req.AskWorker && s.workerResponds(ctx)
-	for _, status := range s.statuses(ctx, req.Ids, readPatience) {
+	for _, status := range s.ownStatuses(ctx, req.Ids) {
 		answers.Answers = append(answers.Answers, &apiv1.Answer{Sandbox: status.Sandbox, Error: status.Error})
 	}
 	return answers, nil
@@ -138,12 +138,15 @@ func (s *Scheduler) GetResult(ctx context.Context, req *apiv1.WaitRequest) (*api
 	return result, err
 }
 
-// owner returns a live sandbox's worker. The view usually knows it, from the ID alone.
+// owner returns the worker of a live sandbox of the caller's. The view usually knows it, from the ID alone.
 func (s *Scheduler) owner(ctx context.Context, text string) (none rpc.Target, err error) {
 	if err := s.checkCaller(ctx); err != nil {
 		return none, err
 	}
 	id, err := s.parseID(text)
+	if err == nil {
+		err = s.checkTenant(ctx, id)
+	}
 	if err != nil {
 		return none, err
 	}

@@ -26,6 +26,8 @@ import (
 	"github.com/swarmbox/swarmbox/internal/scheduler/dispatch"
 	"github.com/swarmbox/swarmbox/internal/scheduler/feed"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
+	"github.com/swarmbox/swarmbox/internal/scheduler/shares"
+	"github.com/swarmbox/swarmbox/internal/scheduler/tenants"
 	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -80,6 +82,10 @@ type Scheduler struct {
 	unfit chan error
 
 	awaits atomic.Int32 // calls that wait at workers for results
+
+	tables     tenants.Tables
+	tenantOfID tenantCache
+	sharing    sharing
 }
 
 // New returns a scheduler whose view stays empty until Run.
@@ -99,6 +105,7 @@ func New(cfg Config) *Scheduler {
 	s.placer.core = dispatch.New(s.placer, s.view, len(cfg.Ledgers))
 	s.claimant = claim.NewClaimant(s.ledgers, s.peers)
 	s.feed = feed.New(s.ledgers, s.peers, s.view.Collectors, s.isAbsent)
+	s.sharing.gate = shares.NewGate(rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	s.images = s.newImageCache()
 	return s
 }
@@ -111,6 +118,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	defer s.view.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { s.carryOutKeptKills(ctx); return nil })
+	group.Go(func() error { s.keepSharing(ctx); return nil })
 	group.Go(func() error { s.pauses.Run(ctx); return nil })
 	group.Go(func() error {
 		select {

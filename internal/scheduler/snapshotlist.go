@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/tenants"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -23,7 +24,7 @@ func (s *Scheduler) ListSnapshots(ctx context.Context, req *apiv1.ListSnapshotsR
 	})
 	page := &apiv1.ListSnapshotsResponse{NextPageToken: stored.GetNextPageToken()}
 	for name, image := range stored.GetImages() {
-		if snapshot, expired := describeSnapshot(name, &nodev1.FoundSnapshot{Image: image}); expired == nil {
+		if snapshot, expired := describeSnapshot(name, &nodev1.FoundSnapshot{Image: image}); expired == nil && image.Tenant == tenants.Of(ctx) {
 			page.Snapshots = append(page.Snapshots, snapshot)
 		}
 	}

@@ -123,7 +123,7 @@ func (s *Scheduler) pollSnapshot(ctx context.Context, name string, waitS float64
 		return nil, sandbox.BadRequest("wait_s must be between 0 and %d", maxWaitS)
 	}
 	for began := time.Now(); ; {
-		found, err := s.findSnapshot(ctx, name)
+		found, err := s.findOwnSnapshot(ctx, name)
 		final := err == nil && wanted(found) || err != nil && !apiv1.ErrorOf(err).Retryable
 		left := sandbox.Seconds(waitS) - time.Since(began)
 		if final || left <= 0 || !ctxtime.Sleep(ctx, min(max(time.Since(began)/8, minPoll), maxPoll, left)) {

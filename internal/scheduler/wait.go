@@ -46,7 +46,7 @@ func (s *Scheduler) poll(ctx context.Context, id string, waitS float64, wanted f
 		}
 	}
 	for {
-		status := s.statuses(ctx, []string{id}, readPatience)[0]
+		status := s.ownStatuses(ctx, []string{id})[0]
 		if final := status.Error != nil && !status.Error.Retryable || status.Sandbox != nil && wanted(status); final || !pause() {
 			return status
 		}

@@ -201,6 +201,10 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	stalled = stalled || inc.kills.stuck()
 	req.EarlierNews = w.hasEarlierNews(inc)
 	w.desk.Report(w.conditions(), req)
+	if uses := w.desk.Uses(time.Now()); w.hasTenants() {
+		req.Uses = uses
+		w.spool.SendAhead()
+	}
 	if inc.lease.Waiting() {
 		w.tell()
 	}

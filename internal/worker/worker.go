@@ -150,6 +150,7 @@ func Run(ctx context.Context, cfg Config) error {
 	w.templates = w.newTemplates()
 	w.desk = admission.New(admission.Config{
 		Cell: uint32(cfg.Cell), Kind: kind, SpoolBytes: cfg.SpoolBytes, ScratchMiB: cfg.ScratchMiB, Needs: w.runtime.Needs, Host: w.runtime.Host(),
+		SpooledBy: func(tenant string) (int64, bool) { return w.spool.BytesOf(tenant), w.hasTenants() },
 	})
 	keys, err := witness.Open(wal.OS, filepath.Join(cfg.Dir, "witness"), cfg.Name, w.info.Boot)
 	if err != nil {
@@ -214,15 +215,17 @@ func (w *worker) serve(ctx context.Context) error {
 	group.Go(func() error { w.keeper.Run(rest); return nil })
 	group.Go(func() error { return w.followMap(rest) })
 	group.Go(func() error { w.pauses.Run(rest); return nil })
-	group.Go(func() error {
-		peers := rpc.NewPeers(w.cfg.Network.ForResults())
-		defer peers.Close()
-		collectors := func() (uint64, []string) { return w.server.Life.Load(), *w.collectors.Load() }
-		w.spool.Ship(rest, spool.Shipping{
-			Worker: w.cfg.Name, Cell: uint32(w.cfg.Cell), Peers: peers, Collectors: collectors, Linger: w.linger, Unreadable: w.unreadable,
+	for _, ship := range []func(context.Context, spool.Shipping){w.spool.Ship, w.spool.ShipAhead} {
+		group.Go(func() error {
+			peers := rpc.NewPeers(w.cfg.Network.ForResults())
+			defer peers.Close()
+			collectors := func() (uint64, []string) { return w.server.Life.Load(), *w.collectors.Load() }
+			ship(rest, spool.Shipping{
+				Worker: w.cfg.Name, Cell: uint32(w.cfg.Cell), Peers: peers, Collectors: collectors, Linger: w.linger, Unreadable: w.unreadable,
+			})
+			return nil
 		})
-		return nil
-	})
+	}
 	return group.Wait()
 }
 

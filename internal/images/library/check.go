@@ -162,13 +162,14 @@ func (l *Library) tryToRecord(n *name) (done bool) {
 	l.mu.Lock()
 	image, recorded := n.latest, n.recorded
 	l.mu.Unlock()
-	records := []listed{{n.record(), n.source.Name()}}
+	tenant := n.source.Auth().GetTenant()
+	records := []listed{{n.record(), sandbox.Scoped(tenant, n.source.Name())}}
 	if image.File != nil {
 		records = append(records, listed{record: recordOfDigest(n.source, image.Digest)})
 	}
 	// So the digest that a pull prints needs no registry either. Its record keeps the credentials that fetched it.
 	if image.File != nil && !n.source.IsDigest() {
-		records = append(records, listed{n.recordOfPinned(l, image.Digest), n.source.Repository() + "@" + image.Digest})
+		records = append(records, listed{n.recordOfPinned(l, image.Digest), sandbox.Scoped(tenant, n.source.Repository()+"@"+image.Digest)})
 	}
 	err := l.shelf.keep(l.ctx, image, records...)
 	missing, _ := err.(missingLayers)

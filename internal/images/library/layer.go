@@ -93,7 +93,7 @@ func (l *Library) ConvertLayer(ctx context.Context, req *nodev1.ConvertLayerRequ
 	if err != nil {
 		return err
 	}
-	c := &conversion{Library: l, req: req, source: source, place: place{registry: source.Registry()}}
+	c := &conversion{Library: l, req: req, source: source, place: place{registry: registryOf(source)}}
 	ended := make(chan *nodev1.ConvertLayerProgress, 1)
 	go func() {
 		if layer, err := c.run(ctx); err != nil {

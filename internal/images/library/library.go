@@ -246,7 +246,7 @@ func (l *Library) recordOfName(image string, auth *apiv1.RegistryAuth) string {
 		l.hashing <- struct{}{}
 		defer func() { <-l.hashing }()
 	}
-	sum, _ := pbkdf2.Key(sha256.New, auth.GetPassword(), []byte(image+"\x00"+auth.GetUsername()), rounds, sha256.Size) // the length is valid
+	sum, _ := pbkdf2.Key(sha256.New, auth.GetPassword(), []byte(sandbox.Scoped(auth.GetTenant(), image)+"\x00"+auth.GetUsername()), rounds, sha256.Size) // the length is valid
 	return namePrefix + hex.EncodeToString(sum)
 }
 

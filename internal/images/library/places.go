@@ -6,6 +6,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/swarmbox/swarmbox/internal/images/registry"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
 // places bounds some work in progress. No registry has all of them, so a slow one does not block the others.
@@ -23,6 +26,11 @@ type places struct {
 type place struct {
 	registry string
 	waiters  atomic.Int32 // for which it is in the way
+}
+
+// registryOf counts a registry once for each tenant, so that one tenant's many pulls leave a place for another's.
+func registryOf(source *registry.Source) string {
+	return sandbox.Scoped(source.Auth().GetTenant(), source.Registry())
 }
 
 func (ps *places) take(ctx context.Context, p *place) error {

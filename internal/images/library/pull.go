@@ -96,7 +96,7 @@ func (l *Library) load(source *registry.Source, p *pull) (image *nodev1.Image, r
 	}
 	ctx, cancel := context.WithCancelCause(l.ctx)
 	defer cancel(nil)
-	place := &place{registry: source.Registry()}
+	place := &place{registry: registryOf(source)}
 	if err := l.pulling.take(ctx, place); err != nil {
 		return nil, 0, sandbox.Unavailable("the image cannot be prepared now: %v", err)
 	}
@@ -171,7 +171,7 @@ func (l *Library) convert(ctx context.Context, source *registry.Source, p *pull,
 
 // inspect lays an image's layers over each other as a worker will, to refuse one that no worker could mount, and to fill in what depends on its files.
 func (l *Library) inspect(ctx context.Context, source *registry.Source, image *nodev1.Image, manifest *nodev1.ImageManifest) error {
-	place := &place{registry: source.Registry()}
+	place := &place{registry: registryOf(source)}
 	if err := l.composing.take(ctx, place); err != nil {
 		return err
 	}

@@ -208,7 +208,7 @@ func (c *Cache) look(image string, auth *apiv1.RegistryAuth) (*name, <-chan stru
 	if n.isGood() {
 		life = min(renewAfter, max(n.goodUntil.Sub(n.answeredAt)/2, renewUnreadyAfter))
 	}
-	isFixed := n.isGood() && auth == nil && strings.Contains(full, "@")
+	isFixed := n.isGood() && !sandbox.HasCredentials(auth) && strings.Contains(full, "@")
 	if isFixed && (age < life || slices.Contains(c.fleet.Collectors(n.image.Cell), n.image.Collectors[0])) {
 		life = renewFixedAfter
 	}

@@ -78,7 +78,7 @@ func (c *Client) Source(image string, auth *apiv1.RegistryAuth) (*Source, error)
 		return nil, sandbox.BadRequest("image must be [HOST[:PORT]/]NAME[:TAG|@DIGEST], with NAME in lower case")
 	}
 	source := c.source(ref, auth)
-	if auth == nil { // a mirror is never sent credentials, nor asked to judge them
+	if !sandbox.HasCredentials(auth) { // a mirror is never sent credentials, nor asked to judge them
 		source.mirrors = c.mirrorsOf(ref)
 	}
 	return source, nil
@@ -110,10 +110,10 @@ func (s *Source) IsDigest() bool {
 }
 
 // Fixed reports whether the registry could never give another answer: no tag can move, and no password expire.
-func (s *Source) Fixed() bool { return s.IsDigest() && s.auth == nil }
+func (s *Source) Fixed() bool { return s.IsDigest() && !sandbox.HasCredentials(s.auth) }
 
 func (s *Source) authenticator() authn.Authenticator {
-	if s.auth == nil {
+	if !sandbox.HasCredentials(s.auth) {
 		return authn.Anonymous
 	}
 	return &authn.Basic{Username: s.auth.Username, Password: s.auth.Password}
@@ -154,7 +154,7 @@ func (s *Source) Digest(ctx context.Context) (digest string, withdrawn bool, err
 	if err != nil {
 		s.puller = nil // it would remember a failed greeting
 		// A token server may refuse a password in words of its own, and no proxy would.
-		badPassword := s.auth != nil && statusOf(err) == http.StatusUnauthorized
+		badPassword := sandbox.HasCredentials(s.auth) && statusOf(err) == http.StatusUnauthorized
 		return "", badPassword || isWithdrawal(err), s.Explain(err)
 	}
 	return digest, false, nil

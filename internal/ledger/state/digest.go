@@ -32,6 +32,7 @@ func (s *State) Digest() *nodev1.Digest {
 	d.Wanted, d.LingerMs = s.wanted(), s.lingerMs()
 	d.SteadyMs, d.NextIncarnation = s.steadyMs(), s.head.NextIncarnation
 	d.KeepsKillsFor = s.cellsOfKeptKills()
+	d.Uses = s.uses(serving)
 	s.addHealth(d, serving)
 	return d
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -157,7 +158,22 @@ func (s *State) ListRuns(req *apiv1.ListRunsRequest) *apiv1.ListRunsResponse {
 	if req.Run != "" {
 		add(req.Run)
 	} else {
-		s.runNames.Ascend(req.Cursor, add)
+		s.ascendRuns(req.Cursor, add)
 	}
 	return resp
+}
+
+// ascendRuns visits one tenant's runs from a name on. Only the default tenant's are not all together.
+func (s *State) ascendRuns(from string, visit func(name string) bool) {
+	tenant := sandbox.TenantOf(from)
+	for more := true; more; {
+		more = false
+		s.runNames.Ascend(from, func(name string) bool {
+			other := sandbox.TenantOf(name)
+			if other != tenant {
+				from, more = sandbox.Scoped(other, "\xff"), tenant == ""
+			}
+			return other == tenant && visit(name)
+		})
+	}
 }

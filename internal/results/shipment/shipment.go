@@ -18,6 +18,9 @@ const (
 // would bring no company, since the next job may be waiting for this one's result.
 const LoneEvery = 20 * time.Millisecond
 
+// AheadBytes bounds the shipments of a request that is sent ahead.
+const AheadBytes = 256 << 10
+
 // ExitBytes bounds the exits of one request, which go to the ledger with their labels. A segment is full at that too.
 const ExitBytes = 1 << 20
 

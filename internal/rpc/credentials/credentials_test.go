@@ -31,7 +31,7 @@ func TestIssuingAgainOnlyAdds(t *testing.T) {
 	scheduler, err := LoadNode(set.RoleDir(Scheduler), Scheduler)
 	require.NoError(t, err)
 	require.True(t, scheduler.Admits("Bearer "+before.Token))
-	for _, wrong := range []string{"", "Bearer ", before.Token, "Bearer x", "Bearer " + hashToken(before.Token)} {
+	for _, wrong := range []string{"", "Bearer ", before.Token, "Bearer x", "Bearer " + HashToken(before.Token)} {
 		require.False(t, scheduler.Admits(wrong), wrong)
 	}
 

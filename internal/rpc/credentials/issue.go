@@ -109,7 +109,7 @@ func (s Set) issueScheduler(a *authority, hosts []string, newToken bool) error {
 		if err != nil {
 			return err
 		}
-		contents[tokenHashesFile] = []byte(hashToken(client.Token) + "\n")
+		contents[tokenHashesFile] = []byte(HashToken(client.Token) + "\n")
 		contents[tagSecretFile] = newSecret()
 	} else if path := filepath.Join(dir, tagSecretFile); !exists(path) {
 		if err := os.WriteFile(path, newSecret(), 0o600); err != nil {

@@ -133,11 +133,26 @@ func (n *Node) PublicTLS() *tls.Config {
 // Admits says whether an Authorization header bears a client's token. Only hashes are compared,
 // so the time that it takes says nothing about a token.
 func (n *Node) Admits(authorization string) bool {
-	scheme, token, _ := strings.Cut(authorization, " ")
-	return strings.EqualFold(scheme, "Bearer") && token != "" && n.tokenHashes[hashToken(token)]
+	token := Bearer(authorization)
+	return token != "" && n.tokenHashes[HashToken(token)]
 }
 
-func hashToken(token string) string {
+// AdmitsHash is Admits for the hash of a token.
+func (n *Node) AdmitsHash(hash string) bool { return n.tokenHashes[strings.ToLower(hash)] }
+
+// Bearer returns the token of an Authorization header, if it has one.
+func Bearer(authorization string) string {
+	if scheme, token, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "Bearer") {
+		return token
+	}
+	return ""
+}
+
+// NewToken draws a token.
+func NewToken() string { return string(bytes.TrimSpace(newSecret())) }
+
+// HashToken returns all that a node keeps of a token.
+func HashToken(token string) string {
 	sum := sha256.Sum256([]byte(token))
 	return hex.EncodeToString(sum[:])
 }

@@ -15,13 +15,13 @@ func TestARemovedTokenStaysOutAfterARenewal(t *testing.T) {
 	dir := set.RoleDir(Scheduler)
 	list := func() {
 		require.NoError(t, os.MkdirAll(dir, 0o700))
-		require.NoError(t, os.WriteFile(filepath.Join(dir, tokenHashesFile), []byte(hashToken("new")+"\n"), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(dir, tokenHashesFile), []byte(HashToken("new")+"\n"), 0o600))
 	}
 	renew := func() {
 		require.NoError(t, set.Issue(Plan{}))
 		node, err := LoadNode(dir, Scheduler)
 		require.NoError(t, err)
-		require.Equal(t, map[string]bool{hashToken("new"): true}, node.tokenHashes)
+		require.Equal(t, map[string]bool{HashToken("new"): true}, node.tokenHashes)
 	}
 	list()
 	require.NoError(t, os.Remove(filepath.Join(dir, CertFile)))
@@ -36,7 +36,7 @@ func TestARemovedTokenStaysOutAfterARenewal(t *testing.T) {
 func TestTheListOfTokensIsReadByLines(t *testing.T) {
 	set := Set(t.TempDir())
 	require.NoError(t, set.Issue(Plan{}))
-	old, current := hashToken("old"), hashToken("current")
+	old, current := HashToken("old"), HashToken("current")
 	for list, wantErr := range map[string]string{
 		"# " + old + "\n" + current:                                "",
 		"  #" + old + "\r\n\n" + strings.ToUpper(current) + "\r\n": "",

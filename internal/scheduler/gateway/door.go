@@ -5,22 +5,30 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"sync"
 
 	"github.com/swarmbox/swarmbox/internal/memory/budget"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/tenants"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 var errNoToken = apiv1.Errorf(apiv1.Error_unauthenticated, `the token is missing or wrong: set SWARMBOX_TOKEN, or send "Authorization: Bearer TOKEN"`)
 
+// errNoTenantsYet sends a tenant's client to another scheduler, where errNoToken would make it give up.
+var errNoTenantsYet = sandbox.Unavailable("this scheduler has yet to hear from a ledger, so it cannot tell whether the token is a tenant's")
+
 // A door authenticates callers, and charges their calls to the budget.
 type door struct {
 	// node is nil when the scheduler has no credentials.
-	node  *credentials.Node
-	site  port.Site
-	calls *budget.Budget
+	node    *credentials.Node
+	tenants func() *tenants.Table
+	site    port.Site
+	calls   *budget.Budget
 	// tunnelPrice is what a connection into a sandbox takes of calls.
 	tunnelPrice int64
 	// stopping ends just before the connections are closed.
@@ -30,7 +38,12 @@ type door struct {
 func newDoor(config Config) door {
 	node := config.Network.Node
 	site := port.Site{Trusting: node == nil && rpc.IsLoopback(config.Listener.Addr().String())}
-	return door{node, site, budget.New(callBudgetBytes(config.MemoryBytes)), tunnelPrice(config.MemoryBytes, portLimits(config.MemoryBytes)), context.Background()}
+	table := config.Tenants
+	if table == nil {
+		table = sync.OnceValue(func() *tenants.Table { return new(tenants.Tables).Of(&nodev1.ClusterMap{}) })
+	}
+	calls := budget.NewPerPeer(callBudgetBytes(config.MemoryBytes), tenantBudgetBytes(config.MemoryBytes))
+	return door{node, table, site, calls, tunnelPrice(config.MemoryBytes, portLimits(config.MemoryBytes)), context.Background()}
 }
 
 func (d door) listener(guarded net.Listener) net.Listener {
@@ -43,19 +56,57 @@ func (d door) listener(guarded net.Listener) net.Listener {
 	return tls.NewListener(guarded, config)
 }
 
-func (d door) hasToken(r *http.Request) bool {
-	authorization := r.Header.Get("Authorization")
+// isToken reports whether some text is any caller's token.
+func (d door) isToken(text string) bool {
+	_, err := d.identify(text)
+	return err == nil
+}
+
+// identify returns whom a token names, or nil if the cluster has no tenants to keep apart.
+func (d door) identify(token string) (*tenants.Caller, error) {
+	table := d.tenants()
+	if tenant, found := table.OfToken(token); found {
+		return &tenants.Caller{Tenant: tenant}, nil
+	}
+	switch isOperator := d.node == nil || d.node.Admits("Bearer "+token); {
+	case isOperator && table.InUse():
+		return &tenants.Caller{Operator: true}, nil
+	case isOperator:
+		return nil, nil
+	case token != "" && !table.Known():
+		return nil, errNoTenantsYet
+	}
+	return nil, errNoToken
+}
+
+func (d door) callerOf(r *http.Request) (*tenants.Caller, error) {
+	if token := r.Header.Get(tokenHeader); token != "" {
+		if caller, err := d.identify(token); err != errNoToken {
+			return caller, err
+		}
+	}
 	// A caller may have nothing to set but a URL, which can hold a password.
 	if _, token, ok := r.BasicAuth(); ok {
-		authorization = "Bearer " + token
+		return d.identify(token)
 	}
-	return d.node == nil || d.node.Admits(authorization) || d.node.Admits("Bearer "+r.Header.Get(tokenHeader))
+	return d.identify(credentials.Bearer(r.Header.Get("Authorization")))
 }
 
 func (d door) requireToken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !d.hasToken(r) {
-			writeError(w, errNoToken)
+		caller, err := d.callerOf(r)
+		if err != nil {
+			writeError(w, err)
+			return
+		}
+		next.ServeHTTP(w, r.WithContext(tenants.WithCaller(r.Context(), caller)))
+	})
+}
+
+func requireOperator(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !tenants.CallerOf(r.Context()).IsOperator() {
+			writeError(w, tenants.ErrNotOperator)
 			return
 		}
 		next.ServeHTTP(w, r)
@@ -68,7 +119,7 @@ func (d door) admit(next http.Handler) http.Handler {
 		known, err := false, d.site.Check(r)
 		if err != nil {
 			err = apiv1.Errorf(apiv1.Error_forbidden, "%v", err)
-		} else if d.hasToken(r) {
+		} else if _, stranger := d.callerOf(r); stranger == nil {
 			err = port.OfRequest(r).Admit()
 			known = err == nil
 		}

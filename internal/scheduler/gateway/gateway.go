@@ -21,6 +21,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
 	"github.com/swarmbox/swarmbox/internal/scheduler/gateway/dashboard"
+	"github.com/swarmbox/swarmbox/internal/scheduler/tenants"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -28,6 +29,8 @@ import (
 type Config struct {
 	Listener net.Listener
 	API      apiv1.SwarmboxServer
+	// Tenants returns the newest table. It may be nil, for a cluster that has none.
+	Tenants func() *tenants.Table
 	// DialPort may be nil, and then no port inside a sandbox is served.
 	DialPort PortDialer
 	// MemoryBytes is what the process is to stay within, whatever clients do. Zero means the default.
@@ -43,7 +46,7 @@ const lastAnswersTake = time.Second
 
 // Serve serves until ctx ends, and closes the listener.
 func Serve(ctx context.Context, config Config) error {
-	config.API, config.MemoryBytes = measuredAPI{config.API}, cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
+	config.API, config.MemoryBytes = measuredAPI{tenants.Scope(config.API)}, cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
 	return newDoor(config).serve(ctx, config)
 }
 
@@ -89,7 +92,7 @@ func newHandler(config Config, door door) (http.Handler, error) {
 	}
 	small := http.NewServeMux()
 	small.Handle("/", api)
-	small.Handle("GET /metrics", metrics.Handler(credentials.Scheduler, fleetCollector{config.API}))
+	small.Handle("GET /metrics", requireOperator(metrics.Handler(credentials.Scheduler, fleetCollector{config.API})))
 	routes := http.NewServeMux()
 	routes.Handle("/", door.bounded(limit{}, small))
 	if config.DialPort != nil {

@@ -12,8 +12,10 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/memory/budget"
 	"github.com/swarmbox/swarmbox/internal/memory/decodecost"
+	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/tenants"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -57,8 +59,13 @@ func newGRPCServer(config Config, door door) *grpc.Server {
 
 // admitCall sees a call's headers, before it has a goroutine or any of its request is kept.
 func (d door) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
-	if values := info.Header["authorization"]; d.node != nil && (len(values) != 1 || !d.node.Admits(values[0])) {
-		return nil, errNoToken
+	var token string
+	if values := info.Header["authorization"]; len(values) == 1 {
+		token = credentials.Bearer(values[0])
+	}
+	caller, err := d.identify(token)
+	if err != nil {
+		return nil, err
 	}
 	from, _ := peer.FromContext(ctx) // every call has one
 	m := from.LocalAddr.(meterAddr).meter
@@ -66,11 +73,11 @@ func (d door) admitCall(ctx context.Context, info *tap.Info) (context.Context, e
 		return nil, err
 	}
 	l := limits[path.Base(info.FullMethodName)]
-	hold := l.open(d.calls, m.port)
+	hold := l.open(d.calls, caller, m.port)
 	if hold == nil {
 		return nil, budget.ErrShort
 	}
-	return context.WithValue(budget.With(ctx, hold), callKey{}, m.begin(l, hold)), nil
+	return tenants.WithCaller(context.WithValue(budget.With(ctx, hold), callKey{}, m.begin(l, hold)), caller), nil
 }
 
 func bounded(handler grpc.StreamHandler) grpc.StreamHandler {

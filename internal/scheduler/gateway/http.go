@@ -13,6 +13,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/memory/decodecost"
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/tenants"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 func (d door) bounded(l limit, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn := port.OfRequest(r)
-		hold := l.open(d.calls, conn)
+		hold := l.open(d.calls, tenants.CallerOf(r.Context()), conn)
 		if hold == nil {
 			writeError(w, budget.ErrShort)
 			return

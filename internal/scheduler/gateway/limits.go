@@ -11,6 +11,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/tenants"
 )
 
 // The default has room for two of the largest files at once, and the least for the largest spec.
@@ -51,6 +52,9 @@ func portLimits(memoryBytes int64) port.Limits {
 
 // callBudgetBytes gives calls half of the memory. What is left is for the view of the fleet, and garbage.
 func callBudgetBytes(memoryBytes int64) int64 { return memoryBytes / 2 }
+
+// tenantBudgetBytes is less than long calls may take together, so that one tenant's leave room for another's.
+func tenantBudgetBytes(memoryBytes int64) int64 { return callBudgetBytes(memoryBytes) / 8 * 5 }
 
 // tunnelPrice is more than a tunnel's memory if connections are scarcer. Tunnels may take half of the budget for calls,
 // and so they take at most half of the connections too.
@@ -140,13 +144,13 @@ func (l limit) checkCount(c decodecost.Count, malformed error) (price, error) {
 }
 
 // open returns a new call's hold, or nil if there is no room.
-func (l limit) open(calls *budget.Budget, conn *port.Conn) *budget.Hold {
+func (l limit) open(calls *budget.Budget, caller *tenants.Caller, conn *port.Conn) *budget.Hold {
 	share := budget.All
 	if l.long {
 		share = budget.Some
 	}
 	// Only closing its connection frees an answer that is half sent.
-	return calls.Open(callBytes, share, conn.Abort)
+	return calls.OpenFor(caller.Name(), callBytes, share, conn.Abort)
 }
 
 // beyondIncluded is what a call must draw for something that costs so much.

@@ -141,4 +141,25 @@ func (f fleetCollector) Collect(out chan<- prometheus.Metric) {
 			}
 		}
 	}
+	list, _ := f.api.ListTenants(context.Background(), &apiv1.Empty{})
+	for _, t := range list.GetTenants() {
+		collectTenant(out, t)
+	}
+}
+
+func collectTenant(out chan<- prometheus.Metric, t *apiv1.Tenant) {
+	emit := func(name, help string, value float64, labels prometheus.Labels) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("swarmbox_tenant_"+name, help, []string{"tenant"}, labels), gauge, value, t.Name)
+	}
+	byResource := func(name, help string, r *apiv1.Resources) {
+		for resource, amount := range map[string]int64{"sandboxes": r.GetSlots(), "cpu_millis": r.GetCpuMillis(), "memory_mib": r.GetMemoryMib()} {
+			emit(name, help, float64(amount), prometheus.Labels{"resource": resource})
+		}
+	}
+	byResource("held", "What its sandboxes hold.", t.Held)
+	byResource("cap", "The most that they may hold, or 0 for no cap.", t.Cap)
+	byResource("reserve", "What other tenants cannot take.", t.Reserve)
+	emit("share", "Its weight on a full fleet.", float64(t.Share), nil)
+	emit("creates_per_second", "What it asks of all schedulers, whether or not it is refused.", t.CreatesPerS, nil)
+	emit("exits_per_second", "How fast its sandboxes end.", t.ExitsPerS, nil)
 }

@@ -37,7 +37,7 @@ func (d door) removeTokens(r *http.Request) bool {
 	var tokens []string
 	for _, values := range r.Header {
 		for _, value := range values {
-			tokens = append(tokens, slices.DeleteFunc(secretsIn(value), func(secret string) bool { return !d.node.Admits("Bearer " + secret) })...)
+			tokens = append(tokens, slices.DeleteFunc(secretsIn(value), func(secret string) bool { return !d.isToken(secret) })...)
 		}
 	}
 	holdsToken := func(value string) bool {

@@ -20,6 +20,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
 	"github.com/swarmbox/swarmbox/internal/rpc/tunnel"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/tenants"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -62,7 +63,7 @@ func (d door) withTunnel(dial PortDialer, serve func(http.ResponseWriter, *http.
 		conn := port.OfRequest(r)
 		held, evict := context.WithCancel(d.stopping)
 		defer evict()
-		hold := d.calls.Open(d.tunnelPrice, budget.Half, evict) // a sandbox decides how long it lasts, so it must leave room for commands
+		hold := d.calls.OpenFor(tenants.CallerOf(r.Context()).Name(), d.tunnelPrice, budget.Half, evict) // a sandbox decides how long it lasts, so it must leave room for commands
 		if hold == nil {
 			writeError(w, budget.ErrShort)
 			return

@@ -26,6 +26,8 @@ type Config struct {
 	sandbox.Kind
 	// SpoolBytes bounds unshipped results, together with the most that live sandboxes could return.
 	SpoolBytes int64
+	// SpooledBy, if set, returns a tenant's part of the unshipped results, and whether the cluster has tenants.
+	SpooledBy func(tenant string) (bytes int64, hasTenants bool)
 	// ScratchMiB, if not 0, bounds the sum of their scratch disks in place of Supplies.DiskMiB.
 	ScratchMiB int64
 	// Needs returns the most that a sandbox can draw. If it is nil, that is nothing.
@@ -65,6 +67,8 @@ type Desk struct {
 	starting    []*Ticket // in the order that they won; the first has yet to start
 	wanted      wanted
 	lacked      lack
+	uses        map[sandbox.Class]*use
+	usesAt      time.Time
 }
 
 // A Ticket holds one sandbox's room until its result is recorded, so those that are starting or
@@ -80,13 +84,15 @@ type Ticket struct {
 	shape       sandbox.Resources
 	pausedCPU   int64 // what it has given back of its shape
 	awaitsCPU   bool
+	class       sandbox.Class
+	use         *use // nil unless it has won
 	resultBytes int64
 	needs       Supplies
 	waitsSince  time.Time // as its host counts it; zero unless it is starting
 }
 
 // New returns the desk of an empty worker.
-func New(cfg Config) *Desk { return &Desk{cfg: cfg, wanted: wanted{}} }
+func New(cfg Config) *Desk { return &Desk{cfg: cfg, wanted: wanted{}, uses: map[sandbox.Class]*use{}} }
 
 // Admit checks and reserves in one step. Each spec gets a ticket, or else nil and a refusal in the
 // response. claimsStuck says that no witness of the specs' home cell is answering.
@@ -133,7 +139,7 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 			if free.Plus(others).Fits(shape) {
 				resp.Behind = cmp.Or(resp.Behind, nodev1.PlaceResponse_DECISIONS)
 			}
-		case c.SpoolBytes+d.resultBytes+int64(spec.MaxResultBytes) > d.cfg.SpoolBytes:
+		case c.SpoolBytes+d.resultBytes+int64(spec.MaxResultBytes) > d.cfg.SpoolBytes || d.crowdsSpool(c, spec):
 			refusal = spoolIsFull
 		case shortage != "":
 			refusal = shortage
@@ -215,7 +221,7 @@ func (d *Desk) reserve(c Conditions, spec *sandbox.Spec) *Ticket {
 	d.promised = d.promised.plus(needs)
 	d.used, d.undecided, d.resultBytes = d.used.Plus(shape), d.undecided.Plus(shape), d.resultBytes+resultBytes
 	t := newTicket(c, d.cfg.Cell)
-	t.shape, t.resultBytes, t.needs = shape, resultBytes, needs
+	t.shape, t.resultBytes, t.needs, t.class = shape, resultBytes, needs, sandbox.ClassOf(spec)
 	return t
 }
 
@@ -246,6 +252,7 @@ func (d *Desk) Decide(c Conditions, t *Ticket, winner *nodev1.Binding) *nodev1.P
 		t.WonAt, t.waitsSince = c.Now, c.Now
 		d.undecided, d.starting = d.undecided.Minus(t.shape), append(d.starting, t)
 		d.cfg.Host.Wait(c.Now, 1)
+		d.hold(t)
 	}
 	return &nodev1.Placement{Fresh: won, Winner: &nodev1.Binding{Id: winner.Id, SpecHash: winner.SpecHash, Worker: winner.Worker, Expired: winner.Expired, Doubtful: winner.Doubtful}}
 }
@@ -263,6 +270,7 @@ func (d *Desk) Started(now time.Time, t *Ticket) {
 // Release gives a ticket's room back.
 func (d *Desk) Release(t *Ticket) {
 	d.stopAwaitingCPU(t)
+	t.use.release(t)
 	d.used, d.resultBytes = d.used.Minus(t.shape), d.resultBytes-t.resultBytes
 	d.promised = d.promised.minus(t.needs)
 	d.cfg.Host.promise(d.promised)

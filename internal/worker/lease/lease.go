@@ -183,6 +183,9 @@ func (l *Lease) Note(change *nodev1.Change) {
 	l.news[change.Seq] = news{change: change, pinned: old.pinned, ran: old.ran || change.State == apiv1.State_running, since: old.since}
 }
 
+// UnpublishedRun returns the run of a sandbox that has been noted, unless the ledger has acknowledged that.
+func (l *Lease) UnpublishedRun(seq uint64) string { return l.news[seq].change.GetRun() }
+
 // Waiting reports whether a publish could now carry changes that none has had, or fetch cancellations.
 func (l *Lease) Waiting() bool { return !l.BulkOnItsWay() && (l.unsent > 0 || l.moreCancels) }
 

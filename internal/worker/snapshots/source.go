@@ -37,7 +37,7 @@ func NewSource(spec *sandbox.Spec, parent *nodev1.Image) *Source {
 	fork.Command, fork.Stdin, fork.Files, fork.Preload, fork.Idle = nil, nil, nil, nil, true
 	fork.Key, fork.Tag, fork.Date, fork.FirstAttempt = "", nil, nil, false
 	fork.RegistryAuth, fork.PinnedImage, fork.SnapshotAtExit, fork.SnapshotKeepS = nil, nil, false, 0
-	s.fork = fork
+	s.fork, parent.Tenant = fork, sandbox.TenantOf(spec.Run)
 	return s
 }
 

@@ -89,7 +89,7 @@ func (t *Table) take(s *snapshot, parent *nodev1.Image, read func(*changes) erro
 		return err
 	}
 	expires := time.Now().Add(cmp.Or(s.keep, t.DefaultKeep))
-	image.ExpiresUs = expires.UnixMicro()
+	image.ExpiresUs, image.Tenant = expires.UnixMicro(), parent.Tenant
 	t.mu.Lock()
 	s.image = image
 	t.mu.Unlock()

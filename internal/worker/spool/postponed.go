@@ -12,17 +12,16 @@ import (
 
 type postponed struct {
 	exit
-	bytes int
 	// turn is how far the spool is shipped before this is sent again.
 	turn wal.Pos
 }
 
-func (s *Spool) postpone(e exit, bytes int) {
+func (s *Spool) postpone(e exit) {
 	_, durable, _ := s.log.Bounds()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.postponed = append(s.postponed, postponed{e, bytes, durable})
-	s.postponedBytes.Add(int64(bytes))
+	s.postponed = append(s.postponed, postponed{e, durable})
+	s.postponedBytes.Add(int64(e.bytes))
 }
 
 // dueAgain returns the first postponed records, for as long as their turn has come and they are in the order of the log.

@@ -32,6 +32,8 @@ const (
 	postponedPause = time.Second
 )
 
+var errNoCollector = errors.New("the cell has no collector")
+
 // Shipping says where results go.
 type Shipping struct {
 	Worker string
@@ -109,7 +111,7 @@ func (sh *shipper) shipBatch(ctx context.Context) error {
 	life, addresses := sh.Collectors()
 	address, ok := sh.route.pick(addresses, sh.env.Now())
 	if !ok {
-		return errors.New("the cell has no collector")
+		return errNoCollector
 	}
 	collector := nodev1.NewCollectorClient(sh.Peers.Conn(rpc.Target{Address: address, Cell: sh.Cell, Life: life}))
 	// Ask for a turn first, or a fleet would read and send its whole backlog at every try.
@@ -194,7 +196,7 @@ func (sh *shipper) acknowledged(b batch, left []uint32) {
 	}
 	for i, shipped := range b.shipments {
 		if slices.Contains(left, uint32(i)) {
-			sh.spool.postpone(exit{b.positions[i], shipped.Incarnation, changes[i]}, shipped.SizeVT())
+			sh.spool.postpone(exit{at: b.positions[i], incarnation: shipped.Incarnation, change: changes[i], bytes: shipped.SizeVT()})
 		}
 	}
 	sh.spool.forgetPostponed(len(b.retried))
@@ -260,6 +262,7 @@ func (s *Spool) takeExits(before wal.Pos) []exit {
 	defer s.mu.Unlock()
 	n := 0
 	for n < len(s.unshipped) && s.unshipped[n].at < before {
+		s.takeFromBacklog(s.unshipped[n])
 		n++
 	}
 	taken := s.unshipped[:n:n]

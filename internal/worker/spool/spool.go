@@ -37,6 +37,7 @@ type Spool struct {
 	appended    chan struct{} // wakes the writer
 	syncWanted  chan struct{} // ends its wait for company
 	recorded    chan struct{} // wakes the shipper
+	inLine      chan struct{} // wakes ShipAhead
 	stopWriter  context.CancelFunc
 	awaitWriter func()
 
@@ -53,7 +54,9 @@ type Spool struct {
 	// unshipped lists the exits that this process has recorded and not yet shipped, without their results, so that it can
 	// report any that it cannot read back. An earlier process's need no report: their incarnations have ended.
 	unshipped     []exit
-	postponed     []postponed // in the order of their turns
+	postponed     []postponed        // in the order of their turns
+	backlogs      map[string]backlog // unshipped, by tenant
+	sendsAhead    bool
 	ends          []endMark
 	freeCheckedAt time.Time
 	checkingFree  bool
@@ -77,6 +80,8 @@ type exit struct {
 	at          wal.Pos
 	incarnation uint32
 	change      *nodev1.Change // nil for a postponed result that this process did not record
+	bytes       int
+	recordedAt  time.Time
 }
 
 // Open returns the spool in dir, with whatever earlier runs left unshipped.
@@ -91,7 +96,7 @@ func Open(fs wal.FS, dir string) (*Spool, error) {
 	s := &Spool{
 		fs: fs, env: fs.Env(), dir: dir, log: log,
 		appended: make(chan struct{}, 1), syncWanted: make(chan struct{}, 1), recorded: make(chan struct{}, 1),
-		shippedMoved: make(chan struct{}),
+		shippedMoved: make(chan struct{}), inLine: make(chan struct{}, 1), backlogs: map[string]backlog{},
 	}
 	first, _, _ := log.Bounds()
 	s.shipped.Store(int64(first))
@@ -109,8 +114,9 @@ func (s *Spool) Record(sh *nodev1.Shipment, recorded func()) {
 	_, _ = sh.MarshalToSizedBufferVT(*record) // fails only on a bug in the generated code
 	change := sh.Exit.CloneVT()
 	s.mu.Lock()
-	s.unshipped = append(s.unshipped, exit{s.log.Append(*record), sh.Incarnation, change})
-	s.waiting = append(s.waiting, waiter{s.env.Now(), recorded})
+	e := exit{s.log.Append(*record), sh.Incarnation, change, len(*record), s.env.Now()}
+	s.unshipped, s.waiting = append(s.unshipped, e), append(s.waiting, waiter{e.recordedAt, recorded})
+	s.addToBacklog(e)
 	if sh.Incarnation != s.incarnation {
 		_, _, s.earlierEnd = s.log.Bounds()
 	}

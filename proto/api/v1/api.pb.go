@@ -688,6 +688,9 @@ type CreateRequest struct {
 	// Up to 64 Python modules. If command begins with python, it may start from a copy of an interpreter
 	// that has imported them already. See docs/preload.md.
 	Preload []string `protobuf:"bytes,840,rep,name=preload,proto3" json:"preload,omitempty"`
+	// From 0 to 9. While its tenant is short of room, creates of a higher priority get that first. Nothing is killed for them.
+	// A retry may carry another. See docs/tenants.md.
+	Priority uint32 `protobuf:"varint,800,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Set anew for each attempt. It is not part of what is asked for.
 	Date          *Date `protobuf:"bytes,320,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -948,6 +951,13 @@ func (x *CreateRequest) GetPreload() []string {
 	return nil
 }
 
+func (x *CreateRequest) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
 func (x *CreateRequest) GetDate() *Date {
 	if x != nil {
 		return x.Date
@@ -959,7 +969,9 @@ type RegistryAuth struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Username string                 `protobuf:"bytes,1,opt,name=username,proto3" json:"username,omitempty"`
 	// Or an access token.
-	Password      string `protobuf:"bytes,2,opt,name=password,proto3" json:"password,omitempty"`
+	Password string `protobuf:"bytes,2,opt,name=password,proto3" json:"password,omitempty"`
+	// Set by the scheduler, in place of anything that a client sends.
+	Tenant        string `protobuf:"bytes,800,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1016,13 @@ func (x *RegistryAuth) GetUsername() string {
 func (x *RegistryAuth) GetPassword() string {
 	if x != nil {
 		return x.Password
+	}
+	return ""
+}
+
+func (x *RegistryAuth) GetTenant() string {
+	if x != nil {
+		return x.Tenant
 	}
 	return ""
 }
@@ -5921,6 +5940,289 @@ func (x *Resources) GetMemoryMib() int64 {
 	return 0
 }
 
+type Tenant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Its weight among the tenants that want more than a full fleet has for them.
+	Share uint32 `protobuf:"varint,2,opt,name=share,proto3" json:"share,omitempty"`
+	// The most that its sandboxes may hold together. An amount of 0 is no cap.
+	Cap *Resources `protobuf:"bytes,3,opt,name=cap,proto3" json:"cap,omitempty"`
+	// What other tenants cannot take, even while it is idle.
+	Reserve *Resources `protobuf:"bytes,4,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	// How many tokens name it.
+	Tokens uint32 `protobuf:"varint,5,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	// What its sandboxes hold, as their workers last published.
+	Held *Resources `protobuf:"bytes,6,opt,name=held,proto3" json:"held,omitempty"`
+	// Lately, in the whole cluster. Creates include retries and those that were refused.
+	CreatesPerS   float64 `protobuf:"fixed64,7,opt,name=creates_per_s,json=createsPerS,proto3" json:"creates_per_s,omitempty"`
+	ExitsPerS     float64 `protobuf:"fixed64,8,opt,name=exits_per_s,json=exitsPerS,proto3" json:"exits_per_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tenant) Reset() {
+	*x = Tenant{}
+	mi := &file_api_v1_api_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tenant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tenant) ProtoMessage() {}
+
+func (x *Tenant) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
+func (*Tenant) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{71}
+}
+
+func (x *Tenant) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Tenant) GetShare() uint32 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *Tenant) GetCap() *Resources {
+	if x != nil {
+		return x.Cap
+	}
+	return nil
+}
+
+func (x *Tenant) GetReserve() *Resources {
+	if x != nil {
+		return x.Reserve
+	}
+	return nil
+}
+
+func (x *Tenant) GetTokens() uint32 {
+	if x != nil {
+		return x.Tokens
+	}
+	return 0
+}
+
+func (x *Tenant) GetHeld() *Resources {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Tenant) GetCreatesPerS() float64 {
+	if x != nil {
+		return x.CreatesPerS
+	}
+	return 0
+}
+
+func (x *Tenant) GetExitsPerS() float64 {
+	if x != nil {
+		return x.ExitsPerS
+	}
+	return 0
+}
+
+type Tenants struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the cluster has never had a tenant.
+	Tenants       []*Tenant `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tenants) Reset() {
+	*x = Tenants{}
+	mi := &file_api_v1_api_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tenants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tenants) ProtoMessage() {}
+
+func (x *Tenants) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tenants.ProtoReflect.Descriptor instead.
+func (*Tenants) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{72}
+}
+
+func (x *Tenants) GetTenants() []*Tenant {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+// What is left out stays as it was. A new tenant has a share of 1, no cap and no reserve.
+type SetTenantRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 32 small letters, digits, - or _. Operators' tokens, and runs from before the first tenant, are those of "default".
+	Name    string     `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Share   *uint32    `protobuf:"varint,2,opt,name=share,proto3,oneof" json:"share,omitempty"`
+	Cap     *Resources `protobuf:"bytes,3,opt,name=cap,proto3" json:"cap,omitempty"`
+	Reserve *Resources `protobuf:"bytes,4,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	// Adds a token, by its SHA-256 in hexadecimal. Draw it at random, with at least 128 bits. A tenant may have 16.
+	TokenSha256 string `protobuf:"bytes,5,opt,name=token_sha256,json=tokenSha256,proto3" json:"token_sha256,omitempty"`
+	// Revokes all of its other tokens.
+	RevokeTokens  bool `protobuf:"varint,6,opt,name=revoke_tokens,json=revokeTokens,proto3" json:"revoke_tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTenantRequest) Reset() {
+	*x = SetTenantRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[73]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTenantRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTenantRequest) ProtoMessage() {}
+
+func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[73]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTenantRequest.ProtoReflect.Descriptor instead.
+func (*SetTenantRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{73}
+}
+
+func (x *SetTenantRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetTenantRequest) GetShare() uint32 {
+	if x != nil && x.Share != nil {
+		return *x.Share
+	}
+	return 0
+}
+
+func (x *SetTenantRequest) GetCap() *Resources {
+	if x != nil {
+		return x.Cap
+	}
+	return nil
+}
+
+func (x *SetTenantRequest) GetReserve() *Resources {
+	if x != nil {
+		return x.Reserve
+	}
+	return nil
+}
+
+func (x *SetTenantRequest) GetTokenSha256() string {
+	if x != nil {
+		return x.TokenSha256
+	}
+	return ""
+}
+
+func (x *SetTenantRequest) GetRevokeTokens() bool {
+	if x != nil {
+		return x.RevokeTokens
+	}
+	return false
+}
+
+type RemoveTenantRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveTenantRequest) Reset() {
+	*x = RemoveTenantRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[74]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveTenantRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveTenantRequest) ProtoMessage() {}
+
+func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[74]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveTenantRequest.ProtoReflect.Descriptor instead.
+func (*RemoveTenantRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{74}
+}
+
+func (x *RemoveTenantRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type GetFleetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Leave out the list of workers.
@@ -5931,7 +6233,7 @@ type GetFleetRequest struct {
 
 func (x *GetFleetRequest) Reset() {
 	*x = GetFleetRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[71]
+	mi := &file_api_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5943,7 +6245,7 @@ func (x *GetFleetRequest) String() string {
 func (*GetFleetRequest) ProtoMessage() {}
 
 func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[71]
+	mi := &file_api_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5956,7 +6258,7 @@ func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *GetFleetRequest) GetCellsOnly() bool {
@@ -5976,7 +6278,7 @@ type Fleet struct {
 
 func (x *Fleet) Reset() {
 	*x = Fleet{}
-	mi := &file_api_v1_api_proto_msgTypes[72]
+	mi := &file_api_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5988,7 +6290,7 @@ func (x *Fleet) String() string {
 func (*Fleet) ProtoMessage() {}
 
 func (x *Fleet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[72]
+	mi := &file_api_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6001,7 +6303,7 @@ func (x *Fleet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet.ProtoReflect.Descriptor instead.
 func (*Fleet) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Fleet) GetCells() []*Fleet_Cell {
@@ -6027,7 +6329,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[73]
+	mi := &file_api_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6039,7 +6341,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[73]
+	mi := &file_api_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6052,7 +6354,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *DrainRequest) GetWorker() string {
@@ -6071,7 +6373,7 @@ type AcceptKeyLossRequest struct {
 
 func (x *AcceptKeyLossRequest) Reset() {
 	*x = AcceptKeyLossRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[74]
+	mi := &file_api_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6083,7 +6385,7 @@ func (x *AcceptKeyLossRequest) String() string {
 func (*AcceptKeyLossRequest) ProtoMessage() {}
 
 func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[74]
+	mi := &file_api_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6096,7 +6398,7 @@ func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptKeyLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptKeyLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *AcceptKeyLossRequest) GetCell() uint32 {
@@ -6117,7 +6419,7 @@ type BuildPiece_Part struct {
 
 func (x *BuildPiece_Part) Reset() {
 	*x = BuildPiece_Part{}
-	mi := &file_api_v1_api_proto_msgTypes[83]
+	mi := &file_api_v1_api_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6129,7 +6431,7 @@ func (x *BuildPiece_Part) String() string {
 func (*BuildPiece_Part) ProtoMessage() {}
 
 func (x *BuildPiece_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[83]
+	mi := &file_api_v1_api_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6179,7 +6481,7 @@ type ExecEvent_Exit struct {
 
 func (x *ExecEvent_Exit) Reset() {
 	*x = ExecEvent_Exit{}
-	mi := &file_api_v1_api_proto_msgTypes[87]
+	mi := &file_api_v1_api_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6191,7 +6493,7 @@ func (x *ExecEvent_Exit) String() string {
 func (*ExecEvent_Exit) ProtoMessage() {}
 
 func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[87]
+	mi := &file_api_v1_api_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6247,7 +6549,7 @@ type ExecEvent_Attached struct {
 
 func (x *ExecEvent_Attached) Reset() {
 	*x = ExecEvent_Attached{}
-	mi := &file_api_v1_api_proto_msgTypes[88]
+	mi := &file_api_v1_api_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6259,7 +6561,7 @@ func (x *ExecEvent_Attached) String() string {
 func (*ExecEvent_Attached) ProtoMessage() {}
 
 func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[88]
+	mi := &file_api_v1_api_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6306,7 +6608,7 @@ type Details_Command struct {
 
 func (x *Details_Command) Reset() {
 	*x = Details_Command{}
-	mi := &file_api_v1_api_proto_msgTypes[89]
+	mi := &file_api_v1_api_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6318,7 +6620,7 @@ func (x *Details_Command) String() string {
 func (*Details_Command) ProtoMessage() {}
 
 func (x *Details_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[89]
+	mi := &file_api_v1_api_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6388,7 +6690,7 @@ type ExecBatchEvents_Item struct {
 
 func (x *ExecBatchEvents_Item) Reset() {
 	*x = ExecBatchEvents_Item{}
-	mi := &file_api_v1_api_proto_msgTypes[90]
+	mi := &file_api_v1_api_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6400,7 +6702,7 @@ func (x *ExecBatchEvents_Item) String() string {
 func (*ExecBatchEvents_Item) ProtoMessage() {}
 
 func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[90]
+	mi := &file_api_v1_api_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6459,7 +6761,7 @@ type Fleet_Worker struct {
 
 func (x *Fleet_Worker) Reset() {
 	*x = Fleet_Worker{}
-	mi := &file_api_v1_api_proto_msgTypes[91]
+	mi := &file_api_v1_api_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6471,7 +6773,7 @@ func (x *Fleet_Worker) String() string {
 func (*Fleet_Worker) ProtoMessage() {}
 
 func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[91]
+	mi := &file_api_v1_api_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6484,7 +6786,7 @@ func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Worker.ProtoReflect.Descriptor instead.
 func (*Fleet_Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{72, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{76, 0}
 }
 
 func (x *Fleet_Worker) GetName() string {
@@ -6601,7 +6903,7 @@ type Fleet_Cell struct {
 
 func (x *Fleet_Cell) Reset() {
 	*x = Fleet_Cell{}
-	mi := &file_api_v1_api_proto_msgTypes[92]
+	mi := &file_api_v1_api_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6613,7 +6915,7 @@ func (x *Fleet_Cell) String() string {
 func (*Fleet_Cell) ProtoMessage() {}
 
 func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[92]
+	mi := &file_api_v1_api_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6626,7 +6928,7 @@ func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Cell.ProtoReflect.Descriptor instead.
 func (*Fleet_Cell) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{72, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{76, 1}
 }
 
 func (x *Fleet_Cell) GetCell() uint32 {
@@ -6803,7 +7105,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x03 \x01(\bR\n" +
-	"executable\"\xf3\t\n" +
+	"executable\"\x90\n" +
+	"\n" +
 	"\rCreateRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -6841,17 +7144,19 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x12memory_request_mib\x18\xd8\x04 \x01(\rR\x10memoryRequestMib\x12\x1d\n" +
 	"\n" +
 	"cpu_time_s\x18\xd9\x04 \x01(\x01R\bcpuTimeS\x12\x19\n" +
-	"\apreload\x18\xc8\x06 \x03(\tR\apreload\x12&\n" +
+	"\apreload\x18\xc8\x06 \x03(\tR\apreload\x12\x1b\n" +
+	"\bpriority\x18\xa0\x06 \x01(\rR\bpriority\x12&\n" +
 	"\x04date\x18\xc0\x02 \x01(\v2\x11.swarmbox.v1.DateR\x04date\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"F\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"_\n" +
 	"\fRegistryAuth\x12\x1a\n" +
 	"\busername\x18\x01 \x01(\tR\busername\x12\x1a\n" +
-	"\bpassword\x18\x02 \x01(\tR\bpassword\"\xaf\x01\n" +
+	"\bpassword\x18\x02 \x01(\tR\bpassword\x12\x17\n" +
+	"\x06tenant\x18\xa0\x06 \x01(\tR\x06tenant\"\xaf\x01\n" +
 	"\x13PrepareImageRequest\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12>\n" +
 	"\rregistry_auth\x18\x02 \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\x12\x15\n" +
@@ -7346,7 +7651,28 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"cpu_millis\x18\x02 \x01(\x03R\tcpuMillis\x12\x1d\n" +
 	"\n" +
-	"memory_mib\x18\x03 \x01(\x03R\tmemoryMib\"0\n" +
+	"memory_mib\x18\x03 \x01(\x03R\tmemoryMib\"\x96\x02\n" +
+	"\x06Tenant\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\rR\x05share\x12(\n" +
+	"\x03cap\x18\x03 \x01(\v2\x16.swarmbox.v1.ResourcesR\x03cap\x120\n" +
+	"\areserve\x18\x04 \x01(\v2\x16.swarmbox.v1.ResourcesR\areserve\x12\x16\n" +
+	"\x06tokens\x18\x05 \x01(\rR\x06tokens\x12*\n" +
+	"\x04held\x18\x06 \x01(\v2\x16.swarmbox.v1.ResourcesR\x04held\x12\"\n" +
+	"\rcreates_per_s\x18\a \x01(\x01R\vcreatesPerS\x12\x1e\n" +
+	"\vexits_per_s\x18\b \x01(\x01R\texitsPerS\"8\n" +
+	"\aTenants\x12-\n" +
+	"\atenants\x18\x01 \x03(\v2\x13.swarmbox.v1.TenantR\atenants\"\xef\x01\n" +
+	"\x10SetTenantRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\x05share\x18\x02 \x01(\rH\x00R\x05share\x88\x01\x01\x12(\n" +
+	"\x03cap\x18\x03 \x01(\v2\x16.swarmbox.v1.ResourcesR\x03cap\x120\n" +
+	"\areserve\x18\x04 \x01(\v2\x16.swarmbox.v1.ResourcesR\areserve\x12!\n" +
+	"\ftoken_sha256\x18\x05 \x01(\tR\vtokenSha256\x12#\n" +
+	"\rrevoke_tokens\x18\x06 \x01(\bR\frevokeTokensB\b\n" +
+	"\x06_share\")\n" +
+	"\x13RemoveTenantRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"0\n" +
 	"\x0fGetFleetRequest\x12\x1d\n" +
 	"\n" +
 	"cells_only\x18\x01 \x01(\bR\tcellsOnly\"\xba\b\n" +
@@ -7421,7 +7747,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\tprocesses\x10\x05\x12\t\n" +
 	"\x05spool\x10\x06\x12\x0e\n" +
 	"\n" +
-	"tcp_memory\x10\a2\xb2\x15\n" +
+	"tcp_memory\x10\a2\xf2\x16\n" +
 	"\bSwarmbox\x12:\n" +
 	"\x06Create\x12\x1a.swarmbox.v1.CreateRequest\x1a\x14.swarmbox.v1.Sandbox\x12D\n" +
 	"\vCreateBatch\x12\x1f.swarmbox.v1.CreateBatchRequest\x1a\x14.swarmbox.v1.Answers\x12K\n" +
@@ -7465,7 +7791,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"ListImages\x12\x1e.swarmbox.v1.ListImagesRequest\x1a\x1f.swarmbox.v1.ListImagesResponse\x12B\n" +
 	"\vRemoveImage\x12\x1f.swarmbox.v1.RemoveImageRequest\x1a\x12.swarmbox.v1.Empty\x12=\n" +
 	"\x05Build\x12\x19.swarmbox.v1.BuildRequest\x1a\x17.swarmbox.v1.BuildEvent0\x01\x12L\n" +
-	"\x10UploadBuildPiece\x12$.swarmbox.v1.UploadBuildPieceRequest\x1a\x12.swarmbox.v1.Empty\x12<\n" +
+	"\x10UploadBuildPiece\x12$.swarmbox.v1.UploadBuildPieceRequest\x1a\x12.swarmbox.v1.Empty\x12?\n" +
+	"\tSetTenant\x12\x1d.swarmbox.v1.SetTenantRequest\x1a\x13.swarmbox.v1.Tenant\x12D\n" +
+	"\fRemoveTenant\x12 .swarmbox.v1.RemoveTenantRequest\x1a\x12.swarmbox.v1.Empty\x127\n" +
+	"\vListTenants\x12\x12.swarmbox.v1.Empty\x1a\x14.swarmbox.v1.Tenants\x12<\n" +
 	"\bGetFleet\x12\x1c.swarmbox.v1.GetFleetRequest\x1a\x12.swarmbox.v1.Fleet\x126\n" +
 	"\x05Drain\x12\x19.swarmbox.v1.DrainRequest\x1a\x12.swarmbox.v1.Empty\x12F\n" +
 	"\rAcceptKeyLoss\x12!.swarmbox.v1.AcceptKeyLossRequest\x1a\x12.swarmbox.v1.EmptyB1Z/github.com/swarmbox/swarmbox/proto/api/v1;apiv1b\x06proto3"
@@ -7483,7 +7812,7 @@ func file_api_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
+var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
 var file_api_v1_api_proto_goTypes = []any{
 	(State)(0),                      // 0: swarmbox.v1.State
 	(Reason)(0),                     // 1: swarmbox.v1.Reason
@@ -7561,62 +7890,66 @@ var file_api_v1_api_proto_goTypes = []any{
 	(*ReadFeedRequest)(nil),         // 73: swarmbox.v1.ReadFeedRequest
 	(*ReadFeedResponse)(nil),        // 74: swarmbox.v1.ReadFeedResponse
 	(*Resources)(nil),               // 75: swarmbox.v1.Resources
-	(*GetFleetRequest)(nil),         // 76: swarmbox.v1.GetFleetRequest
-	(*Fleet)(nil),                   // 77: swarmbox.v1.Fleet
-	(*DrainRequest)(nil),            // 78: swarmbox.v1.DrainRequest
-	(*AcceptKeyLossRequest)(nil),    // 79: swarmbox.v1.AcceptKeyLossRequest
-	nil,                             // 80: swarmbox.v1.CreateRequest.EnvEntry
-	nil,                             // 81: swarmbox.v1.CreateRequest.LabelsEntry
-	nil,                             // 82: swarmbox.v1.ImageConfig.EnvEntry
-	nil,                             // 83: swarmbox.v1.ImageConfig.LabelsEntry
-	nil,                             // 84: swarmbox.v1.BuildRequest.BuildArgsEntry
-	nil,                             // 85: swarmbox.v1.BuildRequest.SecretsEntry
-	nil,                             // 86: swarmbox.v1.BuildRequest.RegistryAuthEntry
-	nil,                             // 87: swarmbox.v1.BuildRequest.ShownEntry
-	(*BuildPiece_Part)(nil),         // 88: swarmbox.v1.BuildPiece.Part
-	nil,                             // 89: swarmbox.v1.Sandbox.LabelsEntry
-	nil,                             // 90: swarmbox.v1.Result.LabelsEntry
-	nil,                             // 91: swarmbox.v1.ExecRequest.EnvEntry
-	(*ExecEvent_Exit)(nil),          // 92: swarmbox.v1.ExecEvent.Exit
-	(*ExecEvent_Attached)(nil),      // 93: swarmbox.v1.ExecEvent.Attached
-	(*Details_Command)(nil),         // 94: swarmbox.v1.Details.Command
-	(*ExecBatchEvents_Item)(nil),    // 95: swarmbox.v1.ExecBatchEvents.Item
-	(*Fleet_Worker)(nil),            // 96: swarmbox.v1.Fleet.Worker
-	(*Fleet_Cell)(nil),              // 97: swarmbox.v1.Fleet.Cell
+	(*Tenant)(nil),                  // 76: swarmbox.v1.Tenant
+	(*Tenants)(nil),                 // 77: swarmbox.v1.Tenants
+	(*SetTenantRequest)(nil),        // 78: swarmbox.v1.SetTenantRequest
+	(*RemoveTenantRequest)(nil),     // 79: swarmbox.v1.RemoveTenantRequest
+	(*GetFleetRequest)(nil),         // 80: swarmbox.v1.GetFleetRequest
+	(*Fleet)(nil),                   // 81: swarmbox.v1.Fleet
+	(*DrainRequest)(nil),            // 82: swarmbox.v1.DrainRequest
+	(*AcceptKeyLossRequest)(nil),    // 83: swarmbox.v1.AcceptKeyLossRequest
+	nil,                             // 84: swarmbox.v1.CreateRequest.EnvEntry
+	nil,                             // 85: swarmbox.v1.CreateRequest.LabelsEntry
+	nil,                             // 86: swarmbox.v1.ImageConfig.EnvEntry
+	nil,                             // 87: swarmbox.v1.ImageConfig.LabelsEntry
+	nil,                             // 88: swarmbox.v1.BuildRequest.BuildArgsEntry
+	nil,                             // 89: swarmbox.v1.BuildRequest.SecretsEntry
+	nil,                             // 90: swarmbox.v1.BuildRequest.RegistryAuthEntry
+	nil,                             // 91: swarmbox.v1.BuildRequest.ShownEntry
+	(*BuildPiece_Part)(nil),         // 92: swarmbox.v1.BuildPiece.Part
+	nil,                             // 93: swarmbox.v1.Sandbox.LabelsEntry
+	nil,                             // 94: swarmbox.v1.Result.LabelsEntry
+	nil,                             // 95: swarmbox.v1.ExecRequest.EnvEntry
+	(*ExecEvent_Exit)(nil),          // 96: swarmbox.v1.ExecEvent.Exit
+	(*ExecEvent_Attached)(nil),      // 97: swarmbox.v1.ExecEvent.Attached
+	(*Details_Command)(nil),         // 98: swarmbox.v1.Details.Command
+	(*ExecBatchEvents_Item)(nil),    // 99: swarmbox.v1.ExecBatchEvents.Item
+	(*Fleet_Worker)(nil),            // 100: swarmbox.v1.Fleet.Worker
+	(*Fleet_Cell)(nil),              // 101: swarmbox.v1.Fleet.Cell
 }
 var file_api_v1_api_proto_depIdxs = []int32{
 	2,   // 0: swarmbox.v1.Eviction.short_of:type_name -> swarmbox.v1.Supply
 	40,  // 1: swarmbox.v1.Eviction.usage:type_name -> swarmbox.v1.Usage
 	3,   // 2: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
 	12,  // 3: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
-	80,  // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
+	84,  // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
 	8,   // 5: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
-	81,  // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
+	85,  // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
 	10,  // 7: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	32,  // 8: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
 	10,  // 9: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	17,  // 10: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
 	15,  // 11: swarmbox.v1.ListImagesResponse.images:type_name -> swarmbox.v1.StoredImage
 	10,  // 12: swarmbox.v1.RemoveImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	82,  // 13: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
-	83,  // 14: swarmbox.v1.ImageConfig.labels:type_name -> swarmbox.v1.ImageConfig.LabelsEntry
-	84,  // 15: swarmbox.v1.BuildRequest.build_args:type_name -> swarmbox.v1.BuildRequest.BuildArgsEntry
-	85,  // 16: swarmbox.v1.BuildRequest.secrets:type_name -> swarmbox.v1.BuildRequest.SecretsEntry
-	86,  // 17: swarmbox.v1.BuildRequest.registry_auth:type_name -> swarmbox.v1.BuildRequest.RegistryAuthEntry
+	86,  // 13: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
+	87,  // 14: swarmbox.v1.ImageConfig.labels:type_name -> swarmbox.v1.ImageConfig.LabelsEntry
+	88,  // 15: swarmbox.v1.BuildRequest.build_args:type_name -> swarmbox.v1.BuildRequest.BuildArgsEntry
+	89,  // 16: swarmbox.v1.BuildRequest.secrets:type_name -> swarmbox.v1.BuildRequest.SecretsEntry
+	90,  // 17: swarmbox.v1.BuildRequest.registry_auth:type_name -> swarmbox.v1.BuildRequest.RegistryAuthEntry
 	19,  // 18: swarmbox.v1.BuildRequest.files:type_name -> swarmbox.v1.ContextFile
-	87,  // 19: swarmbox.v1.BuildRequest.shown:type_name -> swarmbox.v1.BuildRequest.ShownEntry
+	91,  // 19: swarmbox.v1.BuildRequest.shown:type_name -> swarmbox.v1.BuildRequest.ShownEntry
 	21,  // 20: swarmbox.v1.BuildEvent.failure:type_name -> swarmbox.v1.BuildFailure
 	22,  // 21: swarmbox.v1.BuildEvent.need:type_name -> swarmbox.v1.BuildNeed
-	92,  // 22: swarmbox.v1.BuildFailure.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	96,  // 22: swarmbox.v1.BuildFailure.exit:type_name -> swarmbox.v1.ExecEvent.Exit
 	23,  // 23: swarmbox.v1.BuildNeed.upload:type_name -> swarmbox.v1.BuildPiece
-	88,  // 24: swarmbox.v1.BuildPiece.parts:type_name -> swarmbox.v1.BuildPiece.Part
+	92,  // 24: swarmbox.v1.BuildPiece.parts:type_name -> swarmbox.v1.BuildPiece.Part
 	29,  // 25: swarmbox.v1.ListSnapshotsResponse.snapshots:type_name -> swarmbox.v1.Snapshot
 	4,   // 26: swarmbox.v1.Snapshot.state:type_name -> swarmbox.v1.Snapshot.State
 	7,   // 27: swarmbox.v1.Snapshot.error:type_name -> swarmbox.v1.Error
 	9,   // 28: swarmbox.v1.Snapshot.fork:type_name -> swarmbox.v1.CreateRequest
 	0,   // 29: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
 	1,   // 30: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
-	89,  // 31: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
+	93,  // 31: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
 	6,   // 32: swarmbox.v1.Sandbox.eviction:type_name -> swarmbox.v1.Eviction
 	9,   // 33: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
 	32,  // 34: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
@@ -7627,27 +7960,27 @@ var file_api_v1_api_proto_depIdxs = []int32{
 	33,  // 39: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
 	1,   // 40: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
 	8,   // 41: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
-	90,  // 42: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
+	94,  // 42: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
 	41,  // 43: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
 	40,  // 44: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
 	52,  // 45: swarmbox.v1.Result.commands:type_name -> swarmbox.v1.CommandRecord
-	91,  // 46: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
+	95,  // 46: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
 	43,  // 47: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
 	46,  // 48: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
-	92,  // 49: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	93,  // 50: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
+	96,  // 49: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	97,  // 50: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
 	46,  // 51: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
 	46,  // 52: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
 	46,  // 53: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
 	43,  // 54: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
 	46,  // 55: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
-	92,  // 56: swarmbox.v1.CommandRecord.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	96,  // 56: swarmbox.v1.CommandRecord.exit:type_name -> swarmbox.v1.ExecEvent.Exit
 	46,  // 57: swarmbox.v1.SetNetworkRequest.call:type_name -> swarmbox.v1.CallID
 	46,  // 58: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
-	94,  // 59: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
+	98,  // 59: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
 	54,  // 60: swarmbox.v1.Details.network:type_name -> swarmbox.v1.Network
 	42,  // 61: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
-	95,  // 62: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
+	99,  // 62: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
 	8,   // 63: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
 	46,  // 64: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
 	61,  // 65: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
@@ -7660,104 +7993,116 @@ var file_api_v1_api_proto_depIdxs = []int32{
 	62,  // 72: swarmbox.v1.KillRunResponse.missing:type_name -> swarmbox.v1.Missing
 	39,  // 73: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
 	62,  // 74: swarmbox.v1.ReadFeedResponse.missing:type_name -> swarmbox.v1.Missing
-	97,  // 75: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
-	96,  // 76: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
-	10,  // 77: swarmbox.v1.BuildRequest.RegistryAuthEntry.value:type_name -> swarmbox.v1.RegistryAuth
-	1,   // 78: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
-	40,  // 79: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
-	44,  // 80: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
-	7,   // 81: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
-	75,  // 82: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
-	75,  // 83: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
-	2,   // 84: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
-	75,  // 85: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
-	75,  // 86: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
-	61,  // 87: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
-	9,   // 88: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
-	31,  // 89: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
-	31,  // 90: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
-	36,  // 91: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
-	37,  // 92: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
-	38,  // 93: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
-	36,  // 94: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
-	38,  // 95: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
-	42,  // 96: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
-	45,  // 97: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	48,  // 98: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	50,  // 99: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	51,  // 100: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	57,  // 101: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
-	59,  // 102: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	60,  // 103: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	36,  // 104: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	55,  // 105: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	53,  // 106: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
-	47,  // 107: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	68,  // 108: swarmbox.v1.Swarmbox.Pause:input_type -> swarmbox.v1.PauseRequest
-	68,  // 109: swarmbox.v1.Swarmbox.Resume:input_type -> swarmbox.v1.PauseRequest
-	69,  // 110: swarmbox.v1.Swarmbox.PauseRun:input_type -> swarmbox.v1.PauseRunRequest
-	69,  // 111: swarmbox.v1.Swarmbox.ResumeRun:input_type -> swarmbox.v1.PauseRunRequest
-	25,  // 112: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
-	26,  // 113: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
-	27,  // 114: swarmbox.v1.Swarmbox.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
-	63,  // 115: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	66,  // 116: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
-	71,  // 117: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	73,  // 118: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	73,  // 119: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
-	11,  // 120: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
-	13,  // 121: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
-	16,  // 122: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
-	18,  // 123: swarmbox.v1.Swarmbox.Build:input_type -> swarmbox.v1.BuildRequest
-	24,  // 124: swarmbox.v1.Swarmbox.UploadBuildPiece:input_type -> swarmbox.v1.UploadBuildPieceRequest
-	76,  // 125: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	78,  // 126: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	79,  // 127: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	30,  // 128: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	34,  // 129: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	35,  // 130: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	30,  // 131: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	34,  // 132: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	30,  // 133: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	30,  // 134: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	39,  // 135: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	44,  // 136: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	44,  // 137: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	49,  // 138: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	5,   // 139: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
-	5,   // 140: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	58,  // 141: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
-	8,   // 142: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	5,   // 143: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	56,  // 144: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
-	56,  // 145: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
-	54,  // 146: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
-	5,   // 147: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
-	30,  // 148: swarmbox.v1.Swarmbox.Pause:output_type -> swarmbox.v1.Sandbox
-	30,  // 149: swarmbox.v1.Swarmbox.Resume:output_type -> swarmbox.v1.Sandbox
-	70,  // 150: swarmbox.v1.Swarmbox.PauseRun:output_type -> swarmbox.v1.PauseRunResponse
-	70,  // 151: swarmbox.v1.Swarmbox.ResumeRun:output_type -> swarmbox.v1.PauseRunResponse
-	29,  // 152: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
-	29,  // 153: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
-	28,  // 154: swarmbox.v1.Swarmbox.ListSnapshots:output_type -> swarmbox.v1.ListSnapshotsResponse
-	65,  // 155: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	67,  // 156: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	72,  // 157: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
-	74,  // 158: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	74,  // 159: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
-	12,  // 160: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
-	14,  // 161: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	5,   // 162: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
-	20,  // 163: swarmbox.v1.Swarmbox.Build:output_type -> swarmbox.v1.BuildEvent
-	5,   // 164: swarmbox.v1.Swarmbox.UploadBuildPiece:output_type -> swarmbox.v1.Empty
-	77,  // 165: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	5,   // 166: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	5,   // 167: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	128, // [128:168] is the sub-list for method output_type
-	88,  // [88:128] is the sub-list for method input_type
-	88,  // [88:88] is the sub-list for extension type_name
-	88,  // [88:88] is the sub-list for extension extendee
-	0,   // [0:88] is the sub-list for field type_name
+	75,  // 75: swarmbox.v1.Tenant.cap:type_name -> swarmbox.v1.Resources
+	75,  // 76: swarmbox.v1.Tenant.reserve:type_name -> swarmbox.v1.Resources
+	75,  // 77: swarmbox.v1.Tenant.held:type_name -> swarmbox.v1.Resources
+	76,  // 78: swarmbox.v1.Tenants.tenants:type_name -> swarmbox.v1.Tenant
+	75,  // 79: swarmbox.v1.SetTenantRequest.cap:type_name -> swarmbox.v1.Resources
+	75,  // 80: swarmbox.v1.SetTenantRequest.reserve:type_name -> swarmbox.v1.Resources
+	101, // 81: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
+	100, // 82: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
+	10,  // 83: swarmbox.v1.BuildRequest.RegistryAuthEntry.value:type_name -> swarmbox.v1.RegistryAuth
+	1,   // 84: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
+	40,  // 85: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
+	44,  // 86: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
+	7,   // 87: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
+	75,  // 88: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
+	75,  // 89: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
+	2,   // 90: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
+	75,  // 91: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
+	75,  // 92: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
+	61,  // 93: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
+	9,   // 94: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
+	31,  // 95: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
+	31,  // 96: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
+	36,  // 97: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
+	37,  // 98: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
+	38,  // 99: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
+	36,  // 100: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
+	38,  // 101: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
+	42,  // 102: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
+	45,  // 103: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	48,  // 104: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	50,  // 105: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	51,  // 106: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	57,  // 107: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
+	59,  // 108: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	60,  // 109: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	36,  // 110: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	55,  // 111: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	53,  // 112: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
+	47,  // 113: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	68,  // 114: swarmbox.v1.Swarmbox.Pause:input_type -> swarmbox.v1.PauseRequest
+	68,  // 115: swarmbox.v1.Swarmbox.Resume:input_type -> swarmbox.v1.PauseRequest
+	69,  // 116: swarmbox.v1.Swarmbox.PauseRun:input_type -> swarmbox.v1.PauseRunRequest
+	69,  // 117: swarmbox.v1.Swarmbox.ResumeRun:input_type -> swarmbox.v1.PauseRunRequest
+	25,  // 118: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	26,  // 119: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
+	27,  // 120: swarmbox.v1.Swarmbox.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
+	63,  // 121: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	66,  // 122: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
+	71,  // 123: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
+	73,  // 124: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
+	73,  // 125: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	11,  // 126: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
+	13,  // 127: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
+	16,  // 128: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
+	18,  // 129: swarmbox.v1.Swarmbox.Build:input_type -> swarmbox.v1.BuildRequest
+	24,  // 130: swarmbox.v1.Swarmbox.UploadBuildPiece:input_type -> swarmbox.v1.UploadBuildPieceRequest
+	78,  // 131: swarmbox.v1.Swarmbox.SetTenant:input_type -> swarmbox.v1.SetTenantRequest
+	79,  // 132: swarmbox.v1.Swarmbox.RemoveTenant:input_type -> swarmbox.v1.RemoveTenantRequest
+	5,   // 133: swarmbox.v1.Swarmbox.ListTenants:input_type -> swarmbox.v1.Empty
+	80,  // 134: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	82,  // 135: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	83,  // 136: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	30,  // 137: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	34,  // 138: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	35,  // 139: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	30,  // 140: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	34,  // 141: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	30,  // 142: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	30,  // 143: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	39,  // 144: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	44,  // 145: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	44,  // 146: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	49,  // 147: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	5,   // 148: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
+	5,   // 149: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	58,  // 150: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
+	8,   // 151: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	5,   // 152: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	56,  // 153: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
+	56,  // 154: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
+	54,  // 155: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
+	5,   // 156: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
+	30,  // 157: swarmbox.v1.Swarmbox.Pause:output_type -> swarmbox.v1.Sandbox
+	30,  // 158: swarmbox.v1.Swarmbox.Resume:output_type -> swarmbox.v1.Sandbox
+	70,  // 159: swarmbox.v1.Swarmbox.PauseRun:output_type -> swarmbox.v1.PauseRunResponse
+	70,  // 160: swarmbox.v1.Swarmbox.ResumeRun:output_type -> swarmbox.v1.PauseRunResponse
+	29,  // 161: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
+	29,  // 162: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
+	28,  // 163: swarmbox.v1.Swarmbox.ListSnapshots:output_type -> swarmbox.v1.ListSnapshotsResponse
+	65,  // 164: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	67,  // 165: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	72,  // 166: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
+	74,  // 167: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	74,  // 168: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	12,  // 169: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
+	14,  // 170: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	5,   // 171: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
+	20,  // 172: swarmbox.v1.Swarmbox.Build:output_type -> swarmbox.v1.BuildEvent
+	5,   // 173: swarmbox.v1.Swarmbox.UploadBuildPiece:output_type -> swarmbox.v1.Empty
+	76,  // 174: swarmbox.v1.Swarmbox.SetTenant:output_type -> swarmbox.v1.Tenant
+	5,   // 175: swarmbox.v1.Swarmbox.RemoveTenant:output_type -> swarmbox.v1.Empty
+	77,  // 176: swarmbox.v1.Swarmbox.ListTenants:output_type -> swarmbox.v1.Tenants
+	81,  // 177: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	5,   // 178: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	5,   // 179: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	137, // [137:180] is the sub-list for method output_type
+	94,  // [94:137] is the sub-list for method input_type
+	94,  // [94:94] is the sub-list for extension type_name
+	94,  // [94:94] is the sub-list for extension extendee
+	0,   // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_api_proto_init() }
@@ -7779,14 +8124,15 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[65].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[67].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[69].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[91].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[73].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[95].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_api_proto_rawDesc), len(file_api_v1_api_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   93,
+			NumMessages:   97,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -58,6 +58,9 @@ const (
 	Swarmbox_RemoveImage_FullMethodName      = "/swarmbox.v1.Swarmbox/RemoveImage"
 	Swarmbox_Build_FullMethodName            = "/swarmbox.v1.Swarmbox/Build"
 	Swarmbox_UploadBuildPiece_FullMethodName = "/swarmbox.v1.Swarmbox/UploadBuildPiece"
+	Swarmbox_SetTenant_FullMethodName        = "/swarmbox.v1.Swarmbox/SetTenant"
+	Swarmbox_RemoveTenant_FullMethodName     = "/swarmbox.v1.Swarmbox/RemoveTenant"
+	Swarmbox_ListTenants_FullMethodName      = "/swarmbox.v1.Swarmbox/ListTenants"
 	Swarmbox_GetFleet_FullMethodName         = "/swarmbox.v1.Swarmbox/GetFleet"
 	Swarmbox_Drain_FullMethodName            = "/swarmbox.v1.Swarmbox/Drain"
 	Swarmbox_AcceptKeyLoss_FullMethodName    = "/swarmbox.v1.Swarmbox/AcceptKeyLoss"
@@ -160,6 +163,13 @@ type SwarmboxClient interface {
 	Build(ctx context.Context, in *BuildRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BuildEvent], error)
 	// UploadBuildPiece sends bytes of a build's context that it has asked for.
 	UploadBuildPiece(ctx context.Context, in *UploadBuildPieceRequest, opts ...grpc.CallOption) (*Empty, error)
+	// SetTenant adds a tenant or changes one, and returns once schedulers have had time to hear of it. See docs/tenants.md.
+	// It needs an operator's token, as do RemoveTenant, Drain and AcceptKeyLoss.
+	SetTenant(ctx context.Context, in *SetTenantRequest, opts ...grpc.CallOption) (*Tenant, error)
+	// RemoveTenant revokes a tenant's tokens and kills its sandboxes. It succeeds if there is no such tenant.
+	RemoveTenant(ctx context.Context, in *RemoveTenantRequest, opts ...grpc.CallOption) (*Empty, error)
+	// ListTenants gives each tenant's settings and use. A tenant's token shows only its own.
+	ListTenants(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Tenants, error)
 	// GetFleet returns this scheduler's cached view of the cluster.
 	GetFleet(ctx context.Context, in *GetFleetRequest, opts ...grpc.CallOption) (*Fleet, error)
 	// Drain tells a worker to accept nothing more, finish its work, hand on its duties and exit.
@@ -601,6 +611,36 @@ func (c *swarmboxClient) UploadBuildPiece(ctx context.Context, in *UploadBuildPi
 	return out, nil
 }
 
+func (c *swarmboxClient) SetTenant(ctx context.Context, in *SetTenantRequest, opts ...grpc.CallOption) (*Tenant, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Tenant)
+	err := c.cc.Invoke(ctx, Swarmbox_SetTenant_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *swarmboxClient) RemoveTenant(ctx context.Context, in *RemoveTenantRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Swarmbox_RemoveTenant_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *swarmboxClient) ListTenants(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Tenants, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Tenants)
+	err := c.cc.Invoke(ctx, Swarmbox_ListTenants_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *swarmboxClient) GetFleet(ctx context.Context, in *GetFleetRequest, opts ...grpc.CallOption) (*Fleet, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Fleet)
@@ -728,6 +768,13 @@ type SwarmboxServer interface {
 	Build(*BuildRequest, grpc.ServerStreamingServer[BuildEvent]) error
 	// UploadBuildPiece sends bytes of a build's context that it has asked for.
 	UploadBuildPiece(context.Context, *UploadBuildPieceRequest) (*Empty, error)
+	// SetTenant adds a tenant or changes one, and returns once schedulers have had time to hear of it. See docs/tenants.md.
+	// It needs an operator's token, as do RemoveTenant, Drain and AcceptKeyLoss.
+	SetTenant(context.Context, *SetTenantRequest) (*Tenant, error)
+	// RemoveTenant revokes a tenant's tokens and kills its sandboxes. It succeeds if there is no such tenant.
+	RemoveTenant(context.Context, *RemoveTenantRequest) (*Empty, error)
+	// ListTenants gives each tenant's settings and use. A tenant's token shows only its own.
+	ListTenants(context.Context, *Empty) (*Tenants, error)
 	// GetFleet returns this scheduler's cached view of the cluster.
 	GetFleet(context.Context, *GetFleetRequest) (*Fleet, error)
 	// Drain tells a worker to accept nothing more, finish its work, hand on its duties and exit.
@@ -855,6 +902,15 @@ func (UnimplementedSwarmboxServer) Build(*BuildRequest, grpc.ServerStreamingServ
 }
 func (UnimplementedSwarmboxServer) UploadBuildPiece(context.Context, *UploadBuildPieceRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method UploadBuildPiece not implemented")
+}
+func (UnimplementedSwarmboxServer) SetTenant(context.Context, *SetTenantRequest) (*Tenant, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetTenant not implemented")
+}
+func (UnimplementedSwarmboxServer) RemoveTenant(context.Context, *RemoveTenantRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveTenant not implemented")
+}
+func (UnimplementedSwarmboxServer) ListTenants(context.Context, *Empty) (*Tenants, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListTenants not implemented")
 }
 func (UnimplementedSwarmboxServer) GetFleet(context.Context, *GetFleetRequest) (*Fleet, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetFleet not implemented")
@@ -1510,6 +1566,60 @@ func _Swarmbox_UploadBuildPiece_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Swarmbox_SetTenant_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetTenantRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).SetTenant(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_SetTenant_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).SetTenant(ctx, req.(*SetTenantRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Swarmbox_RemoveTenant_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveTenantRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).RemoveTenant(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_RemoveTenant_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).RemoveTenant(ctx, req.(*RemoveTenantRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Swarmbox_ListTenants_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).ListTenants(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_ListTenants_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).ListTenants(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Swarmbox_GetFleet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetFleetRequest)
 	if err := dec(in); err != nil {
@@ -1694,6 +1804,18 @@ var Swarmbox_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UploadBuildPiece",
 			Handler:    _Swarmbox_UploadBuildPiece_Handler,
+		},
+		{
+			MethodName: "SetTenant",
+			Handler:    _Swarmbox_SetTenant_Handler,
+		},
+		{
+			MethodName: "RemoveTenant",
+			Handler:    _Swarmbox_RemoveTenant_Handler,
+		},
+		{
+			MethodName: "ListTenants",
+			Handler:    _Swarmbox_ListTenants_Handler,
 		},
 		{
 			MethodName: "GetFleet",

@@ -35,6 +35,9 @@ http:
     - {selector: swarmbox.v1.Swarmbox.PrepareImage, post: "/v1/images:prepare", body: "*"}
     - {selector: swarmbox.v1.Swarmbox.ListImages, get: "/v1/images"}
     - {selector: swarmbox.v1.Swarmbox.RemoveImage, post: "/v1/images:remove", body: "*"}
+    - {selector: swarmbox.v1.Swarmbox.SetTenant, put: "/v1/tenants/{name}", body: "*"}
+    - {selector: swarmbox.v1.Swarmbox.RemoveTenant, delete: "/v1/tenants/{name}"}
+    - {selector: swarmbox.v1.Swarmbox.ListTenants, get: /v1/tenants}
     - {selector: swarmbox.v1.Swarmbox.GetFleet, get: /v1/fleet}
     - {selector: swarmbox.v1.Swarmbox.Drain, post: "/v1/workers/{worker}/drain"}
     - {selector: swarmbox.v1.Swarmbox.AcceptKeyLoss, post: "/v1/cells/{cell}/accept-key-loss"}

@@ -102,7 +102,9 @@ type ShipRequest struct {
 	// With no shipments, it asks for a turn to send so many bytes of a backlog.
 	WantsBytes uint32 `protobuf:"varint,3,opt,name=wants_bytes,json=wantsBytes,proto3" json:"wants_bytes,omitempty"`
 	// A client is waiting for one of these results. With no shipments, it says that of a request that is under way.
-	Awaited       bool `protobuf:"varint,540,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Awaited bool `protobuf:"varint,540,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// These are copies of small results that are late. They are to pass the others.
+	Ahead         bool `protobuf:"varint,800,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +163,13 @@ func (x *ShipRequest) GetWantsBytes() uint32 {
 func (x *ShipRequest) GetAwaited() bool {
 	if x != nil {
 		return x.Awaited
+	}
+	return false
+}
+
+func (x *ShipRequest) GetAhead() bool {
+	if x != nil {
+		return x.Ahead
 	}
 	return false
 }
@@ -891,13 +900,14 @@ const file_node_v1_collector_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12,\n" +
 	"\x04exit\x18\x02 \x01(\v2\x18.swarmbox.node.v1.ChangeR\x04exit\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12!\n" +
-	"\fobject_bytes\x18\x04 \x01(\rR\vobjectBytes\"\x9b\x01\n" +
+	"\fobject_bytes\x18\x04 \x01(\rR\vobjectBytes\"\xb2\x01\n" +
 	"\vShipRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x128\n" +
 	"\tshipments\x18\x02 \x03(\v2\x1a.swarmbox.node.v1.ShipmentR\tshipments\x12\x1f\n" +
 	"\vwants_bytes\x18\x03 \x01(\rR\n" +
 	"wantsBytes\x12\x19\n" +
-	"\aawaited\x18\x9c\x04 \x01(\bR\aawaited\"\x92\x01\n" +
+	"\aawaited\x18\x9c\x04 \x01(\bR\aawaited\x12\x15\n" +
+	"\x05ahead\x18\xa0\x06 \x01(\bR\x05ahead\"\x92\x01\n" +
 	"\fShipResponse\x12\x18\n" +
 	"\acrowded\x18\x01 \x01(\bR\acrowded\x12\x17\n" +
 	"\anot_yet\x18\x02 \x01(\bR\x06notYet\x121\n" +

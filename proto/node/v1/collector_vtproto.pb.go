@@ -53,6 +53,7 @@ func (m *ShipRequest) CloneVT() *ShipRequest {
 	r.Worker = m.Worker
 	r.WantsBytes = m.WantsBytes
 	r.Awaited = m.Awaited
+	r.Ahead = m.Ahead
 	if rhs := m.Shipments; rhs != nil {
 		tmpContainer := make([]*Shipment, len(rhs))
 		for k, v := range rhs {
@@ -439,6 +440,18 @@ func (m *ShipRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ahead {
+		i--
+		if m.Ahead {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Awaited {
 		i--
@@ -1288,6 +1301,9 @@ func (m *ShipRequest) SizeVT() (n int) {
 	if m.Awaited {
 		n += 3
 	}
+	if m.Ahead {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1864,6 +1880,26 @@ func (m *ShipRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Awaited = bool(v != 0)
+		case 800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ahead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ahead = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4135,6 +4171,26 @@ func (m *ShipRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Awaited = bool(v != 0)
+		case 800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ahead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ahead = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

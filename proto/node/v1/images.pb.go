@@ -40,6 +40,8 @@ type Image struct {
 	Recorded bool `protobuf:"varint,7,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	// If it is a snapshot, when that expires, in microseconds since 1970.
 	ExpiresUs int64 `protobuf:"varint,580,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	// If it is a snapshot, whose.
+	Tenant string `protobuf:"bytes,800,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// The names in it whose numbers no sandbox has: USER or :GROUP.
 	HighNames []string `protobuf:"bytes,9,rep,name=high_names,json=highNames,proto3" json:"high_names,omitempty"`
 	// The worker that made its last layer, if one did. Others read from there until the store has it.
@@ -136,6 +138,13 @@ func (x *Image) GetExpiresUs() int64 {
 		return x.ExpiresUs
 	}
 	return 0
+}
+
+func (x *Image) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
 }
 
 func (x *Image) GetHighNames() []string {
@@ -1482,7 +1491,7 @@ var File_node_v1_images_proto protoreflect.FileDescriptor
 
 const file_node_v1_images_proto_rawDesc = "" +
 	"\n" +
-	"\x14node/v1/images.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x16node/v1/manifest.proto\"\xaf\x03\n" +
+	"\x14node/v1/images.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x16node/v1/manifest.proto\"\xc8\x03\n" +
 	"\x05Image\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.swarmbox.v1.ImageConfigR\x06config\x12/\n" +
@@ -1494,7 +1503,8 @@ const file_node_v1_images_proto_rawDesc = "" +
 	"\fconfirmed_ms\x18\x06 \x01(\x03R\vconfirmedMs\x12\x1a\n" +
 	"\brecorded\x18\a \x01(\bR\brecorded\x12\x1e\n" +
 	"\n" +
-	"expires_us\x18\xc4\x04 \x01(\x03R\texpiresUs\x12\x1d\n" +
+	"expires_us\x18\xc4\x04 \x01(\x03R\texpiresUs\x12\x17\n" +
+	"\x06tenant\x18\xa0\x06 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
 	"high_names\x18\t \x03(\tR\thighNames\x12,\n" +
 	"\x05maker\x18\n" +

@@ -80,7 +80,7 @@ func (x AuditResponse_Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditResponse_Fate.Descriptor instead.
 func (AuditResponse_Fate) EnumDescriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type WorkerInfo struct {
@@ -559,7 +559,9 @@ type PublishRequest struct {
 	// How long its oldest result has waited to be stored, rounded down.
 	SpoolAgeS uint32 `protobuf:"varint,640,opt,name=spool_age_s,json=spoolAgeS,proto3" json:"spool_age_s,omitempty"`
 	// Absent until some run has been paused.
-	Pauses        *PauseProgress `protobuf:"bytes,780,opt,name=pauses,proto3" json:"pauses,omitempty"`
+	Pauses *PauseProgress `protobuf:"bytes,780,opt,name=pauses,proto3" json:"pauses,omitempty"`
+	// Only if the cluster has tenants.
+	Uses          []*Use `protobuf:"bytes,800,rep,name=uses,proto3" json:"uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +813,13 @@ func (x *PublishRequest) GetPauses() *PauseProgress {
 	return nil
 }
 
+func (x *PublishRequest) GetUses() []*Use {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
 type PublishResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in the map.
@@ -1022,6 +1031,224 @@ func (x *PublishResponse) GetSteadyMs() int64 {
 	return 0
 }
 
+// Use is about one priority of one tenant. Its rates are for 1,000 seconds.
+type Use struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Tenant   string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Priority uint32                 `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
+	// From workers.
+	Held       *v1.Resources `protobuf:"bytes,3,opt,name=held,proto3" json:"held,omitempty"`
+	FreedPerKs *v1.Resources `protobuf:"bytes,4,opt,name=freed_per_ks,json=freedPerKs,proto3" json:"freed_per_ks,omitempty"`
+	// From schedulers.
+	AskedPerKs *v1.Resources `protobuf:"bytes,5,opt,name=asked_per_ks,json=askedPerKs,proto3" json:"asked_per_ks,omitempty"`
+	// Of those creates: the ones that the class had room for, that started, and that workers would not take.
+	AllowedPerKs  int64 `protobuf:"varint,6,opt,name=allowed_per_ks,json=allowedPerKs,proto3" json:"allowed_per_ks,omitempty"`
+	StartedPerKs  int64 `protobuf:"varint,7,opt,name=started_per_ks,json=startedPerKs,proto3" json:"started_per_ks,omitempty"`
+	FailedPerKs   int64 `protobuf:"varint,8,opt,name=failed_per_ks,json=failedPerKs,proto3" json:"failed_per_ks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Use) Reset() {
+	*x = Use{}
+	mi := &file_node_v1_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Use) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Use) ProtoMessage() {}
+
+func (x *Use) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Use.ProtoReflect.Descriptor instead.
+func (*Use) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Use) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Use) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *Use) GetHeld() *v1.Resources {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Use) GetFreedPerKs() *v1.Resources {
+	if x != nil {
+		return x.FreedPerKs
+	}
+	return nil
+}
+
+func (x *Use) GetAskedPerKs() *v1.Resources {
+	if x != nil {
+		return x.AskedPerKs
+	}
+	return nil
+}
+
+func (x *Use) GetAllowedPerKs() int64 {
+	if x != nil {
+		return x.AllowedPerKs
+	}
+	return 0
+}
+
+func (x *Use) GetStartedPerKs() int64 {
+	if x != nil {
+		return x.StartedPerKs
+	}
+	return 0
+}
+
+func (x *Use) GetFailedPerKs() int64 {
+	if x != nil {
+		return x.FailedPerKs
+	}
+	return 0
+}
+
+type DemandRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random for each process.
+	Scheduler     uint64 `protobuf:"fixed64,1,opt,name=scheduler,proto3" json:"scheduler,omitempty"`
+	Uses          []*Use `protobuf:"bytes,2,rep,name=uses,proto3" json:"uses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DemandRequest) Reset() {
+	*x = DemandRequest{}
+	mi := &file_node_v1_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DemandRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DemandRequest) ProtoMessage() {}
+
+func (x *DemandRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DemandRequest.ProtoReflect.Descriptor instead.
+func (*DemandRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DemandRequest) GetScheduler() uint64 {
+	if x != nil {
+		return x.Scheduler
+	}
+	return 0
+}
+
+func (x *DemandRequest) GetUses() []*Use {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+type DemandResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Uses  []*Use                 `protobuf:"bytes,1,rep,name=uses,proto3" json:"uses,omitempty"`
+	// The caller's part of those, which may be from its previous call.
+	Own           []*Use `protobuf:"bytes,2,rep,name=own,proto3" json:"own,omitempty"`
+	Schedulers    uint32 `protobuf:"varint,3,opt,name=schedulers,proto3" json:"schedulers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DemandResponse) Reset() {
+	*x = DemandResponse{}
+	mi := &file_node_v1_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DemandResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DemandResponse) ProtoMessage() {}
+
+func (x *DemandResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DemandResponse.ProtoReflect.Descriptor instead.
+func (*DemandResponse) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DemandResponse) GetUses() []*Use {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+func (x *DemandResponse) GetOwn() []*Use {
+	if x != nil {
+		return x.Own
+	}
+	return nil
+}
+
+func (x *DemandResponse) GetSchedulers() uint32 {
+	if x != nil {
+		return x.Schedulers
+	}
+	return 0
+}
+
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1030,7 +1257,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[5]
+	mi := &file_node_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1269,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[5]
+	mi := &file_node_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1282,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 // Digest is one cell's capacity. The first of a stream lists every worker as joined.
@@ -1075,6 +1302,7 @@ type Digest struct {
 	Leader     string      `protobuf:"bytes,10,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Largest first. Schedulers keep room for these.
 	Wanted []*Digest_Want `protobuf:"bytes,11,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	Uses   []*Use         `protobuf:"bytes,800,rep,name=uses,proto3" json:"uses,omitempty"`
 	// By incarnation, for the workers that are short of something.
 	ShortOf map[uint32]v1.Supply `protobuf:"bytes,600,rep,name=short_of,json=shortOf,proto3" json:"short_of,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=swarmbox.v1.Supply"`
 	// How long workers hold their news back; see PublishResponse.
@@ -1101,7 +1329,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[6]
+	mi := &file_node_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1341,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[6]
+	mi := &file_node_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1354,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Digest) GetJoined() []*WorkerInfo {
@@ -1209,6 +1437,13 @@ func (x *Digest) GetLeader() string {
 func (x *Digest) GetWanted() []*Digest_Want {
 	if x != nil {
 		return x.Wanted
+	}
+	return nil
+}
+
+func (x *Digest) GetUses() []*Use {
+	if x != nil {
+		return x.Uses
 	}
 	return nil
 }
@@ -1299,7 +1534,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[7]
+	mi := &file_node_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1546,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[7]
+	mi := &file_node_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1559,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatusRequest) GetIds() []*ID {
@@ -1351,7 +1586,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_node_v1_ledger_proto_msgTypes[8]
+	mi := &file_node_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1598,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[8]
+	mi := &file_node_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1611,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Status) GetSandbox() *v1.Sandbox {
@@ -1428,7 +1663,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[9]
+	mi := &file_node_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1675,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[9]
+	mi := &file_node_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1688,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StatusResponse) GetStatuses() []*Status {
@@ -1503,7 +1738,7 @@ type KeptKill struct {
 
 func (x *KeptKill) Reset() {
 	*x = KeptKill{}
-	mi := &file_node_v1_ledger_proto_msgTypes[10]
+	mi := &file_node_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1750,7 @@ func (x *KeptKill) String() string {
 func (*KeptKill) ProtoMessage() {}
 
 func (x *KeptKill) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[10]
+	mi := &file_node_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1763,7 @@ func (x *KeptKill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptKill.ProtoReflect.Descriptor instead.
 func (*KeptKill) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeptKill) GetCell() uint32 {
@@ -1591,7 +1826,7 @@ type FoundKills struct {
 
 func (x *FoundKills) Reset() {
 	*x = FoundKills{}
-	mi := &file_node_v1_ledger_proto_msgTypes[11]
+	mi := &file_node_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1838,7 @@ func (x *FoundKills) String() string {
 func (*FoundKills) ProtoMessage() {}
 
 func (x *FoundKills) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[11]
+	mi := &file_node_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1851,7 @@ func (x *FoundKills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundKills.ProtoReflect.Descriptor instead.
 func (*FoundKills) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FoundKills) GetKills() []*KeptKill {
@@ -1642,7 +1877,7 @@ type KeptKills struct {
 
 func (x *KeptKills) Reset() {
 	*x = KeptKills{}
-	mi := &file_node_v1_ledger_proto_msgTypes[12]
+	mi := &file_node_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1889,7 @@ func (x *KeptKills) String() string {
 func (*KeptKills) ProtoMessage() {}
 
 func (x *KeptKills) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[12]
+	mi := &file_node_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1902,7 @@ func (x *KeptKills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptKills.ProtoReflect.Descriptor instead.
 func (*KeptKills) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeptKills) GetKills() []*KeptKill {
@@ -1686,7 +1921,7 @@ type TakeKillsRequest struct {
 
 func (x *TakeKillsRequest) Reset() {
 	*x = TakeKillsRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[13]
+	mi := &file_node_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1933,7 @@ func (x *TakeKillsRequest) String() string {
 func (*TakeKillsRequest) ProtoMessage() {}
 
 func (x *TakeKillsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[13]
+	mi := &file_node_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1946,7 @@ func (x *TakeKillsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeKillsRequest.ProtoReflect.Descriptor instead.
 func (*TakeKillsRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TakeKillsRequest) GetCell() uint32 {
@@ -1733,7 +1968,7 @@ type KeysKeptResponse struct {
 
 func (x *KeysKeptResponse) Reset() {
 	*x = KeysKeptResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[14]
+	mi := &file_node_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1980,7 @@ func (x *KeysKeptResponse) String() string {
 func (*KeysKeptResponse) ProtoMessage() {}
 
 func (x *KeysKeptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[14]
+	mi := &file_node_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1993,7 @@ func (x *KeysKeptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysKeptResponse.ProtoReflect.Descriptor instead.
 func (*KeysKeptResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeysKeptResponse) GetLongestMs() int64 {
@@ -1790,7 +2025,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[15]
+	mi := &file_node_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +2037,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[15]
+	mi := &file_node_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +2050,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRequest) GetForKill() *KeptKill {
@@ -1872,7 +2107,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[16]
+	mi := &file_node_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2119,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[16]
+	mi := &file_node_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2132,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListResponse) GetSandboxes() []*v1.Sandbox {
@@ -1933,7 +2168,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_node_v1_ledger_proto_msgTypes[17]
+	mi := &file_node_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2180,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[17]
+	mi := &file_node_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2193,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Moment) GetClockMs() int64 {
@@ -1988,7 +2223,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[18]
+	mi := &file_node_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2235,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[18]
+	mi := &file_node_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2248,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -2055,7 +2290,7 @@ type SetRunPausedRequest struct {
 
 func (x *SetRunPausedRequest) Reset() {
 	*x = SetRunPausedRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[19]
+	mi := &file_node_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2302,7 @@ func (x *SetRunPausedRequest) String() string {
 func (*SetRunPausedRequest) ProtoMessage() {}
 
 func (x *SetRunPausedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[19]
+	mi := &file_node_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2315,7 @@ func (x *SetRunPausedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRunPausedRequest.ProtoReflect.Descriptor instead.
 func (*SetRunPausedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetRunPausedRequest) GetRun() string {
@@ -2138,7 +2373,7 @@ type PauseDate struct {
 
 func (x *PauseDate) Reset() {
 	*x = PauseDate{}
-	mi := &file_node_v1_ledger_proto_msgTypes[20]
+	mi := &file_node_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2385,7 @@ func (x *PauseDate) String() string {
 func (*PauseDate) ProtoMessage() {}
 
 func (x *PauseDate) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[20]
+	mi := &file_node_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2398,7 @@ func (x *PauseDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseDate.ProtoReflect.Descriptor instead.
 func (*PauseDate) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PauseDate) GetClockMs() int64 {
@@ -2197,7 +2432,7 @@ type SetRunPausedResponse struct {
 
 func (x *SetRunPausedResponse) Reset() {
 	*x = SetRunPausedResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[21]
+	mi := &file_node_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2444,7 @@ func (x *SetRunPausedResponse) String() string {
 func (*SetRunPausedResponse) ProtoMessage() {}
 
 func (x *SetRunPausedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[21]
+	mi := &file_node_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2457,7 @@ func (x *SetRunPausedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRunPausedResponse.ProtoReflect.Descriptor instead.
 func (*SetRunPausedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetRunPausedResponse) GetHeldUp() bool {
@@ -2244,7 +2479,7 @@ type PausedRuns struct {
 
 func (x *PausedRuns) Reset() {
 	*x = PausedRuns{}
-	mi := &file_node_v1_ledger_proto_msgTypes[22]
+	mi := &file_node_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2491,7 @@ func (x *PausedRuns) String() string {
 func (*PausedRuns) ProtoMessage() {}
 
 func (x *PausedRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[22]
+	mi := &file_node_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2504,7 @@ func (x *PausedRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PausedRuns.ProtoReflect.Descriptor instead.
 func (*PausedRuns) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PausedRuns) GetVersion() uint64 {
@@ -2299,7 +2534,7 @@ type PauseProgress struct {
 
 func (x *PauseProgress) Reset() {
 	*x = PauseProgress{}
-	mi := &file_node_v1_ledger_proto_msgTypes[23]
+	mi := &file_node_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2546,7 @@ func (x *PauseProgress) String() string {
 func (*PauseProgress) ProtoMessage() {}
 
 func (x *PauseProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[23]
+	mi := &file_node_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2559,7 @@ func (x *PauseProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseProgress.ProtoReflect.Descriptor instead.
 func (*PauseProgress) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PauseProgress) GetVersion() uint64 {
@@ -2365,7 +2600,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[24]
+	mi := &file_node_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2612,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[24]
+	mi := &file_node_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2625,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DecideRequest) GetEpoch() uint32 {
@@ -2439,7 +2674,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	mi := &file_node_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2686,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	mi := &file_node_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2699,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DecideResponse) GetWinners() []*Binding {
@@ -2492,7 +2727,7 @@ type BindingsRequest struct {
 
 func (x *BindingsRequest) Reset() {
 	*x = BindingsRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[26]
+	mi := &file_node_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2739,7 @@ func (x *BindingsRequest) String() string {
 func (*BindingsRequest) ProtoMessage() {}
 
 func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[26]
+	mi := &file_node_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2752,7 @@ func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindingsRequest.ProtoReflect.Descriptor instead.
 func (*BindingsRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BindingsRequest) GetPublished() bool {
@@ -2545,7 +2780,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[27]
+	mi := &file_node_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2792,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[27]
+	mi := &file_node_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2805,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AuditRequest) GetIds() []*ID {
@@ -2603,7 +2838,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[28]
+	mi := &file_node_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2850,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[28]
+	mi := &file_node_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2863,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AuditResponse) GetFates() []AuditResponse_Fate {
@@ -2670,7 +2905,7 @@ type AdoptRequest struct {
 
 func (x *AdoptRequest) Reset() {
 	*x = AdoptRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[29]
+	mi := &file_node_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2917,7 @@ func (x *AdoptRequest) String() string {
 func (*AdoptRequest) ProtoMessage() {}
 
 func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[29]
+	mi := &file_node_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2930,7 @@ func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptRequest.ProtoReflect.Descriptor instead.
 func (*AdoptRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AdoptRequest) GetWinners() []*Binding {
@@ -2731,7 +2966,7 @@ type ReindexRequest struct {
 
 func (x *ReindexRequest) Reset() {
 	*x = ReindexRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[30]
+	mi := &file_node_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2978,7 @@ func (x *ReindexRequest) String() string {
 func (*ReindexRequest) ProtoMessage() {}
 
 func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[30]
+	mi := &file_node_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2991,7 @@ func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReindexRequest.ProtoReflect.Descriptor instead.
 func (*ReindexRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReindexRequest) GetLife() uint64 {
@@ -2812,7 +3047,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_v1_ledger_proto_msgTypes[31]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3059,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[31]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3072,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Damage) GetIds() []*ID {
@@ -2879,7 +3114,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[32]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +3126,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[32]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +3139,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AnnounceRequest) GetZone() string {
@@ -3018,7 +3253,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[33]
+	mi := &file_node_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3265,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[33]
+	mi := &file_node_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3278,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AnnounceResponse) GetDrawCellId() bool {
@@ -3162,7 +3397,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3409,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3422,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CommitRequest) GetSegment() *Segment {
@@ -3244,7 +3479,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[35]
+	mi := &file_node_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3491,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[35]
+	mi := &file_node_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3504,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CommitResponse) GetTooOld() bool {
@@ -3309,7 +3544,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[36]
+	mi := &file_node_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3556,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[36]
+	mi := &file_node_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3569,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FeedRequest) GetRun() string {
@@ -3410,7 +3645,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[37]
+	mi := &file_node_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3657,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[37]
+	mi := &file_node_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3670,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TailRequest) GetAfter() uint64 {
@@ -3488,7 +3723,7 @@ type FeedEntry struct {
 
 func (x *FeedEntry) Reset() {
 	*x = FeedEntry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[38]
+	mi := &file_node_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3735,7 @@ func (x *FeedEntry) String() string {
 func (*FeedEntry) ProtoMessage() {}
 
 func (x *FeedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[38]
+	mi := &file_node_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3748,7 @@ func (x *FeedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEntry.ProtoReflect.Descriptor instead.
 func (*FeedEntry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FeedEntry) GetPosition() uint64 {
@@ -3579,7 +3814,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[39]
+	mi := &file_node_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3591,7 +3826,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[39]
+	mi := &file_node_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3604,7 +3839,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FeedResponse) GetEnds() []uint64 {
@@ -3695,7 +3930,7 @@ type IndexFile struct {
 
 func (x *IndexFile) Reset() {
 	*x = IndexFile{}
-	mi := &file_node_v1_ledger_proto_msgTypes[40]
+	mi := &file_node_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3707,7 +3942,7 @@ func (x *IndexFile) String() string {
 func (*IndexFile) ProtoMessage() {}
 
 func (x *IndexFile) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[40]
+	mi := &file_node_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3720,7 +3955,7 @@ func (x *IndexFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexFile.ProtoReflect.Descriptor instead.
 func (*IndexFile) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *IndexFile) GetAfter() uint64 {
@@ -3783,7 +4018,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_ledger_proto_msgTypes[41]
+	mi := &file_node_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3795,7 +4030,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[41]
+	mi := &file_node_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3808,7 +4043,7 @@ func (x *Digest_Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest_Column.ProtoReflect.Descriptor instead.
 func (*Digest_Column) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{6, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Digest_Column) GetUnit() int64 {
@@ -3836,7 +4071,7 @@ type Digest_Want struct {
 
 func (x *Digest_Want) Reset() {
 	*x = Digest_Want{}
-	mi := &file_node_v1_ledger_proto_msgTypes[42]
+	mi := &file_node_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3848,7 +4083,7 @@ func (x *Digest_Want) String() string {
 func (*Digest_Want) ProtoMessage() {}
 
 func (x *Digest_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[42]
+	mi := &file_node_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3861,7 +4096,7 @@ func (x *Digest_Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest_Want.ProtoReflect.Descriptor instead.
 func (*Digest_Want) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{6, 1}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{9, 1}
 }
 
 func (x *Digest_Want) GetShape() *v1.Resources {
@@ -3896,7 +4131,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[44]
+	mi := &file_node_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3908,7 +4143,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[44]
+	mi := &file_node_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3921,7 +4156,7 @@ func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Entry.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *CommitRequest_Entry) GetIncarnation() uint32 {
@@ -3985,7 +4220,7 @@ type FeedResponse_Chunk struct {
 
 func (x *FeedResponse_Chunk) Reset() {
 	*x = FeedResponse_Chunk{}
-	mi := &file_node_v1_ledger_proto_msgTypes[45]
+	mi := &file_node_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3997,7 +4232,7 @@ func (x *FeedResponse_Chunk) String() string {
 func (*FeedResponse_Chunk) ProtoMessage() {}
 
 func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[45]
+	mi := &file_node_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4010,7 +4245,7 @@ func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse_Chunk.ProtoReflect.Descriptor instead.
 func (*FeedResponse_Chunk) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{39, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{42, 0}
 }
 
 func (x *FeedResponse_Chunk) GetCopies() []*Extent {
@@ -4074,7 +4309,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\acancels\x18\x02 \x01(\x04R\acancels\x12-\n" +
 	"\x05panel\x18\x03 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1b\n" +
 	"\tfirst_seq\x18\x04 \x01(\x04R\bfirstSeq\x12/\n" +
-	"\x13result_retention_ms\x18\xc4\x04 \x01(\x03R\x11resultRetentionMs\"\xb8\b\n" +
+	"\x13result_retention_ms\x18\xc4\x04 \x01(\x03R\x11resultRetentionMs\"\xe4\b\n" +
 	"\x0ePublishRequest\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
@@ -4110,7 +4345,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\bshort_of\x18\xd8\x04 \x01(\x0e2\x13.swarmbox.v1.SupplyR\ashortOf\x12!\n" +
 	"\fearlier_news\x18< \x01(\bR\vearlierNews\x12\x1f\n" +
 	"\vspool_age_s\x18\x80\x05 \x01(\rR\tspoolAgeS\x128\n" +
-	"\x06pauses\x18\x8c\x06 \x01(\v2\x1f.swarmbox.node.v1.PauseProgressR\x06pausesJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\x9a\x05\n" +
+	"\x06pauses\x18\x8c\x06 \x01(\v2\x1f.swarmbox.node.v1.PauseProgressR\x06pauses\x12*\n" +
+	"\x04uses\x18\xa0\x06 \x03(\v2\x15.swarmbox.node.v1.UseR\x04usesJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\x9a\x05\n" +
 	"\x0fPublishResponse\x12$\n" +
 	"\rfeature_level\x18\xb8\x03 \x01(\rR\ffeatureLevel\x12 \n" +
 	"\vmap_version\x18\xb4\x06 \x01(\x04R\n" +
@@ -4136,8 +4372,28 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\fmore_cancels\x18F \x01(\bR\vmoreCancels\x12>\n" +
 	"\vpaused_runs\x18\x8c\x06 \x01(\v2\x1c.swarmbox.node.v1.PausedRunsR\n" +
 	"pausedRuns\x12\x1c\n" +
-	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\"\x1a\n" +
-	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa9\t\n" +
+	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\"\xc9\x02\n" +
+	"\x03Use\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
+	"\bpriority\x18\x02 \x01(\rR\bpriority\x12*\n" +
+	"\x04held\x18\x03 \x01(\v2\x16.swarmbox.v1.ResourcesR\x04held\x128\n" +
+	"\ffreed_per_ks\x18\x04 \x01(\v2\x16.swarmbox.v1.ResourcesR\n" +
+	"freedPerKs\x128\n" +
+	"\fasked_per_ks\x18\x05 \x01(\v2\x16.swarmbox.v1.ResourcesR\n" +
+	"askedPerKs\x12$\n" +
+	"\x0eallowed_per_ks\x18\x06 \x01(\x03R\fallowedPerKs\x12$\n" +
+	"\x0estarted_per_ks\x18\a \x01(\x03R\fstartedPerKs\x12\"\n" +
+	"\rfailed_per_ks\x18\b \x01(\x03R\vfailedPerKs\"X\n" +
+	"\rDemandRequest\x12\x1c\n" +
+	"\tscheduler\x18\x01 \x01(\x06R\tscheduler\x12)\n" +
+	"\x04uses\x18\x02 \x03(\v2\x15.swarmbox.node.v1.UseR\x04uses\"\x84\x01\n" +
+	"\x0eDemandResponse\x12)\n" +
+	"\x04uses\x18\x01 \x03(\v2\x15.swarmbox.node.v1.UseR\x04uses\x12'\n" +
+	"\x03own\x18\x02 \x03(\v2\x15.swarmbox.node.v1.UseR\x03own\x12\x1e\n" +
+	"\n" +
+	"schedulers\x18\x03 \x01(\rR\n" +
+	"schedulers\"\x1a\n" +
+	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xd5\t\n" +
 	"\x06Digest\x124\n" +
 	"\x06joined\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06joined\x12\x12\n" +
 	"\x04left\x18\x02 \x03(\rR\x04left\x125\n" +
@@ -4155,7 +4411,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\abacklog\x18\t \x01(\x04R\abacklog\x12\x16\n" +
 	"\x06leader\x18\n" +
 	" \x01(\tR\x06leader\x125\n" +
-	"\x06wanted\x18\v \x03(\v2\x1d.swarmbox.node.v1.Digest.WantR\x06wanted\x12A\n" +
+	"\x06wanted\x18\v \x03(\v2\x1d.swarmbox.node.v1.Digest.WantR\x06wanted\x12*\n" +
+	"\x04uses\x18\xa0\x06 \x03(\v2\x15.swarmbox.node.v1.UseR\x04uses\x12A\n" +
 	"\bshort_of\x18\xd8\x04 \x03(\v2%.swarmbox.node.v1.Digest.ShortOfEntryR\ashortOf\x12\x1b\n" +
 	"\tlinger_ms\x18\f \x01(\rR\blingerMs\x124\n" +
 	"\x06absent\x18\r \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06absent\x12\x1f\n" +
@@ -4385,13 +4642,14 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
 	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
 	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
-	"\x04ends\x18\a \x03(\rR\x04ends2\xb8\x13\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends2\x85\x14\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12>\n" +
 	"\x06Extend\x12 .swarmbox.node.v1.PublishRequest\x1a\x12.swarmbox.v1.Empty\x125\n" +
 	"\x05Clock\x12\x12.swarmbox.v1.Empty\x1a\x18.swarmbox.node.v1.Moment\x12C\n" +
 	"\x05Watch\x12\x1e.swarmbox.node.v1.WatchRequest\x1a\x18.swarmbox.node.v1.Digest0\x01\x12K\n" +
+	"\x06Demand\x12\x1f.swarmbox.node.v1.DemandRequest\x1a .swarmbox.node.v1.DemandResponse\x12K\n" +
 	"\x06Status\x12\x1f.swarmbox.node.v1.StatusRequest\x1a .swarmbox.node.v1.StatusResponse\x12E\n" +
 	"\x04List\x12\x1d.swarmbox.node.v1.ListRequest\x1a\x1e.swarmbox.node.v1.ListResponse\x12G\n" +
 	"\bListRuns\x12\x1c.swarmbox.v1.ListRunsRequest\x1a\x1d.swarmbox.v1.ListRunsResponse\x123\n" +
@@ -4438,7 +4696,7 @@ func file_node_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_node_v1_ledger_proto_goTypes = []any{
 	(AuditResponse_Fate)(0),      // 0: swarmbox.node.v1.AuditResponse.Fate
 	(*WorkerInfo)(nil),           // 1: swarmbox.node.v1.WorkerInfo
@@ -4446,206 +4704,219 @@ var file_node_v1_ledger_proto_goTypes = []any{
 	(*JoinResponse)(nil),         // 3: swarmbox.node.v1.JoinResponse
 	(*PublishRequest)(nil),       // 4: swarmbox.node.v1.PublishRequest
 	(*PublishResponse)(nil),      // 5: swarmbox.node.v1.PublishResponse
-	(*WatchRequest)(nil),         // 6: swarmbox.node.v1.WatchRequest
-	(*Digest)(nil),               // 7: swarmbox.node.v1.Digest
-	(*StatusRequest)(nil),        // 8: swarmbox.node.v1.StatusRequest
-	(*Status)(nil),               // 9: swarmbox.node.v1.Status
-	(*StatusResponse)(nil),       // 10: swarmbox.node.v1.StatusResponse
-	(*KeptKill)(nil),             // 11: swarmbox.node.v1.KeptKill
-	(*FoundKills)(nil),           // 12: swarmbox.node.v1.FoundKills
-	(*KeptKills)(nil),            // 13: swarmbox.node.v1.KeptKills
-	(*TakeKillsRequest)(nil),     // 14: swarmbox.node.v1.TakeKillsRequest
-	(*KeysKeptResponse)(nil),     // 15: swarmbox.node.v1.KeysKeptResponse
-	(*ListRequest)(nil),          // 16: swarmbox.node.v1.ListRequest
-	(*ListResponse)(nil),         // 17: swarmbox.node.v1.ListResponse
-	(*Moment)(nil),               // 18: swarmbox.node.v1.Moment
-	(*CancelRunRequest)(nil),     // 19: swarmbox.node.v1.CancelRunRequest
-	(*SetRunPausedRequest)(nil),  // 20: swarmbox.node.v1.SetRunPausedRequest
-	(*PauseDate)(nil),            // 21: swarmbox.node.v1.PauseDate
-	(*SetRunPausedResponse)(nil), // 22: swarmbox.node.v1.SetRunPausedResponse
-	(*PausedRuns)(nil),           // 23: swarmbox.node.v1.PausedRuns
-	(*PauseProgress)(nil),        // 24: swarmbox.node.v1.PauseProgress
-	(*DecideRequest)(nil),        // 25: swarmbox.node.v1.DecideRequest
-	(*DecideResponse)(nil),       // 26: swarmbox.node.v1.DecideResponse
-	(*BindingsRequest)(nil),      // 27: swarmbox.node.v1.BindingsRequest
-	(*AuditRequest)(nil),         // 28: swarmbox.node.v1.AuditRequest
-	(*AuditResponse)(nil),        // 29: swarmbox.node.v1.AuditResponse
-	(*AdoptRequest)(nil),         // 30: swarmbox.node.v1.AdoptRequest
-	(*ReindexRequest)(nil),       // 31: swarmbox.node.v1.ReindexRequest
-	(*Damage)(nil),               // 32: swarmbox.node.v1.Damage
-	(*AnnounceRequest)(nil),      // 33: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),     // 34: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),        // 35: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),       // 36: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),          // 37: swarmbox.node.v1.FeedRequest
-	(*TailRequest)(nil),          // 38: swarmbox.node.v1.TailRequest
-	(*FeedEntry)(nil),            // 39: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),         // 40: swarmbox.node.v1.FeedResponse
-	(*IndexFile)(nil),            // 41: swarmbox.node.v1.IndexFile
-	(*Digest_Column)(nil),        // 42: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),          // 43: swarmbox.node.v1.Digest.Want
-	nil,                          // 44: swarmbox.node.v1.Digest.ShortOfEntry
-	(*CommitRequest_Entry)(nil),  // 45: swarmbox.node.v1.CommitRequest.Entry
-	(*FeedResponse_Chunk)(nil),   // 46: swarmbox.node.v1.FeedResponse.Chunk
-	(*v1.Resources)(nil),         // 47: swarmbox.v1.Resources
-	(*Panel)(nil),                // 48: swarmbox.node.v1.Panel
-	(*ClusterMap)(nil),           // 49: swarmbox.node.v1.ClusterMap
-	(*Change)(nil),               // 50: swarmbox.node.v1.Change
-	(*SeqSet)(nil),               // 51: swarmbox.node.v1.SeqSet
-	(v1.Supply)(0),               // 52: swarmbox.v1.Supply
-	(*v1.Counts)(nil),            // 53: swarmbox.v1.Counts
-	(*ID)(nil),                   // 54: swarmbox.node.v1.ID
-	(*v1.Sandbox)(nil),           // 55: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),             // 56: swarmbox.v1.Error
-	(*Extent)(nil),               // 57: swarmbox.node.v1.Extent
-	(v1.State)(0),                // 58: swarmbox.v1.State
-	(*Binding)(nil),              // 59: swarmbox.node.v1.Binding
-	(*Segment)(nil),              // 60: swarmbox.node.v1.Segment
-	(*Notes)(nil),                // 61: swarmbox.node.v1.Notes
-	(*v1.Empty)(nil),             // 62: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),   // 63: swarmbox.v1.ListRunsRequest
-	(*FoundRequest)(nil),         // 64: swarmbox.node.v1.FoundRequest
-	(*MapNews)(nil),              // 65: swarmbox.node.v1.MapNews
-	(*Segments)(nil),             // 66: swarmbox.node.v1.Segments
-	(*v1.ListRunsResponse)(nil),  // 67: swarmbox.v1.ListRunsResponse
-	(*CopyChunk)(nil),            // 68: swarmbox.node.v1.CopyChunk
-	(*CellDescription)(nil),      // 69: swarmbox.node.v1.CellDescription
+	(*Use)(nil),                  // 6: swarmbox.node.v1.Use
+	(*DemandRequest)(nil),        // 7: swarmbox.node.v1.DemandRequest
+	(*DemandResponse)(nil),       // 8: swarmbox.node.v1.DemandResponse
+	(*WatchRequest)(nil),         // 9: swarmbox.node.v1.WatchRequest
+	(*Digest)(nil),               // 10: swarmbox.node.v1.Digest
+	(*StatusRequest)(nil),        // 11: swarmbox.node.v1.StatusRequest
+	(*Status)(nil),               // 12: swarmbox.node.v1.Status
+	(*StatusResponse)(nil),       // 13: swarmbox.node.v1.StatusResponse
+	(*KeptKill)(nil),             // 14: swarmbox.node.v1.KeptKill
+	(*FoundKills)(nil),           // 15: swarmbox.node.v1.FoundKills
+	(*KeptKills)(nil),            // 16: swarmbox.node.v1.KeptKills
+	(*TakeKillsRequest)(nil),     // 17: swarmbox.node.v1.TakeKillsRequest
+	(*KeysKeptResponse)(nil),     // 18: swarmbox.node.v1.KeysKeptResponse
+	(*ListRequest)(nil),          // 19: swarmbox.node.v1.ListRequest
+	(*ListResponse)(nil),         // 20: swarmbox.node.v1.ListResponse
+	(*Moment)(nil),               // 21: swarmbox.node.v1.Moment
+	(*CancelRunRequest)(nil),     // 22: swarmbox.node.v1.CancelRunRequest
+	(*SetRunPausedRequest)(nil),  // 23: swarmbox.node.v1.SetRunPausedRequest
+	(*PauseDate)(nil),            // 24: swarmbox.node.v1.PauseDate
+	(*SetRunPausedResponse)(nil), // 25: swarmbox.node.v1.SetRunPausedResponse
+	(*PausedRuns)(nil),           // 26: swarmbox.node.v1.PausedRuns
+	(*PauseProgress)(nil),        // 27: swarmbox.node.v1.PauseProgress
+	(*DecideRequest)(nil),        // 28: swarmbox.node.v1.DecideRequest
+	(*DecideResponse)(nil),       // 29: swarmbox.node.v1.DecideResponse
+	(*BindingsRequest)(nil),      // 30: swarmbox.node.v1.BindingsRequest
+	(*AuditRequest)(nil),         // 31: swarmbox.node.v1.AuditRequest
+	(*AuditResponse)(nil),        // 32: swarmbox.node.v1.AuditResponse
+	(*AdoptRequest)(nil),         // 33: swarmbox.node.v1.AdoptRequest
+	(*ReindexRequest)(nil),       // 34: swarmbox.node.v1.ReindexRequest
+	(*Damage)(nil),               // 35: swarmbox.node.v1.Damage
+	(*AnnounceRequest)(nil),      // 36: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),     // 37: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),        // 38: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),       // 39: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),          // 40: swarmbox.node.v1.FeedRequest
+	(*TailRequest)(nil),          // 41: swarmbox.node.v1.TailRequest
+	(*FeedEntry)(nil),            // 42: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),         // 43: swarmbox.node.v1.FeedResponse
+	(*IndexFile)(nil),            // 44: swarmbox.node.v1.IndexFile
+	(*Digest_Column)(nil),        // 45: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),          // 46: swarmbox.node.v1.Digest.Want
+	nil,                          // 47: swarmbox.node.v1.Digest.ShortOfEntry
+	(*CommitRequest_Entry)(nil),  // 48: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),   // 49: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.Resources)(nil),         // 50: swarmbox.v1.Resources
+	(*Panel)(nil),                // 51: swarmbox.node.v1.Panel
+	(*ClusterMap)(nil),           // 52: swarmbox.node.v1.ClusterMap
+	(*Change)(nil),               // 53: swarmbox.node.v1.Change
+	(*SeqSet)(nil),               // 54: swarmbox.node.v1.SeqSet
+	(v1.Supply)(0),               // 55: swarmbox.v1.Supply
+	(*v1.Counts)(nil),            // 56: swarmbox.v1.Counts
+	(*ID)(nil),                   // 57: swarmbox.node.v1.ID
+	(*v1.Sandbox)(nil),           // 58: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),             // 59: swarmbox.v1.Error
+	(*Extent)(nil),               // 60: swarmbox.node.v1.Extent
+	(v1.State)(0),                // 61: swarmbox.v1.State
+	(*Binding)(nil),              // 62: swarmbox.node.v1.Binding
+	(*Segment)(nil),              // 63: swarmbox.node.v1.Segment
+	(*Notes)(nil),                // 64: swarmbox.node.v1.Notes
+	(*v1.Empty)(nil),             // 65: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),   // 66: swarmbox.v1.ListRunsRequest
+	(*FoundRequest)(nil),         // 67: swarmbox.node.v1.FoundRequest
+	(*MapNews)(nil),              // 68: swarmbox.node.v1.MapNews
+	(*Segments)(nil),             // 69: swarmbox.node.v1.Segments
+	(*v1.ListRunsResponse)(nil),  // 70: swarmbox.v1.ListRunsResponse
+	(*CopyChunk)(nil),            // 71: swarmbox.node.v1.CopyChunk
+	(*CellDescription)(nil),      // 72: swarmbox.node.v1.CellDescription
 }
 var file_node_v1_ledger_proto_depIdxs = []int32{
-	47, // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
-	1,  // 1: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	48, // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
-	49, // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
-	48, // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
-	50, // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	51, // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
-	47, // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	47, // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	52, // 9: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
-	24, // 10: swarmbox.node.v1.PublishRequest.pauses:type_name -> swarmbox.node.v1.PauseProgress
-	48, // 11: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	23, // 12: swarmbox.node.v1.PublishResponse.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
-	1,  // 13: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	42, // 14: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	42, // 15: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	42, // 16: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	48, // 17: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	49, // 18: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
-	53, // 19: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	43, // 20: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
-	44, // 21: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
-	1,  // 22: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	54, // 23: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	55, // 24: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	56, // 25: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	57, // 26: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	9,  // 27: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	11, // 28: swarmbox.node.v1.FoundKills.kills:type_name -> swarmbox.node.v1.KeptKill
-	11, // 29: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
-	11, // 30: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
-	58, // 31: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	54, // 32: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	55, // 33: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	18, // 34: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
-	59, // 35: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	59, // 36: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	48, // 37: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	54, // 38: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	0,  // 39: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	59, // 40: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	60, // 41: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	54, // 42: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	54, // 43: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	60, // 44: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	45, // 45: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	61, // 46: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	57, // 47: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	54, // 48: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	54, // 49: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	39, // 50: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	46, // 51: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	60, // 52: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	47, // 53: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	52, // 54: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
-	50, // 55: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	57, // 56: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	2,  // 57: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	4,  // 58: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	4,  // 59: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
-	62, // 60: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	6,  // 61: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	8,  // 62: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	16, // 63: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	63, // 64: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	62, // 65: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	19, // 66: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	20, // 67: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	20, // 68: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	13, // 69: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
-	14, // 70: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
-	13, // 71: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
-	13, // 72: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
-	62, // 73: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
-	25, // 74: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	27, // 75: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	28, // 76: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	30, // 77: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	62, // 78: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	62, // 79: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	64, // 80: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	65, // 81: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
-	49, // 82: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
-	49, // 83: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
-	33, // 84: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	35, // 85: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	37, // 86: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	38, // 87: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	41, // 88: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	32, // 89: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	66, // 90: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	31, // 91: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	62, // 92: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	3,  // 93: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	5,  // 94: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	62, // 95: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
-	18, // 96: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	7,  // 97: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	10, // 98: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	17, // 99: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	67, // 100: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	18, // 101: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	62, // 102: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	21, // 103: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
-	22, // 104: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
-	62, // 105: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
-	13, // 106: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
-	62, // 107: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
-	12, // 108: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
-	15, // 109: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
-	26, // 110: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	68, // 111: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	29, // 112: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	62, // 113: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	62, // 114: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	69, // 115: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	62, // 116: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	65, // 117: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
-	62, // 118: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
-	62, // 119: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
-	34, // 120: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	36, // 121: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	40, // 122: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	40, // 123: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	62, // 124: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	62, // 125: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	66, // 126: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	66, // 127: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	61, // 128: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	93, // [93:129] is the sub-list for method output_type
-	57, // [57:93] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	50,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	1,   // 1: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	51,  // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
+	52,  // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
+	51,  // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
+	53,  // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	54,  // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
+	50,  // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	50,  // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	55,  // 9: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
+	27,  // 10: swarmbox.node.v1.PublishRequest.pauses:type_name -> swarmbox.node.v1.PauseProgress
+	6,   // 11: swarmbox.node.v1.PublishRequest.uses:type_name -> swarmbox.node.v1.Use
+	51,  // 12: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	26,  // 13: swarmbox.node.v1.PublishResponse.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
+	50,  // 14: swarmbox.node.v1.Use.held:type_name -> swarmbox.v1.Resources
+	50,  // 15: swarmbox.node.v1.Use.freed_per_ks:type_name -> swarmbox.v1.Resources
+	50,  // 16: swarmbox.node.v1.Use.asked_per_ks:type_name -> swarmbox.v1.Resources
+	6,   // 17: swarmbox.node.v1.DemandRequest.uses:type_name -> swarmbox.node.v1.Use
+	6,   // 18: swarmbox.node.v1.DemandResponse.uses:type_name -> swarmbox.node.v1.Use
+	6,   // 19: swarmbox.node.v1.DemandResponse.own:type_name -> swarmbox.node.v1.Use
+	1,   // 20: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
+	45,  // 21: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	45,  // 22: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	45,  // 23: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	51,  // 24: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	52,  // 25: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
+	56,  // 26: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	46,  // 27: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	6,   // 28: swarmbox.node.v1.Digest.uses:type_name -> swarmbox.node.v1.Use
+	47,  // 29: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
+	1,   // 30: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
+	57,  // 31: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	58,  // 32: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	59,  // 33: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	60,  // 34: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	12,  // 35: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	14,  // 36: swarmbox.node.v1.FoundKills.kills:type_name -> swarmbox.node.v1.KeptKill
+	14,  // 37: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
+	14,  // 38: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
+	61,  // 39: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	57,  // 40: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	58,  // 41: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	21,  // 42: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
+	62,  // 43: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	62,  // 44: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	51,  // 45: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	57,  // 46: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	0,   // 47: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	62,  // 48: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	63,  // 49: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	57,  // 50: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	57,  // 51: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	63,  // 52: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	48,  // 53: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	64,  // 54: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	60,  // 55: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	57,  // 56: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	57,  // 57: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	42,  // 58: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	49,  // 59: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	63,  // 60: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	50,  // 61: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	55,  // 62: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
+	53,  // 63: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	60,  // 64: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	2,   // 65: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	4,   // 66: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	4,   // 67: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
+	65,  // 68: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	9,   // 69: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	7,   // 70: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
+	11,  // 71: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	19,  // 72: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	66,  // 73: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	65,  // 74: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	22,  // 75: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	23,  // 76: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	23,  // 77: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	16,  // 78: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
+	17,  // 79: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
+	16,  // 80: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
+	16,  // 81: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
+	65,  // 82: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
+	28,  // 83: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	30,  // 84: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	31,  // 85: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	33,  // 86: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	65,  // 87: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	65,  // 88: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	67,  // 89: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	68,  // 90: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
+	52,  // 91: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
+	52,  // 92: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
+	36,  // 93: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	38,  // 94: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	40,  // 95: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	41,  // 96: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	44,  // 97: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	35,  // 98: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	69,  // 99: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	34,  // 100: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	65,  // 101: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	3,   // 102: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	5,   // 103: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	65,  // 104: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
+	21,  // 105: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	10,  // 106: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	8,   // 107: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
+	13,  // 108: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	20,  // 109: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	70,  // 110: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	21,  // 111: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	65,  // 112: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	24,  // 113: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
+	25,  // 114: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
+	65,  // 115: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	16,  // 116: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	65,  // 117: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	15,  // 118: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
+	18,  // 119: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	29,  // 120: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	71,  // 121: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	32,  // 122: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	65,  // 123: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	65,  // 124: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	72,  // 125: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	65,  // 126: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	68,  // 127: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	65,  // 128: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
+	65,  // 129: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
+	37,  // 130: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	39,  // 131: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	43,  // 132: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	43,  // 133: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	65,  // 134: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	65,  // 135: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	69,  // 136: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	69,  // 137: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	64,  // 138: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	102, // [102:139] is the sub-list for method output_type
+	65,  // [65:102] is the sub-list for method input_type
+	65,  // [65:65] is the sub-list for extension type_name
+	65,  // [65:65] is the sub-list for extension extendee
+	0,   // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_ledger_proto_init() }
@@ -4664,7 +4935,7 @@ func file_node_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_ledger_proto_rawDesc), len(file_node_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

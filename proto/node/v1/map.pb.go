@@ -9,6 +9,7 @@
 package nodev1
 
 import (
+	v1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -32,6 +33,8 @@ type ClusterMap struct {
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// A node whose own level is lower does not serve this cluster.
 	FeatureLevel uint32 `protobuf:"varint,3,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// Absent until the cluster has had a tenant.
+	Tenancy *Tenancy `protobuf:"bytes,800,opt,name=tenancy,proto3" json:"tenancy,omitempty"`
 	// By number.
 	Cells []*ClusterMap_Cell `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
 	// The home cell of each range of keys. A key's range is its hash modulo their number, which never changes.
@@ -93,6 +96,13 @@ func (x *ClusterMap) GetFeatureLevel() uint32 {
 		return x.FeatureLevel
 	}
 	return 0
+}
+
+func (x *ClusterMap) GetTenancy() *Tenancy {
+	if x != nil {
+		return x.Tenancy
+	}
+	return nil
 }
 
 func (x *ClusterMap) GetCells() []*ClusterMap_Cell {
@@ -177,6 +187,51 @@ func (x *MapNews) GetMap() *ClusterMap {
 	return nil
 }
 
+type Tenancy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order of name.
+	Tenants       []*Tenancy_Tenant `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tenancy) Reset() {
+	*x = Tenancy{}
+	mi := &file_node_v1_map_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tenancy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tenancy) ProtoMessage() {}
+
+func (x *Tenancy) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_map_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tenancy.ProtoReflect.Descriptor instead.
+func (*Tenancy) Descriptor() ([]byte, []int) {
+	return file_node_v1_map_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Tenancy) GetTenants() []*Tenancy_Tenant {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
 // CellDescription says how far a cell is with being founded.
 type CellDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -195,7 +250,7 @@ type CellDescription struct {
 
 func (x *CellDescription) Reset() {
 	*x = CellDescription{}
-	mi := &file_node_v1_map_proto_msgTypes[2]
+	mi := &file_node_v1_map_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +262,7 @@ func (x *CellDescription) String() string {
 func (*CellDescription) ProtoMessage() {}
 
 func (x *CellDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_map_proto_msgTypes[2]
+	mi := &file_node_v1_map_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +275,7 @@ func (x *CellDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellDescription.ProtoReflect.Descriptor instead.
 func (*CellDescription) Descriptor() ([]byte, []int) {
-	return file_node_v1_map_proto_rawDescGZIP(), []int{2}
+	return file_node_v1_map_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CellDescription) GetCellId() string {
@@ -268,7 +323,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_node_v1_map_proto_msgTypes[3]
+	mi := &file_node_v1_map_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +335,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_map_proto_msgTypes[3]
+	mi := &file_node_v1_map_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +348,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_map_proto_rawDescGZIP(), []int{3}
+	return file_node_v1_map_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FoundRequest) GetFounding() uint64 {
@@ -314,7 +369,7 @@ type ClusterMap_Cell struct {
 
 func (x *ClusterMap_Cell) Reset() {
 	*x = ClusterMap_Cell{}
-	mi := &file_node_v1_map_proto_msgTypes[4]
+	mi := &file_node_v1_map_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +381,7 @@ func (x *ClusterMap_Cell) String() string {
 func (*ClusterMap_Cell) ProtoMessage() {}
 
 func (x *ClusterMap_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_map_proto_msgTypes[4]
+	mi := &file_node_v1_map_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,16 +411,95 @@ func (x *ClusterMap_Cell) GetMembers() []string {
 	return nil
 }
 
+// As in the API.
+type Tenancy_Tenant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the default tenant.
+	Name          string        `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Share         uint32        `protobuf:"varint,2,opt,name=share,proto3" json:"share,omitempty"`
+	Cap           *v1.Resources `protobuf:"bytes,3,opt,name=cap,proto3" json:"cap,omitempty"`
+	Reserve       *v1.Resources `protobuf:"bytes,4,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	TokenSha256   []string      `protobuf:"bytes,5,rep,name=token_sha256,json=tokenSha256,proto3" json:"token_sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tenancy_Tenant) Reset() {
+	*x = Tenancy_Tenant{}
+	mi := &file_node_v1_map_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tenancy_Tenant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tenancy_Tenant) ProtoMessage() {}
+
+func (x *Tenancy_Tenant) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_map_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tenancy_Tenant.ProtoReflect.Descriptor instead.
+func (*Tenancy_Tenant) Descriptor() ([]byte, []int) {
+	return file_node_v1_map_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *Tenancy_Tenant) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Tenancy_Tenant) GetShare() uint32 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *Tenancy_Tenant) GetCap() *v1.Resources {
+	if x != nil {
+		return x.Cap
+	}
+	return nil
+}
+
+func (x *Tenancy_Tenant) GetReserve() *v1.Resources {
+	if x != nil {
+		return x.Reserve
+	}
+	return nil
+}
+
+func (x *Tenancy_Tenant) GetTokenSha256() []string {
+	if x != nil {
+		return x.TokenSha256
+	}
+	return nil
+}
+
 var File_node_v1_map_proto protoreflect.FileDescriptor
 
 const file_node_v1_map_proto_rawDesc = "" +
 	"\n" +
-	"\x11node/v1/map.proto\x12\x10swarmbox.node.v1\"\xa0\x02\n" +
+	"\x11node/v1/map.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\"\xd6\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
-	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\x127\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\x124\n" +
+	"\atenancy\x18\xa0\x06 \x01(\v2\x19.swarmbox.node.v1.TenancyR\atenancy\x127\n" +
 	"\x05cells\x18\x04 \x03(\v2!.swarmbox.node.v1.ClusterMap.CellR\x05cells\x12\x14\n" +
 	"\x05homes\x18\x05 \x03(\rR\x05homes\x12\x19\n" +
 	"\achanges\x18\xb4\x06 \x03(\x06R\achanges\x12'\n" +
@@ -375,7 +509,15 @@ const file_node_v1_map_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\tR\amembers\"S\n" +
 	"\aMapNews\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
-	"\x03map\x18\x02 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\"\xad\x01\n" +
+	"\x03map\x18\x02 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\"\xf9\x01\n" +
+	"\aTenancy\x12:\n" +
+	"\atenants\x18\x01 \x03(\v2 .swarmbox.node.v1.Tenancy.TenantR\atenants\x1a\xb1\x01\n" +
+	"\x06Tenant\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\rR\x05share\x12(\n" +
+	"\x03cap\x18\x03 \x01(\v2\x16.swarmbox.v1.ResourcesR\x03cap\x120\n" +
+	"\areserve\x18\x04 \x01(\v2\x16.swarmbox.v1.ResourcesR\areserve\x12!\n" +
+	"\ftoken_sha256\x18\x05 \x03(\tR\vtokenSha256\"\xad\x01\n" +
 	"\x0fCellDescription\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\tR\x06cellId\x12\x1a\n" +
 	"\bfounding\x18\x02 \x01(\x06R\bfounding\x12.\n" +
@@ -397,23 +539,30 @@ func file_node_v1_map_proto_rawDescGZIP() []byte {
 	return file_node_v1_map_proto_rawDescData
 }
 
-var file_node_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_node_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_node_v1_map_proto_goTypes = []any{
 	(*ClusterMap)(nil),      // 0: swarmbox.node.v1.ClusterMap
 	(*MapNews)(nil),         // 1: swarmbox.node.v1.MapNews
-	(*CellDescription)(nil), // 2: swarmbox.node.v1.CellDescription
-	(*FoundRequest)(nil),    // 3: swarmbox.node.v1.FoundRequest
-	(*ClusterMap_Cell)(nil), // 4: swarmbox.node.v1.ClusterMap.Cell
+	(*Tenancy)(nil),         // 2: swarmbox.node.v1.Tenancy
+	(*CellDescription)(nil), // 3: swarmbox.node.v1.CellDescription
+	(*FoundRequest)(nil),    // 4: swarmbox.node.v1.FoundRequest
+	(*ClusterMap_Cell)(nil), // 5: swarmbox.node.v1.ClusterMap.Cell
+	(*Tenancy_Tenant)(nil),  // 6: swarmbox.node.v1.Tenancy.Tenant
+	(*v1.Resources)(nil),    // 7: swarmbox.v1.Resources
 }
 var file_node_v1_map_proto_depIdxs = []int32{
-	4, // 0: swarmbox.node.v1.ClusterMap.cells:type_name -> swarmbox.node.v1.ClusterMap.Cell
-	0, // 1: swarmbox.node.v1.MapNews.map:type_name -> swarmbox.node.v1.ClusterMap
-	0, // 2: swarmbox.node.v1.CellDescription.map:type_name -> swarmbox.node.v1.ClusterMap
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: swarmbox.node.v1.ClusterMap.tenancy:type_name -> swarmbox.node.v1.Tenancy
+	5, // 1: swarmbox.node.v1.ClusterMap.cells:type_name -> swarmbox.node.v1.ClusterMap.Cell
+	0, // 2: swarmbox.node.v1.MapNews.map:type_name -> swarmbox.node.v1.ClusterMap
+	6, // 3: swarmbox.node.v1.Tenancy.tenants:type_name -> swarmbox.node.v1.Tenancy.Tenant
+	0, // 4: swarmbox.node.v1.CellDescription.map:type_name -> swarmbox.node.v1.ClusterMap
+	7, // 5: swarmbox.node.v1.Tenancy.Tenant.cap:type_name -> swarmbox.v1.Resources
+	7, // 6: swarmbox.node.v1.Tenancy.Tenant.reserve:type_name -> swarmbox.v1.Resources
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_map_proto_init() }
@@ -427,7 +576,7 @@ func file_node_v1_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_map_proto_rawDesc), len(file_node_v1_map_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -569,12 +569,13 @@ const file_node_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"executable\x18\x02 \x01(\bR\n" +
 	"executable\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\fR\acontent2\xd2\v\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent2\x9d\f\n" +
 	"\x06Worker\x12J\n" +
 	"\x05Place\x12\x1e.swarmbox.node.v1.PlaceRequest\x1a\x1f.swarmbox.node.v1.PlaceResponse0\x01\x127\n" +
 	"\x04Kill\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x12.swarmbox.v1.Empty\x12>\n" +
 	"\vAwaitResult\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x12.swarmbox.v1.Empty\x12K\n" +
-	"\x06Fenced\x12\x1f.swarmbox.node.v1.StatusRequest\x1a .swarmbox.node.v1.StatusResponse\x12:\n" +
+	"\x06Fenced\x12\x1f.swarmbox.node.v1.StatusRequest\x1a .swarmbox.node.v1.StatusResponse\x12I\n" +
+	"\x04Runs\x12\x1f.swarmbox.node.v1.StatusRequest\x1a .swarmbox.node.v1.StatusResponse\x12:\n" +
 	"\x04Exec\x12\x18.swarmbox.v1.ExecRequest\x1a\x16.swarmbox.v1.ExecEvent0\x01\x12F\n" +
 	"\n" +
 	"AttachExec\x12\x1e.swarmbox.v1.AttachExecRequest\x1a\x16.swarmbox.v1.ExecEvent0\x01\x12M\n" +
@@ -663,46 +664,48 @@ var file_node_v1_worker_proto_depIdxs = []int32{
 	12, // 8: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
 	12, // 9: swarmbox.node.v1.Worker.AwaitResult:input_type -> swarmbox.v1.SandboxRequest
 	13, // 10: swarmbox.node.v1.Worker.Fenced:input_type -> swarmbox.node.v1.StatusRequest
-	14, // 11: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	15, // 12: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	16, // 13: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	17, // 14: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	18, // 15: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	19, // 16: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	12, // 17: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	20, // 18: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	21, // 19: swarmbox.node.v1.Worker.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
-	4,  // 20: swarmbox.node.v1.Worker.SetPaused:input_type -> swarmbox.node.v1.SetPausedRequest
-	22, // 21: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	23, // 22: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	24, // 23: swarmbox.node.v1.Worker.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
-	25, // 24: swarmbox.node.v1.Worker.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
-	5,  // 25: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
-	26, // 26: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	27, // 27: swarmbox.node.v1.Worker.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
-	3,  // 28: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	28, // 29: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	28, // 30: swarmbox.node.v1.Worker.AwaitResult:output_type -> swarmbox.v1.Empty
-	29, // 31: swarmbox.node.v1.Worker.Fenced:output_type -> swarmbox.node.v1.StatusResponse
-	30, // 32: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	30, // 33: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	31, // 34: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	28, // 35: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	28, // 36: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	28, // 37: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
-	32, // 38: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	32, // 39: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	33, // 40: swarmbox.node.v1.Worker.SetNetwork:output_type -> swarmbox.v1.Network
-	34, // 41: swarmbox.node.v1.Worker.SetPaused:output_type -> swarmbox.v1.Sandbox
-	6,  // 42: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	28, // 43: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	35, // 44: swarmbox.node.v1.Worker.CreateSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
-	35, // 45: swarmbox.node.v1.Worker.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
-	5,  // 46: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	28, // 47: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	36, // 48: swarmbox.node.v1.Worker.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
-	28, // [28:49] is the sub-list for method output_type
-	7,  // [7:28] is the sub-list for method input_type
+	13, // 11: swarmbox.node.v1.Worker.Runs:input_type -> swarmbox.node.v1.StatusRequest
+	14, // 12: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	15, // 13: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	16, // 14: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	17, // 15: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	18, // 16: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	19, // 17: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	12, // 18: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	20, // 19: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	21, // 20: swarmbox.node.v1.Worker.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
+	4,  // 21: swarmbox.node.v1.Worker.SetPaused:input_type -> swarmbox.node.v1.SetPausedRequest
+	22, // 22: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	23, // 23: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	24, // 24: swarmbox.node.v1.Worker.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	25, // 25: swarmbox.node.v1.Worker.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
+	5,  // 26: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
+	26, // 27: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	27, // 28: swarmbox.node.v1.Worker.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
+	3,  // 29: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	28, // 30: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	28, // 31: swarmbox.node.v1.Worker.AwaitResult:output_type -> swarmbox.v1.Empty
+	29, // 32: swarmbox.node.v1.Worker.Fenced:output_type -> swarmbox.node.v1.StatusResponse
+	29, // 33: swarmbox.node.v1.Worker.Runs:output_type -> swarmbox.node.v1.StatusResponse
+	30, // 34: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	30, // 35: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	31, // 36: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	28, // 37: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	28, // 38: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	28, // 39: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
+	32, // 40: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	32, // 41: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	33, // 42: swarmbox.node.v1.Worker.SetNetwork:output_type -> swarmbox.v1.Network
+	34, // 43: swarmbox.node.v1.Worker.SetPaused:output_type -> swarmbox.v1.Sandbox
+	6,  // 44: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	28, // 45: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	35, // 46: swarmbox.node.v1.Worker.CreateSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	35, // 47: swarmbox.node.v1.Worker.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	5,  // 48: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	28, // 49: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	36, // 50: swarmbox.node.v1.Worker.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
+	29, // [29:51] is the sub-list for method output_type
+	7,  // [7:29] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name

@@ -26,6 +26,7 @@ const (
 	Worker_Kill_FullMethodName           = "/swarmbox.node.v1.Worker/Kill"
 	Worker_AwaitResult_FullMethodName    = "/swarmbox.node.v1.Worker/AwaitResult"
 	Worker_Fenced_FullMethodName         = "/swarmbox.node.v1.Worker/Fenced"
+	Worker_Runs_FullMethodName           = "/swarmbox.node.v1.Worker/Runs"
 	Worker_Exec_FullMethodName           = "/swarmbox.node.v1.Worker/Exec"
 	Worker_AttachExec_FullMethodName     = "/swarmbox.node.v1.Worker/AttachExec"
 	Worker_WriteStdin_FullMethodName     = "/swarmbox.node.v1.Worker/WriteStdin"
@@ -58,6 +59,8 @@ type WorkerClient interface {
 	// Fenced is asked when the ledger gives no answer. A status has a sandbox only if the fence killed that, so long ago
 	// that no ledger can still call it live.
 	Fenced(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
+	// Runs gives only the run of each sandbox that is live, or that the ledger may not have heard of.
+	Runs(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	Exec(ctx context.Context, in *v1.ExecRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[v1.ExecEvent], error)
 	AttachExec(ctx context.Context, in *v1.AttachExecRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[v1.ExecEvent], error)
 	WriteStdin(ctx context.Context, in *v1.WriteStdinRequest, opts ...grpc.CallOption) (*v1.WriteStdinResponse, error)
@@ -132,6 +135,16 @@ func (c *workerClient) Fenced(ctx context.Context, in *StatusRequest, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StatusResponse)
 	err := c.cc.Invoke(ctx, Worker_Fenced_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *workerClient) Runs(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StatusResponse)
+	err := c.cc.Invoke(ctx, Worker_Runs_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -351,6 +364,8 @@ type WorkerServer interface {
 	// Fenced is asked when the ledger gives no answer. A status has a sandbox only if the fence killed that, so long ago
 	// that no ledger can still call it live.
 	Fenced(context.Context, *StatusRequest) (*StatusResponse, error)
+	// Runs gives only the run of each sandbox that is live, or that the ledger may not have heard of.
+	Runs(context.Context, *StatusRequest) (*StatusResponse, error)
 	Exec(*v1.ExecRequest, grpc.ServerStreamingServer[v1.ExecEvent]) error
 	AttachExec(*v1.AttachExecRequest, grpc.ServerStreamingServer[v1.ExecEvent]) error
 	WriteStdin(context.Context, *v1.WriteStdinRequest) (*v1.WriteStdinResponse, error)
@@ -393,6 +408,9 @@ func (UnimplementedWorkerServer) AwaitResult(context.Context, *v1.SandboxRequest
 }
 func (UnimplementedWorkerServer) Fenced(context.Context, *StatusRequest) (*StatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Fenced not implemented")
+}
+func (UnimplementedWorkerServer) Runs(context.Context, *StatusRequest) (*StatusResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Runs not implemented")
 }
 func (UnimplementedWorkerServer) Exec(*v1.ExecRequest, grpc.ServerStreamingServer[v1.ExecEvent]) error {
 	return status.Error(codes.Unimplemented, "method Exec not implemented")
@@ -527,6 +545,24 @@ func _Worker_Fenced_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(WorkerServer).Fenced(ctx, req.(*StatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Worker_Runs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WorkerServer).Runs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Worker_Runs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServer).Runs(ctx, req.(*StatusRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -823,6 +859,10 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Fenced",
 			Handler:    _Worker_Fenced_Handler,
+		},
+		{
+			MethodName: "Runs",
+			Handler:    _Worker_Runs_Handler,
 		},
 		{
 			MethodName: "WriteStdin",

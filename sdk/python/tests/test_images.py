@@ -4,6 +4,7 @@ import pytest
 
 import swarmbox
 from swarmbox import Job
+from swarmbox._proto import api_pb2 as pb
 from swarmbox._request import RequestMaker
 
 from .cluster import up
@@ -34,6 +35,13 @@ def test_a_missing_image_is_a_bad_request(client: swarmbox.Client, registry: str
         client.start(Job([], image=f"{registry}/missing"))
     with pytest.raises(swarmbox.BadRequest, match="does not exist"):
         client.pull(f"{registry}/missing", ("user", "password"))
+
+
+def test_a_priority_is_sent_but_is_no_part_of_a_jobs_fingerprint() -> None:
+    maker = RequestMaker("run", named=True, priority=2)
+    requests = [maker.make(Job([], key="key", priority=own)) for own in (0, 7)]
+    assert requests[0].fingerprint == requests[1].fingerprint
+    assert [pb.CreateRequest.FromString(b"".join(r.pieces())).priority for r in requests] == [2, 7]
 
 
 def test_credentials_are_sent_but_not_shown_or_put_in_the_tag() -> None:

@@ -72,6 +72,7 @@ class AsyncClient:
         cursor: str = "",
         max_reruns: int = 2,
         key_retention_s: float = 900,
+        priority: int = 0,
     ) -> AsyncRun:
         """Open a run, which groups jobs and scopes their keys.
 
@@ -81,8 +82,9 @@ class AsyncClient:
             max_reruns: How often a job whose sandbox was lost is run again before it is `Lost`.
                 A trainer's own crashes do not count.
             key_retention_s: The cluster's `--retention`, if that is less than its default.
+            priority: From 0 to 9. Jobs of a higher one get their tenant's room first.
         """
-        limits = Limits(max_reruns, self._transport.patience_s, key_retention_s)
+        limits = Limits(max_reruns, self._transport.patience_s, key_retention_s, priority)
         return AsyncRun(self._transport, name, cursor, limits, self._has_credentials)
 
     async def start(

@@ -47,10 +47,10 @@ class Request:
     """An encoded CreateRequest. It refers to the job's input, which protobuf would copy thrice."""
 
     __slots__ = (
-        "_credentials",
         "_pieces",
         "_resized",
         "_try_label",
+        "_untagged",
         "announced_until",
         "batch_limit",
         "doubtful_since",
@@ -99,8 +99,14 @@ class Request:
         self._pieces = tuple(pieces)
         self._try_label = b""
         # Kept out of the tag, which is stored with the result and must outlast a token.
-        self._credentials = _credentials(*job.registry_auth) if job.registry_auth else ()
+        self._untagged = _credentials(*job.registry_auth) if job.registry_auth else ()
+        if job.priority:
+            self.set_priority(job.priority)
         key.encode()  # so that a key which is not text fails here, and not in the background
+
+    def set_priority(self, priority: int) -> None:
+        """It is no part of the fingerprint, so a job can be resumed at another."""
+        self._untagged += (pb.CreateRequest(priority=priority).SerializeToString(),)
 
     @property
     def labels(self) -> Mapping[str, str]:
@@ -144,7 +150,7 @@ class Request:
         return settings.SerializeToString(deterministic=True)
 
     def pieces(self) -> tuple[bytes, ...]:
-        pieces = (*self._asked(), *self._credentials, field_head(_TAG, len(self.tag)), self.tag)
+        pieces = (*self._asked(), *self._untagged, field_head(_TAG, len(self.tag)), self.tag)
         return (*pieces, _FIRST_ATTEMPT) if self.first_attempt else pieces
 
     def announcement(self) -> tuple[bytes, ...]:
@@ -192,10 +198,13 @@ NO_SECRET = Sealer()
 class RequestMaker:
     """Makes the requests of one opening of a run. Any thread may use it."""
 
-    def __init__(self, run: str, *, named: bool, sealer: Sealer = NO_SECRET) -> None:
+    def __init__(
+        self, run: str, *, named: bool, sealer: Sealer = NO_SECRET, priority: int = 0
+    ) -> None:
         """`sealer` is for the jobs that can be resumed, so the next trainer must have it too."""
         self._run = run
         self._named = named
+        self._priority = priority
         self._life = secrets.token_bytes(_LIFE_BYTES)
         self._sealer = sealer
         self._own_sealer = Sealer(secrets.token_bytes())
@@ -208,6 +217,8 @@ class RequestMaker:
         request = Request(
             job, self._run, job.key or f"{self._key_prefix}-{next(self._key_numbers)}"
         )
+        if self._priority and not job.priority:
+            request.set_priority(self._priority)
         if job.key and self._named:
             request.take_fingerprint()
             text = request.fingerprint + self._life

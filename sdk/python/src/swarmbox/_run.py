@@ -40,7 +40,9 @@ class AsyncRun(Block):
         self._sealer = Sealer(secrets.token_bytes() if seals else b"")
         self._needs_secret = seals and self._named
         self._fetching_secret = asyncio.Lock()
-        self._maker = RequestMaker(self.name, named=self._named, sealer=self._sealer)
+        self._maker = RequestMaker(
+            self.name, named=self._named, sealer=self._sealer, priority=limits.priority
+        )
         self._state = RunState(cursor, limits, Shelf(), self._sealer)
         self._driver = Driver(transport, self._state, self.name)
         self._taken: deque[Ready] = deque()  # from the state, and not yet by the trainer

@@ -69,6 +69,7 @@ class Limits(NamedTuple):
     max_reruns: int
     patience_s: float
     key_retention_s: float
+    priority: int = 0
 
 
 def trusted_until(keys_kept_s: float, asked_at: float) -> float:

@@ -110,6 +110,8 @@ class Job:
     """The HOST:PORT destinations that it may connect to. By default it has no network."""
     preload: Sequence[str] = ()
     """Modules that workers may keep imported, for a command that begins with `python3`."""
+    priority: int = 0
+    """From 0 to 9: a higher one gets its tenant's room first. Default: its run's."""
 
 
 @dataclass(slots=True, unsafe_hash=True)

@@ -7,7 +7,7 @@ import { HeatMap } from "./heatmap.js";
 import { lookUp } from "./lookup.js";
 import { between, started } from "./rates.js";
 import { refreshRun } from "./run.js";
-import { drawCells, drawRuns, stateOf, worstFirst } from "./tables.js";
+import { drawCells, drawRuns, drawTenants, stateOf, worstFirst } from "./tables.js";
 
 // Counts arrive in steps, a few times a second, so a rate over one interval would flicker.
 const samplesPerRate = 4;
@@ -109,3 +109,4 @@ setTimeout(() => poll(1000, refreshFigures, showFailure), 1000);
 poll(2000, refreshWorkers, showFailure);
 poll(3000, refreshRun, showFailure);
 poll(3000, async () => drawRuns(await get("v1/runs")), (error) => (byID("runs-note").textContent = `out of date: ${error.message}`));
+poll(2000, async () => drawTenants(await get("v1/tenants")), () => drawTenants({ tenants: [] }));

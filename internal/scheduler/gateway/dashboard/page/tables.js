@@ -38,3 +38,14 @@ export function drawRuns({ runs, cursor }) {
     Object.assign(text(link(name, () => openRun(name))), { title: name }), count(counts.running), count(counts.exited), count(counts.stored),
     count(counts.lost, counts.lost > 0 ? "bad" : "dim"))));
 }
+
+function holding({ held, cap, reserve }, resource) {
+  const bound = (of, word) => (of[resource] > 0 ? `, ${word} ${number(of[resource])}` : "");
+  return text(number(held[resource]) + bound(cap, "cap") + bound(reserve, "reserve"), "n");
+}
+
+export function drawTenants({ tenants }) {
+  byID("tenants-card").hidden = tenants.length === 0;
+  byID("tenants").replaceChildren(...tenants.map((tenant) => element("tr", "", text(tenant.name), count(tenant.share),
+    ...["slots", "cpu_millis", "memory_mib"].map((resource) => holding(tenant, resource)), count(tenant.creates_per_s), count(tenant.exits_per_s))));
+}

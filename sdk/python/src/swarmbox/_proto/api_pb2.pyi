@@ -124,7 +124,7 @@ class File(_message.Message):
     def __init__(self, path: _Optional[str] = ..., content: _Optional[bytes] = ..., executable: bool = ...) -> None: ...
 
 class CreateRequest(_message.Message):
-    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root", "tag", "idle", "allow_network", "image", "registry_auth", "user", "disk_mib", "snapshot_at_exit", "snapshot_keep_s", "pinned_image", "whole_image", "first_attempt", "cpu_request_millis", "disk_request_mib", "max_processes", "memory_request_mib", "cpu_time_s", "preload", "date")
+    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root", "tag", "idle", "allow_network", "image", "registry_auth", "user", "disk_mib", "snapshot_at_exit", "snapshot_keep_s", "pinned_image", "whole_image", "first_attempt", "cpu_request_millis", "disk_request_mib", "max_processes", "memory_request_mib", "cpu_time_s", "preload", "priority", "date")
     class EnvEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -171,6 +171,7 @@ class CreateRequest(_message.Message):
     MEMORY_REQUEST_MIB_FIELD_NUMBER: _ClassVar[int]
     CPU_TIME_S_FIELD_NUMBER: _ClassVar[int]
     PRELOAD_FIELD_NUMBER: _ClassVar[int]
+    PRIORITY_FIELD_NUMBER: _ClassVar[int]
     DATE_FIELD_NUMBER: _ClassVar[int]
     run: str
     key: str
@@ -204,16 +205,19 @@ class CreateRequest(_message.Message):
     memory_request_mib: int
     cpu_time_s: float
     preload: _containers.RepeatedScalarFieldContainer[str]
+    priority: int
     date: Date
-    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ..., tag: _Optional[bytes] = ..., idle: bool = ..., allow_network: _Optional[_Iterable[str]] = ..., image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., user: _Optional[str] = ..., disk_mib: _Optional[int] = ..., snapshot_at_exit: bool = ..., snapshot_keep_s: _Optional[float] = ..., pinned_image: _Optional[bytes] = ..., whole_image: bool = ..., first_attempt: bool = ..., cpu_request_millis: _Optional[int] = ..., disk_request_mib: _Optional[int] = ..., max_processes: _Optional[int] = ..., memory_request_mib: _Optional[int] = ..., cpu_time_s: _Optional[float] = ..., preload: _Optional[_Iterable[str]] = ..., date: _Optional[_Union[Date, _Mapping]] = ...) -> None: ...
+    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ..., tag: _Optional[bytes] = ..., idle: bool = ..., allow_network: _Optional[_Iterable[str]] = ..., image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., user: _Optional[str] = ..., disk_mib: _Optional[int] = ..., snapshot_at_exit: bool = ..., snapshot_keep_s: _Optional[float] = ..., pinned_image: _Optional[bytes] = ..., whole_image: bool = ..., first_attempt: bool = ..., cpu_request_millis: _Optional[int] = ..., disk_request_mib: _Optional[int] = ..., max_processes: _Optional[int] = ..., memory_request_mib: _Optional[int] = ..., cpu_time_s: _Optional[float] = ..., preload: _Optional[_Iterable[str]] = ..., priority: _Optional[int] = ..., date: _Optional[_Union[Date, _Mapping]] = ...) -> None: ...
 
 class RegistryAuth(_message.Message):
-    __slots__ = ("username", "password")
+    __slots__ = ("username", "password", "tenant")
     USERNAME_FIELD_NUMBER: _ClassVar[int]
     PASSWORD_FIELD_NUMBER: _ClassVar[int]
+    TENANT_FIELD_NUMBER: _ClassVar[int]
     username: str
     password: str
-    def __init__(self, username: _Optional[str] = ..., password: _Optional[str] = ...) -> None: ...
+    tenant: str
+    def __init__(self, username: _Optional[str] = ..., password: _Optional[str] = ..., tenant: _Optional[str] = ...) -> None: ...
 
 class PrepareImageRequest(_message.Message):
     __slots__ = ("image", "registry_auth", "wait_s", "waited_s")
@@ -1184,6 +1188,54 @@ class Resources(_message.Message):
     cpu_millis: int
     memory_mib: int
     def __init__(self, slots: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ...) -> None: ...
+
+class Tenant(_message.Message):
+    __slots__ = ("name", "share", "cap", "reserve", "tokens", "held", "creates_per_s", "exits_per_s")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    SHARE_FIELD_NUMBER: _ClassVar[int]
+    CAP_FIELD_NUMBER: _ClassVar[int]
+    RESERVE_FIELD_NUMBER: _ClassVar[int]
+    TOKENS_FIELD_NUMBER: _ClassVar[int]
+    HELD_FIELD_NUMBER: _ClassVar[int]
+    CREATES_PER_S_FIELD_NUMBER: _ClassVar[int]
+    EXITS_PER_S_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    share: int
+    cap: Resources
+    reserve: Resources
+    tokens: int
+    held: Resources
+    creates_per_s: float
+    exits_per_s: float
+    def __init__(self, name: _Optional[str] = ..., share: _Optional[int] = ..., cap: _Optional[_Union[Resources, _Mapping]] = ..., reserve: _Optional[_Union[Resources, _Mapping]] = ..., tokens: _Optional[int] = ..., held: _Optional[_Union[Resources, _Mapping]] = ..., creates_per_s: _Optional[float] = ..., exits_per_s: _Optional[float] = ...) -> None: ...
+
+class Tenants(_message.Message):
+    __slots__ = ("tenants",)
+    TENANTS_FIELD_NUMBER: _ClassVar[int]
+    tenants: _containers.RepeatedCompositeFieldContainer[Tenant]
+    def __init__(self, tenants: _Optional[_Iterable[_Union[Tenant, _Mapping]]] = ...) -> None: ...
+
+class SetTenantRequest(_message.Message):
+    __slots__ = ("name", "share", "cap", "reserve", "token_sha256", "revoke_tokens")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    SHARE_FIELD_NUMBER: _ClassVar[int]
+    CAP_FIELD_NUMBER: _ClassVar[int]
+    RESERVE_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_SHA256_FIELD_NUMBER: _ClassVar[int]
+    REVOKE_TOKENS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    share: int
+    cap: Resources
+    reserve: Resources
+    token_sha256: str
+    revoke_tokens: bool
+    def __init__(self, name: _Optional[str] = ..., share: _Optional[int] = ..., cap: _Optional[_Union[Resources, _Mapping]] = ..., reserve: _Optional[_Union[Resources, _Mapping]] = ..., token_sha256: _Optional[str] = ..., revoke_tokens: bool = ...) -> None: ...
+
+class RemoveTenantRequest(_message.Message):
+    __slots__ = ("name",)
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
 
 class GetFleetRequest(_message.Message):
     __slots__ = ("cells_only",)

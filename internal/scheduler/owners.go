@@ -1,0 +1,150 @@
+package scheduler
+
+import (
+	"context"
+	"sync"
+
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/tenants"
+	"github.com/swarmbox/swarmbox/internal/timing"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// An ID can be guessed, so it proves nothing. A sandbox's run says whose it is. Its worker knows that until its ledger does.
+
+const maxKnownTenants = 64 << 10
+
+// A tenantCache spares most calls into a sandbox a question. It keeps the IDs of two generations, of which the older is dropped whole.
+type tenantCache struct {
+	mu           sync.Mutex
+	newer, older map[sandbox.ID]string
+}
+
+func (c *tenantCache) get(id sandbox.ID) (tenant string, known bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if tenant, known = c.newer[id]; !known {
+		tenant, known = c.older[id]
+	}
+	return tenant, known
+}
+
+func (c *tenantCache) put(id sandbox.ID, tenant string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.newer == nil || len(c.newer) >= maxKnownTenants {
+		c.newer, c.older = map[sandbox.ID]string{}, c.newer
+	}
+	c.newer[id] = tenant
+}
+
+func errNoSandbox(id string) *apiv1.Error { return sandbox.NotFound("there is no sandbox %s", id) }
+
+// ownStatuses is statuses for a caller, to whom other tenants' sandboxes do not exist. A status that has no run, and whose
+// worker names none, is left. It says no more than that of a made-up ID.
+func (s *Scheduler) ownStatuses(ctx context.Context, texts []string) []*nodev1.Status {
+	statuses, caller := s.statuses(ctx, texts, readPatience), tenants.CallerOf(ctx)
+	if caller == nil {
+		return statuses
+	}
+	var unpublished []*nodev1.ID
+	for _, status := range statuses {
+		if sb := status.Sandbox; sb != nil && sb.Run == "" && sb.State < apiv1.State_exited {
+			id, _ := sandbox.ParseID(sb.Id) // the ledger made it
+			unpublished = append(unpublished, id.Proto())
+		}
+	}
+	var told map[string]*nodev1.Status
+	if len(unpublished) > 0 {
+		told = s.askWorkers(ctx, unpublished, askFencedWithin, nodev1.WorkerClient.Runs)
+	}
+	for i, status := range statuses {
+		run := status.Sandbox.GetRun()
+		if run == "" {
+			run = told[texts[i]].GetSandbox().GetRun()
+		}
+		if run != "" && sandbox.TenantOf(run) != caller.Tenant {
+			statuses[i] = &nodev1.Status{Error: errNoSandbox(texts[i])}
+		}
+	}
+	return statuses
+}
+
+// checkTenant returns nil only if a sandbox is known to be the caller's. One that is nobody's yet may be another's a moment later.
+func (s *Scheduler) checkTenant(ctx context.Context, id sandbox.ID) error {
+	caller := tenants.CallerOf(ctx)
+	if caller == nil {
+		return nil
+	}
+	tenant, known := s.tenantOfID.get(id)
+	if !known {
+		run, err := s.runOf(ctx, id)
+		if err != nil {
+			return err
+		}
+		tenant = sandbox.TenantOf(run)
+		s.tenantOfID.put(id, tenant)
+	}
+	if tenant != caller.Tenant {
+		return errNoSandbox(id.String())
+	}
+	return nil
+}
+
+// runOf asks the worker before the ledger, since a worker forgets a sandbox only once its ledger has it.
+func (s *Scheduler) runOf(ctx context.Context, id sandbox.ID) (string, error) {
+	text := id.String()
+	if told := s.askWorkers(ctx, []*nodev1.ID{id.Proto()}, readPatience, nodev1.WorkerClient.Runs)[text]; told != nil {
+		return told.Sandbox.Run, nil
+	}
+	status := s.statuses(ctx, []string{text}, readPatience)[0]
+	if sb := status.Sandbox; sb != nil && sb.Run == "" && sb.State < apiv1.State_exited { // its worker is slow, or not yet in view
+		ctx, cancel := context.WithTimeout(ctx, callTimeout+timing.SlowRoundTrip)
+		defer cancel()
+		told, err := s.workerOf(id, status).Runs(ctx, &nodev1.StatusRequest{Ids: []*nodev1.ID{id.Proto()}})
+		if err != nil {
+			return "", apiv1.ErrorOf(err)
+		}
+		if len(told.Statuses) == 1 && told.Statuses[0].Sandbox != nil {
+			return told.Statuses[0].Sandbox.Run, nil
+		}
+		status = s.statuses(ctx, []string{text}, readPatience)[0]
+	}
+	switch lost := lossIn(status, text); {
+	case status.Sandbox.GetRun() != "":
+		return status.Sandbox.Run, nil
+	case lost != nil:
+		return "", lost
+	case status.Error != nil:
+		return "", status.Error
+	}
+	return "", sandbox.Unavailable("the worker of sandbox %s does not have it, and its ledger has yet to hear of it", text)
+}
+
+func (s *Scheduler) workerOf(id sandbox.ID, status *nodev1.Status) nodev1.WorkerClient {
+	return nodev1.NewWorkerClient(s.peers.Conn(rpc.Target{Address: status.Address, Cell: id.Cell, Worker: status.Sandbox.Worker}))
+}
+
+func errNoSnapshot(name string) *apiv1.Error {
+	return sandbox.NotFound("there is no snapshot %s", name)
+}
+
+// findOwnSnapshot is findSnapshot for a caller. Until a snapshot has an image, which names its tenant, it goes by its sandbox.
+func (s *Scheduler) findOwnSnapshot(ctx context.Context, name string) (*nodev1.FoundSnapshot, error) {
+	found, err := s.findSnapshot(ctx, name)
+	caller := tenants.CallerOf(ctx)
+	if err != nil || caller == nil {
+		return found, err
+	}
+	isOthers := found.Image.GetTenant() != caller.Tenant
+	if found.Image.GetFile() == nil {
+		id, _ := sandbox.ParseSnapshot(name) // it has been found
+		isOthers = apiv1.ErrorOf(s.checkTenant(ctx, id)).GetCode() == apiv1.Error_not_found
+	}
+	if isOthers {
+		return nil, errNoSnapshot(name)
+	}
+	return found, nil
+}

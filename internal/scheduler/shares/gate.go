@@ -1,0 +1,355 @@
+package shares
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// PlanEvery is how often to call Demand and Plan.
+	PlanEvery = 250 * time.Millisecond
+	// The rate of asking is a mean over about askedOver. A class still counts as asking for askedFor, which outlasts a client's
+	// wait before it retries.
+	askedOver, askedFor = 500 * time.Millisecond, 5 * time.Second
+	// A paced class may save up so many seconds of its rate.
+	burstS                      = 0.1
+	soonestRetryS, latestRetryS = 0.1, 2
+)
+
+// amounts has one number for each resource.
+type amounts [3]float64
+
+var resourceNames = [len(amounts{})]string{"sandboxes", "cpu_millis", "memory_mib"}
+
+func amountsOf(r sandbox.Resources) amounts {
+	return amounts{float64(r.Slots), float64(r.CPUMillis), float64(r.MemoryMiB)}
+}
+
+func ratesOf(perKs *apiv1.Resources) (rates amounts) {
+	rates.add(amountsOf(sandbox.ResourcesOf(perKs)), 1e-3)
+	return rates
+}
+
+func (a *amounts) add(b amounts, times float64) {
+	for i := range a {
+		a[i] += b[i] * times
+	}
+}
+
+// Fleet is what the workers have published, all together.
+type Fleet struct {
+	Free sandbox.Resources
+	Uses []*nodev1.Use
+	// AsOf is when the oldest of that may have been true.
+	AsOf time.Time
+}
+
+// A Gate holds one scheduler's creates to its part of the plan. It is safe for concurrent use.
+type Gate struct {
+	mu       sync.Mutex
+	random   *rand.Rand
+	accounts map[string]*account
+	// schedulers is how many there were when their demand was last summed.
+	schedulers          float64
+	reportedAt, heardAt time.Time
+	// These are for all tenants together.
+	unseen
+	unreserved [len(amounts{})]limit
+	luck       float64
+	drawnAt    time.Time
+}
+
+// An account is one tenant at one scheduler.
+type account struct {
+	classes [sandbox.MaxPriority + 1]class
+	unseen
+	cap, reserve [len(amounts{})]limit
+}
+
+// A class is one priority of a tenant.
+type class struct {
+	asked    amounts // since the last report
+	lastSize amounts
+	askedAt  time.Time
+	// ownPerS is what this scheduler is asked for, and othersPerS what the rest were when that was last summed.
+	ownPerS, othersPerS amounts
+	// steadyPerS leaves out a rise since the sum before the last. The others may not have reported theirs, and each would then
+	// take itself for the only one.
+	steadyPerS, summedPerS amounts
+
+	// tallies are since the last report. Their rates are this scheduler's, and all schedulers'.
+	tallies, ownTalliesPerS, talliesPerS amounts
+
+	buckets  [len(amounts{})]bucket
+	starts   bucket
+	filledAt time.Time
+}
+
+// A bucket lets a create through while it has anything, and may go into debt for it.
+type bucket struct {
+	paced               bool
+	tokens, perS, burst float64
+	refusal             *apiv1.Error
+}
+
+// NewGate returns a gate that refuses nothing until it has a plan.
+func NewGate(random *rand.Rand) *Gate {
+	return &Gate{random: random, accounts: map[string]*account{}, schedulers: 1}
+}
+
+func (g *Gate) account(tenant string) *account {
+	if g.accounts[tenant] == nil {
+		g.accounts[tenant] = &account{}
+	}
+	return g.accounts[tenant]
+}
+
+// Admit returns a refusal, which is shared, or else nil. In that case Settle must follow.
+func (g *Gate) Admit(now time.Time, spec *sandbox.Spec) *apiv1.Error {
+	size := amountsOf(sandbox.Shape(spec))
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	a := g.account(sandbox.TenantOf(spec.Run))
+	c := &a.classes[spec.Priority]
+	c.asked.add(size, 1)
+	c.lastSize, c.askedAt = size, now
+	c.fill(now)
+	for i, amount := range size {
+		if l := &a.cap[i]; !l.allows(amount, a.total[i], g.luck) {
+			return l.refusal
+		}
+		if l := &g.unreserved[i]; !l.allows(amount, g.total[i], g.luck) && !a.reserve[i].allows(amount, a.total[i], g.luck) {
+			return l.refusal
+		}
+		if b := &c.buckets[i]; b.paced && b.tokens <= 0 {
+			return b.refusal
+		}
+	}
+	if c.tallies[allowed]++; c.starts.paced && c.starts.tokens <= 0 {
+		return c.starts.refusal
+	}
+	c.starts.tokens--
+	a.total.add(size, 1)
+	g.total.add(size, 1)
+	c.spend(size, 1)
+	return nil
+}
+
+// Settle takes the answer to a create that was admitted: a fresh sandbox, its key's earlier one, or an error.
+func (g *Gate) Settle(now time.Time, spec *sandbox.Spec, fresh bool, err *apiv1.Error) {
+	size, mayHaveStarted := amountsOf(sandbox.Shape(spec)), fresh || err.GetCode() == apiv1.Error_unavailable
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	a := g.account(sandbox.TenantOf(spec.Run))
+	a.settle(now, size, mayHaveStarted)
+	g.settle(now, size, mayHaveStarted)
+	c := &a.classes[spec.Priority]
+	if !mayHaveStarted {
+		c.spend(size, -1)
+	}
+	if fresh {
+		c.tallies[begun]++
+	} else if err.GetCode() == apiv1.Error_refused && err.Image == nil {
+		c.tallies[failed]++
+	}
+}
+
+func (c *class) askedPerS(resource int) float64 { return c.ownPerS[resource] + c.othersPerS[resource] }
+
+func (c *class) fill(now time.Time) {
+	if seconds := now.Sub(c.filledAt).Seconds(); seconds > 0 {
+		for i := range c.buckets {
+			c.buckets[i].fill(seconds)
+		}
+		c.starts.fill(seconds)
+		c.filledAt = now
+	}
+}
+
+func (b *bucket) fill(seconds float64) { b.tokens = min(b.tokens+b.perS*seconds, b.burst) }
+
+func (c *class) spend(size amounts, times float64) {
+	for i := range c.buckets {
+		c.buckets[i].tokens -= size[i] * times
+	}
+}
+
+// Demand returns what this scheduler has lately been asked for.
+func (g *Gate) Demand(now time.Time) (own []*nodev1.Use) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	seconds := min(max(now.Sub(g.reportedAt), time.Millisecond), askedFor).Seconds()
+	weight := 1 - math.Exp(-seconds/askedOver.Seconds())
+	g.reportedAt = now
+	for tenant, a := range g.accounts {
+		for priority := range a.classes {
+			c := &a.classes[priority]
+			for i, old := range c.ownPerS {
+				c.ownPerS[i] = old + weight*(c.asked[i]/seconds-old)
+				c.ownTalliesPerS[i] += weight * (c.tallies[i]/seconds - c.ownTalliesPerS[i])
+			}
+			c.asked, c.tallies = amounts{}, amounts{}
+			const leastPerS = 0.01 // which is only to say that it asks, and for what
+			if now.Sub(c.askedAt) > askedFor {
+				c.ownPerS = amounts{}
+				continue
+			} else if c.ownPerS[0] < leastPerS {
+				c.ownPerS = amounts{}
+				c.ownPerS.add(c.lastSize, leastPerS)
+			}
+			perKs := &apiv1.Resources{Slots: int64(c.ownPerS[0] * 1e3), CpuMillis: int64(c.ownPerS[1] * 1e3), MemoryMib: int64(c.ownPerS[2] * 1e3)}
+			own = append(own, &nodev1.Use{
+				Tenant: tenant, Priority: uint32(priority), AskedPerKs: perKs,
+				AllowedPerKs: int64(c.ownTalliesPerS[allowed] * 1e3), StartedPerKs: int64(c.ownTalliesPerS[begun] * 1e3), FailedPerKs: int64(c.ownTalliesPerS[failed] * 1e3),
+			})
+		}
+	}
+	return own
+}
+
+// Hear takes the sum of all schedulers' demands. Without it, the gate goes on by the last.
+func (g *Gate) Hear(now time.Time, all *nodev1.DemandResponse) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.schedulers, g.heardAt = float64(max(1, all.Schedulers)), now
+	for _, a := range g.accounts {
+		for priority := range a.classes {
+			c := &a.classes[priority]
+			c.talliesPerS = amounts{}
+			for i, own := range c.ownPerS {
+				c.othersPerS[i], c.steadyPerS[i], c.summedPerS[i] = 0, min(own, c.summedPerS[i]), own
+			}
+		}
+	}
+	for _, use := range all.Uses {
+		c := &g.account(use.Tenant).classes[use.Priority]
+		c.othersPerS = ratesOf(use.AskedPerKs)
+		c.talliesPerS = amounts{allowed: float64(use.AllowedPerKs) / 1e3, begun: float64(use.StartedPerKs) / 1e3, failed: float64(use.FailedPerKs) / 1e3}
+	}
+	for _, use := range all.Own {
+		g.account(use.Tenant).classes[use.Priority].othersPerS.add(ratesOf(use.AskedPerKs), -1)
+	}
+}
+
+// Plan sets what the gate lets through from now on.
+func (g *Gate) Plan(now time.Time, tenants []*nodev1.Tenancy_Tenant, fleet Fleet) {
+	uses := map[string]*[sandbox.MaxPriority + 1]*nodev1.Use{}
+	for _, t := range tenants {
+		uses[t.Name] = new([sandbox.MaxPriority + 1]*nodev1.Use)
+	}
+	for _, use := range fleet.Uses {
+		if own := uses[use.Tenant]; own != nil {
+			own[use.Priority] = use
+		}
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.forget(fleet.AsOf)
+	for tenant, a := range g.accounts {
+		if a.forget(fleet.AsOf); uses[tenant] == nil && a.total[0] == 0 {
+			delete(g.accounts, tenant)
+		}
+	}
+	if g.drawnAt.Before(fleet.AsOf) { // a draw for each plan would be several chances at the same room
+		g.luck, g.drawnAt = 1-g.random.Float64(), now
+	}
+	lagS := now.Sub(fleet.AsOf).Seconds()
+	for resource, free := range amountsOf(fleet.Free) {
+		p := plan{free: free, fillS: min(max(leastFillS, lagsToFill*lagS), mostFillS)}
+		for _, t := range tenants {
+			p.stakes = append(p.stakes, g.account(t.Name).stake(resource, t, uses[t.Name][:]))
+		}
+		p.make()
+		for i, t := range tenants {
+			g.setBuckets(now, resource, t.Name, p.stakes[i])
+		}
+		g.setLimits(resource, tenants, p, lagS)
+	}
+	g.divideStarts(now, tenants)
+}
+
+func (a *account) stake(resource int, t *nodev1.Tenancy_Tenant, uses []*nodev1.Use) *stake {
+	s := &stake{share: float64(t.Share), cap: amountsOf(sandbox.ResourcesOf(t.Cap))[resource], reserve: amountsOf(sandbox.ResourcesOf(t.Reserve))[resource]}
+	if s.cap == 0 {
+		s.cap = math.Inf(1)
+	}
+	for priority, use := range slices.Backward(uses) {
+		class := &a.classes[priority]
+		asked := class.ownPerS
+		asked.add(class.othersPerS, 1)
+		if use == nil && asked[0] <= 0 {
+			class.buckets[resource].paced = false
+			continue
+		}
+		c := &claim{class: class, held: amountsOf(sandbox.ResourcesOf(use.GetHeld()))[resource], freedPerS: ratesOf(use.GetFreedPerKs())[resource]}
+		if asked[0] > 0 {
+			c.askedPerS, c.size = asked[resource], asked[resource]/asked[0]
+		}
+		if class.mostlyFails() { // no room is kept for what it cannot start
+			c.askedPerS = min(c.askedPerS, (growth*class.talliesPerS[begun]+floorPerS)*c.size)
+		}
+		s.claims = append(s.claims, c)
+	}
+	return s
+}
+
+// setBuckets gives this scheduler its part of each pace.
+func (g *Gate) setBuckets(now time.Time, resource int, tenant string, s *stake) {
+	for _, c := range s.claims {
+		part, b := c.class.ownPerS[resource]/c.class.askedPerS(resource), &c.class.buckets[resource]
+		c.class.fill(now)
+		if c.paced && !b.paced { // or every scheduler would start one at once
+			b.tokens = -g.random.Float64() * c.size * (1 - part)
+		}
+		if b.paced = c.paced; b.paced {
+			b.perS, b.burst = c.perS*part, c.burst*part
+			b.tokens = min(b.tokens, b.burst)
+			b.refusal = sandbox.Refused("no room is left of tenant %s's share of %s, at this priority", sandbox.NameOfTenant(tenant), resourceNames[resource])
+			b.refusal.RetryAfterS = retryAfterS(c.askedPerS, max(c.perS, c.size))
+		}
+	}
+}
+
+// setLimits gives this scheduler its part of what caps and reserves leave.
+func (g *Gate) setLimits(resource int, tenants []*nodev1.Tenancy_Tenant, p plan, lagS float64) {
+	var all flow
+	var size float64
+	limitTo := func(room float64, f flow, format string, args ...any) limit {
+		refusal := sandbox.Refused(format, args...)
+		refusal.RetryAfterS = retryAfterS(f.asked, max(f.freed, room, size, 1))
+		return newLimit(room, f, g.schedulers, refusal)
+	}
+	for i, s := range p.stakes {
+		a, own := g.accounts[tenants[i].Name], flow{}
+		for _, c := range s.claims {
+			here, asked := c.class.steadyPerS[resource], c.class.askedPerS(resource)
+			if g.schedulers == 1 {
+				here = asked
+			}
+			for _, f := range []*flow{&own, &all} {
+				f.askedHere, f.asked, f.freed = f.askedHere+min(here, asked)*lagS, f.asked+asked*lagS, f.freed+c.freedPerS*lagS
+			}
+			size = max(size, c.size)
+		}
+		a.cap[resource], a.reserve[resource] = limit{}, limit{}
+		if !math.IsInf(s.cap, 1) {
+			a.cap[resource] = limitTo(s.cap-s.held(), own, "tenant %s is at or near its cap of %.0f %s", sandbox.NameOfTenant(tenants[i].Name), s.cap, resourceNames[resource])
+		}
+		if p.reserved > s.unusedReserve() {
+			a.reserve[resource] = newLimit(s.unusedReserve(), own, g.schedulers, nil)
+		}
+	}
+	g.unreserved[resource] = limitTo(p.free-p.reserved, all, "the fleet's free room for %s is reserved for other tenants", resourceNames[resource])
+}
+
+// retryAfterS grows with the crowd that is being refused.
+func retryAfterS(askedPerS, grantedPerS float64) float64 {
+	return min(soonestRetryS*max(1, askedPerS/grantedPerS), latestRetryS)
+}

@@ -1,0 +1,173 @@
+// Package tenants keeps the teams of one cluster apart. table.go has the tenants, which are part of the cluster's map,
+// caller.go says whose a call is, and scope.go confines each call of the API to its caller.
+package tenants
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// These keep the table under a third of the largest map.
+	maxTenants, maxTokens = 256, 16
+	maxShare              = 1_000_000
+	maxAmount             = 1 << 48
+)
+
+var validName = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]*$`)
+
+// A Table is the tenants of one version of the map. It never changes.
+type Table struct {
+	of *nodev1.ClusterMap
+	// Both go by the names used inside the cluster.
+	byName  map[string]*nodev1.Tenancy_Tenant
+	byToken map[string]string
+}
+
+// Tables makes a table once for each map.
+type Tables struct{ latest atomic.Pointer[Table] }
+
+// Of takes nil for a map that has yet to arrive.
+func (ts *Tables) Of(m *nodev1.ClusterMap) *Table {
+	if t := ts.latest.Load(); t != nil && t.of == m {
+		return t
+	}
+	t := &Table{of: m, byName: map[string]*nodev1.Tenancy_Tenant{}, byToken: map[string]string{}}
+	for _, tenant := range m.GetTenancy().GetTenants() {
+		t.byName[tenant.Name] = tenant
+		for _, hash := range tenant.TokenSha256 {
+			t.byToken[hash] = tenant.Name
+		}
+	}
+	ts.latest.Store(t)
+	return t
+}
+
+// Known reports whether the map has arrived.
+func (t *Table) Known() bool { return t.of != nil }
+
+// InUse reports whether the cluster has ever had a tenant. Until then, all that it holds is the default tenant's.
+func (t *Table) InUse() bool { return t.of.GetTenancy() != nil }
+
+// All returns the tenants in order of name, beginning with the default one.
+func (t *Table) All() []*nodev1.Tenancy_Tenant { return t.of.GetTenancy().GetTenants() }
+
+// Named returns nil if there is no such tenant.
+func (t *Table) Named(name string) *nodev1.Tenancy_Tenant { return t.byName[name] }
+
+// OfToken returns the tenant that a token names.
+func (t *Table) OfToken(token string) (tenant string, found bool) {
+	if len(t.byToken) > 0 && token != "" {
+		tenant, found = t.byToken[credentials.HashToken(token)]
+	}
+	return tenant, found
+}
+
+// CheckFitsCap refuses for good a sandbox that is larger than its tenant's whole cap.
+func (t *Table) CheckFitsCap(spec *sandbox.Spec) *apiv1.Error {
+	if tenant := t.Named(sandbox.TenantOf(spec.Run)); overCap(tenant, sandbox.Shape(spec)) {
+		return sandbox.BadRequest("the sandbox alone is larger than tenant %s's cap on CPU or memory", sandbox.NameOfTenant(tenant.Name))
+	}
+	return nil
+}
+
+func overCap(t *nodev1.Tenancy_Tenant, r sandbox.Resources) bool {
+	over := func(amount, limit int64) bool { return limit > 0 && amount > limit }
+	limit := sandbox.ResourcesOf(t.GetCap())
+	return over(r.Slots, limit.Slots) || over(r.CPUMillis, limit.CPUMillis) || over(r.MemoryMiB, limit.MemoryMiB)
+}
+
+func find(m *nodev1.ClusterMap, name string) (int, bool) {
+	return slices.BinarySearchFunc(m.Tenancy.GetTenants(), name, func(t *nodev1.Tenancy_Tenant, name string) int { return strings.Compare(t.Name, name) })
+}
+
+// Set adds a tenant to a map, or changes one. After an error the map must be dropped.
+func Set(m *nodev1.ClusterMap, req *apiv1.SetTenantRequest) error {
+	if err := checkRequest(req); err != nil {
+		return err
+	}
+	if m.Tenancy == nil {
+		m.Tenancy = &nodev1.Tenancy{Tenants: []*nodev1.Tenancy_Tenant{{Share: 1}}}
+	}
+	name := sandbox.TenantNamed(req.Name)
+	i, found := find(m, name)
+	if !found {
+		m.Tenancy.Tenants = slices.Insert(m.Tenancy.Tenants, i, &nodev1.Tenancy_Tenant{Name: name, Share: 1})
+	}
+	t := m.Tenancy.Tenants[i]
+	t.Share, t.Cap, t.Reserve = cmp.Or(req.GetShare(), t.Share), cmp.Or(req.Cap, t.Cap), cmp.Or(req.Reserve, t.Reserve)
+	if req.RevokeTokens {
+		t.TokenSha256 = nil
+	}
+	if hash := strings.ToLower(req.TokenSha256); hash != "" && !slices.Contains(t.TokenSha256, hash) {
+		if slices.ContainsFunc(m.Tenancy.Tenants, func(other *nodev1.Tenancy_Tenant) bool { return slices.Contains(other.TokenSha256, hash) }) {
+			return sandbox.BadRequest("another tenant has that token")
+		}
+		t.TokenSha256 = append(t.TokenSha256, hash)
+	}
+	switch {
+	case len(m.Tenancy.Tenants) > maxTenants:
+		return sandbox.BadRequest("a cluster may have %d tenants", maxTenants)
+	case len(t.TokenSha256) > maxTokens:
+		return sandbox.BadRequest("a tenant may have %d tokens: revoke the old ones", maxTokens)
+	case overCap(t, sandbox.ResourcesOf(t.Reserve)):
+		return sandbox.BadRequest("a tenant's reserve must be within its cap")
+	}
+	return nil
+}
+
+func checkName(name string) error {
+	if len(name) > sandbox.MaxTenantBytes || !validName.MatchString(name) {
+		return sandbox.BadRequest("a tenant's name must be 1 to %d small letters, digits, - or _, and begin with a letter or digit", sandbox.MaxTenantBytes)
+	}
+	return nil
+}
+
+func checkRequest(req *apiv1.SetTenantRequest) error {
+	if req.Share != nil && (*req.Share < 1 || *req.Share > maxShare) {
+		return sandbox.BadRequest("share must be from 1 to %d", maxShare)
+	}
+	for _, r := range []sandbox.Resources{sandbox.ResourcesOf(req.Cap), sandbox.ResourcesOf(req.Reserve)} {
+		if min(r.Slots, r.CPUMillis, r.MemoryMiB) < 0 || max(r.Slots, r.CPUMillis, r.MemoryMiB) > maxAmount {
+			return sandbox.BadRequest("each amount of a cap or a reserve must be from 0 to %d", maxAmount)
+		}
+	}
+	if hash, err := hex.DecodeString(req.TokenSha256); req.TokenSha256 != "" && (err != nil || len(hash) != sha256.Size) {
+		return sandbox.BadRequest("token_sha256 must be a token's SHA-256, in hexadecimal")
+	}
+	return checkName(req.Name)
+}
+
+// Remove takes a tenant out of a map.
+func Remove(m *nodev1.ClusterMap, name string) error {
+	if err := checkName(name); err != nil {
+		return err
+	}
+	if name == sandbox.DefaultTenant {
+		return sandbox.BadRequest("the default tenant cannot be removed")
+	}
+	i, found := find(m, name)
+	if !found {
+		return sandbox.NotFound("there is no tenant %s", name)
+	}
+	m.Tenancy.Tenants = slices.Delete(m.Tenancy.Tenants, i, i+1)
+	return nil
+}
+
+// Describe gives a tenant's settings as the API shows them.
+func Describe(t *nodev1.Tenancy_Tenant) *apiv1.Tenant {
+	return &apiv1.Tenant{
+		Name: sandbox.NameOfTenant(t.Name), Share: t.Share, Tokens: uint32(len(t.TokenSha256)),
+		Cap: sandbox.ResourcesOf(t.Cap).Proto(), Reserve: sandbox.ResourcesOf(t.Reserve).Proto(),
+	}
+}
