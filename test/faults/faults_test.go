@@ -86,6 +86,11 @@ var proofs = map[string]func(t *testing.T, r *report.Report, dir string){
 	"worker-short-of-memory": func(t *testing.T, _ *report.Report, dir string) {
 		requireLogged(t, dir+"/logs/worker-*.log", "it was evicted")
 	},
+	"tenants-nodes-fail": func(t *testing.T, r *report.Report, _ string) {
+		flood, small := r.Tenants[1], r.Tenants[2]
+		require.Less(t, flood.Accepted, flood.Offered/3, "the fleet was not full")
+		require.Greater(t, small.Accepted, small.Offered/2)
+	},
 	"worker-cpus-saturated": func(t *testing.T, r *report.Report, _ string) {
 		require.Greater(t, r.PeakLive, int64(20))
 	},

@@ -168,7 +168,7 @@ func (r *run) clusterConfig(registry string) cluster.Config {
 	config := r.Cluster
 	config.Dir, config.Cells, config.Schedulers = r.dir.nodes(), r.Workload.Cells(), r.Workload.Fleet.Schedulers
 	config.Zones = r.Workload.Fleet.Zones
-	config.LedgersPerCell, config.TLS = r.Workload.Fleet.LedgersPerCell, config.TLS || r.Workload.Does(workload.TakeOver)
+	config.LedgersPerCell, config.TLS = r.Workload.Fleet.LedgersPerCell, config.TLS || r.Workload.Does(workload.TakeOver) || len(r.Workload.Tenants) > 0
 	for _, group := range r.Workload.Fleet.Workers {
 		// Its sandboxes use little of their memory, so this machine's must not decide how many may run.
 		group.MemoryMiB = cmp.Or(group.MemoryMiB, group.Slots*sandbox.DefaultMemoryMiB)
@@ -371,15 +371,21 @@ func newMeta(s *report.Setting, end history.Time, clockError time.Duration) *his
 			floods = append(floods, [2]time.Duration{from, at})
 		}
 	}
+	var tenants []history.Tenant
+	if len(s.Workload.Tenants) > 0 {
+		for _, t := range append([]workload.Tenant{{Name: sandbox.DefaultTenant, Share: 1}}, s.Workload.Tenants...) {
+			tenants = append(tenants, history.Tenant{Name: t.Name, Share: t.Share, From: t.FromS.Duration(), Until: at})
+		}
+	}
 	e := s.Workload.Expect
 	return &history.Meta{
-		Name: s.Workload.Name, Runtime: s.Runtime, Start: s.Start, End: end, ClockError: clockError,
+		Name: s.Workload.Name, Runtime: s.Runtime, Start: s.Start, End: end, ClockError: clockError, Tenants: tenants,
 		Retention: s.Workload.Fleet.RetentionS.Duration(), ResultRetention: s.Workload.Fleet.ResultRetentionS.Duration(),
 		Expect: history.Expect{
 			AcceptP99Ms: limit(e.AcceptP99Ms), RunningP99Ms: limit(e.RunningP99Ms), RefuseP99Ms: limit(e.RefuseP99Ms),
 			ResultP99Ms: limit(e.ResultP99Ms), ExecP99Ms: limit(e.ExecP99Ms),
 			MinAcceptedFraction: limit(e.MinAcceptedFraction), MinShapeFraction: limit(e.MinShapeFraction),
-			WorstSecondFraction: limit(e.WorstSecondFraction), AttemptsPerCreate: limit(e.MaxAttempts), Floods: floods,
+			WorstSecondFraction: limit(e.WorstSecondFraction), AttemptsPerCreate: limit(e.MaxAttempts), Floods: floods, FairWithinS: e.FairWithinS,
 		},
 	}
 }

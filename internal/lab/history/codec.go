@@ -39,6 +39,7 @@ const (
 	kindPause
 	kindBuild
 	kindReward
+	kindTrespass
 )
 
 var blanks = [...]func() Record{
@@ -61,6 +62,7 @@ var blanks = [...]func() Record{
 	kindStall:    func() Record { return new(Stall) },
 	kindNetwork:  func() Record { return new(Network) },
 	kindPause:    func() Record { return new(Pause) },
+	kindTrespass: func() Record { return new(Trespass) },
 	kindExec:     func() Record { return new(Exec) },
 	kindSnapshot: func() Record { return new(Snapshot) },
 	kindBuild:    func() Record { return new(Build) },

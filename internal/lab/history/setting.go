@@ -19,6 +19,7 @@ type Meta struct {
 	// ClockError bounds the difference between any two writers' clocks.
 	ClockError time.Duration `json:"clock_error_ns"`
 	Expect     Expect        `json:"expect"`
+	Tenants    []Tenant      `json:"tenants,omitzero"`
 	// Retention and ResultRetention are the ledgers' settings, or 0 for their defaults.
 	Retention       time.Duration `json:"retention_ns,omitempty"`
 	ResultRetention time.Duration `json:"result_retention_ns,omitempty"`
@@ -39,6 +40,8 @@ type Expect struct {
 	MinShapeFraction    float64 `json:"min_shape_fraction,omitempty"`
 	WorstSecondFraction float64 `json:"worst_second_fraction,omitempty"`
 	AttemptsPerCreate   float64 `json:"attempts_per_create,omitempty"`
+	// FairWithinS is checked unless it is nil.
+	FairWithinS *float64 `json:"fair_within_s,omitempty"`
 	// Floods are when more is offered than can be started, from and until so long after the start.
 	Floods [][2]time.Duration `json:"floods_ns,omitzero"`
 }

@@ -88,6 +88,8 @@ func (w *Writer) Add(record Record) {
 		}
 	case *Pause:
 		w.put(BucketOf(r.ID), r)
+	case *Trespass:
+		w.put(BucketOf(r.ID), r)
 	case *Network:
 		w.put(BucketOf(r.ID), r)
 	case *Reward:

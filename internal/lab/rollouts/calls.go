@@ -113,8 +113,8 @@ func (t *trainer) snapshot(ctx context.Context, b *box) (origin, error) {
 func (r *run) post(ctx context.Context, path, key string, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for i := rand.IntN(len(r.urls)); ; i++ {
-		status, body, err := fetch(ctx, http.MethodPost, r.urls[i%len(r.urls)]+path, fmt.Sprintf(`{"key": %q}`, key))
+	for i := rand.IntN(len(r.config.URLs)); ; i++ {
+		status, body, err := r.fetch(ctx, http.MethodPost, r.config.URLs[i%len(r.config.URLs)]+path, fmt.Sprintf(`{"key": %q}`, key))
 		if err == nil && status == http.StatusOK {
 			return json.Unmarshal(body, answer)
 		}
@@ -132,7 +132,7 @@ func (r *run) post(ctx context.Context, path, key string, answer any) error {
 	}
 }
 
-func fetch(ctx context.Context, method, url, content string) (status int, body []byte, err error) {
+func (a access) fetch(ctx context.Context, method, url, content string) (status int, body []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, client.DefaultAttemptTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(content))
@@ -140,7 +140,8 @@ func fetch(ctx context.Context, method, url, content string) (status int, body [
 		return 0, nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := http.DefaultClient.Do(request)
+	request.Header.Set("Authorization", "Bearer "+a.config.Token)
+	response, err := a.web.Do(request)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -37,8 +37,8 @@ var fetchedSeries = regexp.MustCompile(`(?m)^swarmbox_image_fetched_bytes_total\
 // A run is the cluster, and the observer that outlives its trainers.
 type run struct {
 	*oracle.Workload
-	rig           *faults.Rig
-	urls          []string
+	rig *faults.Rig
+	access
 	images        *catalogue
 	template      *apiv1.CreateRequest
 	firstCommands []firstCommand
@@ -75,7 +75,7 @@ func perform(ctx context.Context, w *oracle.Workload, binary, dir string) (*orac
 	// The oracle fails a run for each fault that is left out.
 	known := slices.DeleteFunc(slices.Clone(w.Faults), func(f workload.Fault) bool { return !workload.IsFault(f.Do) })
 	config := cluster.Config{Binary: binary, Dir: dir, Metrics: true, Plan: cluster.Plan{
-		Cells: w.Fleet.Cells, Schedulers: w.Fleet.Schedulers, LedgersPerCell: w.Fleet.LedgersPerCell, Zones: w.Fleet.Zones,
+		Cells: w.Fleet.Cells, Schedulers: w.Fleet.Schedulers, LedgersPerCell: w.Fleet.LedgersPerCell, Zones: w.Fleet.Zones, TLS: w.Tenants != nil,
 		Workers: []cluster.Workers{cluster.Workers(w.Fleet.Workers[0])},
 	}, Flags: map[cluster.Role][]string{cluster.Ledger: w.Fleet.LedgerFlags()}}
 	var err error
@@ -94,8 +94,10 @@ func perform(ctx context.Context, w *oracle.Workload, binary, dir string) (*orac
 	if err := r.rig.Start(ctx); err != nil {
 		return nil, err
 	}
-	r.urls = r.rig.URLs()
-	api, err := client.New(client.Config{URLs: r.urls, RetryFor: patience, RetryRefusedFor: patience})
+	if r.access, err = accessTo(r.rig.Cluster); err != nil {
+		return nil, err
+	}
+	api, err := client.New(r.config)
 	if err != nil {
 		return nil, err
 	}
@@ -147,6 +149,9 @@ func (r *run) train(ctx context.Context, api *client.Client) {
 	go r.countWorkers(ctx, api)
 	var faulting, training sync.WaitGroup
 	faulting.Go(func() { r.inject(ctx) })
+	if r.Tenants != nil {
+		faulting.Go(func() { r.complain(r.flood(ctx, api)) })
+	}
 
 	t := &trainer{run: r, api: api}
 	life, kill := context.WithCancel(ctx)
@@ -251,7 +256,7 @@ func (r *run) leaves(trainer context.Context, o *oracle.Rollout) (left bool) {
 }
 
 func (r *run) noteFetched(ctx context.Context, worker string) {
-	_, page, err := fetch(ctx, http.MethodGet, "http://"+r.rig.Node(worker).MetricsAddress+"/metrics", "")
+	_, page, err := r.fetch(ctx, http.MethodGet, r.metricsURL(r.rig.Node(worker).MetricsAddress), "")
 	r.complain(err)
 	var total float64
 	for _, series := range fetchedSeries.FindAllSubmatch(page, -1) {

@@ -65,7 +65,12 @@ func (g *Generator) connect(ctx context.Context) (err error) {
 }
 
 // Close closes the connections.
-func (g *Generator) Close() { g.insistent.Close() }
+func (g *Generator) Close() {
+	g.insistent.Close()
+	for _, own := range g.tenants {
+		own.Close()
+	}
+}
 
 // Fleet returns the cluster as some scheduler sees it.
 func (g *Generator) Fleet(ctx context.Context) (*apiv1.Fleet, error) {

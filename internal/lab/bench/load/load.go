@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
 	"github.com/swarmbox/swarmbox/internal/lab/history"
@@ -61,7 +63,8 @@ type Generator struct {
 	accepted *recent
 	later    agenda
 	readers  []*reader
-	meter    meter
+	meter    *meter
+	tenants  []*Generator
 	// lastExit is when, left alone, the longest-lived sandbox so far should end.
 	lastExit atomic.Int64
 
@@ -90,14 +93,30 @@ func New(ctx context.Context, config Config) (*Generator, error) {
 	}
 	g.accepted = newRecent(g.Workload, g.Shards)
 	g.readers = g.dealReaders()
+	g.meter = &meter{}
 	g.meter.init()
-	return g, g.connect(ctx)
+	if err := g.connect(ctx); err != nil {
+		return nil, err
+	}
+	if err := g.addTenants(ctx); err != nil {
+		g.Close()
+		return nil, err
+	}
+	return g, nil
 }
 
 // Run offers the phases from start on. Once they are over and calm is closed, which says that no
 // fault is still to end, it waits for the sandboxes or cancels them, and reads the feeds dry.
 // It returns an error if it gave up on that; the history then shows what is missing.
 func (g *Generator) Run(ctx context.Context, start time.Time, calm <-chan struct{}) error {
+	var tenants errgroup.Group
+	for _, own := range g.tenants {
+		tenants.Go(func() error { return own.run(ctx, start, calm) })
+	}
+	return errors.Join(g.run(ctx, start, calm), tenants.Wait())
+}
+
+func (g *Generator) run(ctx context.Context, start time.Time, calm <-chan struct{}) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer g.helpers.Wait()
 	defer stop()
@@ -117,6 +136,9 @@ func (g *Generator) Run(ctx context.Context, start time.Time, calm <-chan struct
 	}
 	if g.Workload.NetworkChangers > 0 {
 		g.calls.Go(func() { g.changeNetworks(calls) })
+	}
+	if len(g.tenants) > 0 {
+		g.calls.Go(func() { g.trespass(calls) })
 	}
 	trainers := g.startTrainers(ctx, start)
 	g.startBuilders(calls)

@@ -57,6 +57,14 @@ func (r *recent) draw(rng *rand.Rand, zipf float64) (seq int, id string, ok bool
 	return int(e.seq), string(e.id[:e.idBytes]), true
 }
 
+// newest needs there to be one.
+func (r *recent) newest() (id string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	e := &r.ring[(r.added-1)%len(r.ring)]
+	return string(e.id[:e.idBytes])
+}
+
 func (r *recent) noteLost(lists ...[]string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

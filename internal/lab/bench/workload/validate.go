@@ -50,6 +50,7 @@ func (w *Workload) Validate() error {
 	p.shapes(w.Shapes, w.Fleet)
 	p.behaviour(w)
 	p.images(w)
+	p.tenants(w)
 	for i, fault := range w.Faults {
 		p.fault(fmt.Sprintf("faults[%d]", i), fault)
 		p.need(fault.AtS.Duration() <= w.Length(), "faults[%d].at_s is after the last phase", i)

@@ -45,9 +45,10 @@ type Workload struct {
 	// Scorers is how many further clients run Python programs with preload throughout.
 	Scorers uint16 `json:"scorers,omitzero"`
 	// NetworkChangers is how many further sandboxes open and close their networks throughout.
-	NetworkChangers uint16  `json:"network_changers,omitzero"`
-	Faults          []Fault `json:"faults"`
-	Expect          Expect  `json:"expect"`
+	NetworkChangers uint16   `json:"network_changers,omitzero"`
+	Tenants         []Tenant `json:"tenants,omitempty"`
+	Faults          []Fault  `json:"faults"`
+	Expect          Expect   `json:"expect"`
 }
 
 // What the client does after the last phase. Either way it reads every result.
@@ -203,6 +204,8 @@ type Expect struct {
 	ServingWithinS *float64 `json:"serving_within_s,omitempty"`
 	// RecoversWithinS limits the time from the start of each fault until it does.
 	RecoversWithinS *float64 `json:"recovers_within_s,omitempty"`
+	// FairWithinS limits the time from each tenant's start until it gets its due in every 5 s.
+	FairWithinS *float64 `json:"fair_within_s,omitempty"`
 	// Exercises names rules of the checker that must have had cases, so that a run cannot pass
 	// because nothing happened.
 	Exercises []string `json:"exercises,omitempty"`
@@ -267,6 +270,9 @@ func (w *Workload) fillDefaults() {
 			w.Phases[i].Batch = 1
 		}
 	}
+	for i := range w.Tenants {
+		w.Tenants[i].Share = cmp.Or(w.Tenants[i].Share, 1)
+	}
 	// A workload that times its refusals, and asks for no share to be accepted, has its peak as a flood,
 	// provided that some phase is slower.
 	if e := w.Expect; e.RefuseP99Ms != nil && e.MinAcceptedFraction == nil && e.MinShapeFraction == nil && e.WorstSecondFraction == nil &&
@@ -299,6 +305,10 @@ func (w *Workload) Scaled(by Factors) (*Workload, error) {
 	scaled.Phases = slices.Clone(w.Phases)
 	for i := range scaled.Phases {
 		scaled.Phases[i].CreatesPerS *= by.Rate
+	}
+	scaled.Tenants = slices.Clone(w.Tenants)
+	for i := range scaled.Tenants {
+		scaled.Tenants[i].CreatesPerS *= by.Rate
 	}
 	scaled.StatusReads.PerS *= by.Rate
 	return &scaled, scaled.Validate()

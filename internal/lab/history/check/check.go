@@ -101,6 +101,7 @@ type bucket struct {
 	rewards   []*history.Reward
 	networks  []*history.Network
 	pauses    []*history.Pause
+	strangers []*history.Trespass
 	commands  map[string]map[string]*command // by the sandbox's key, and then their own
 	bindings  []*history.Binding
 	holds     map[string][]*history.Hold
@@ -142,6 +143,8 @@ func (b *bucket) add(record history.Record) {
 	case *history.Exec:
 		c := b.command(r.Key)
 		c.calls = append(c.calls, r)
+	case *history.Trespass:
+		b.strangers = append(b.strangers, r)
 	case *history.Binding:
 		b.bindings = append(b.bindings, r)
 	case *history.Hold:
@@ -188,6 +191,7 @@ func (j *judge) bucket(b *bucket) {
 		j.commands(nil, strays)
 	}
 	j.ids(b)
+	j.trespasses(b.strangers)
 	for _, w := range j.workersIn[b.number] {
 		j.capacity(w, b.holds[w.Name], b.spans[w.Name])
 		j.measuredUse(w)

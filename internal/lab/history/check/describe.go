@@ -48,6 +48,8 @@ func describe(start history.Time, record history.Record) string {
 		return line(r.From, "%s was paused until %s: ran=%t, escaped=%t, stuck=%t, completed=%t, frozen for %v", r.ID, at(r.Until), r.Ran, r.Escaped, r.Stuck, r.Completed, r.Frozen)
 	case *history.Reward:
 		return line(r.Sent, "ran %s with preload, for %q -> by %s %q, warm=%t, said cold=%t, drew %s", r.ID, r.Want, at(r.Read), r.Got, r.Warm, r.SaidCold, r.Draw)
+	case *history.Trespass:
+		return line(r.Sent, "another tenant's %s of %s -> by %s hidden=%t, revealed=%t", r.Call, r.ID, at(r.Returned), r.Hidden, r.Revealed)
 	case *history.Network:
 		return line(r.Sent, "set the network of %s (allowed=%t) -> by %s reached=%t, held=%t", r.ID, r.Allowed, at(r.Probed), r.Reached, r.Held)
 	case *history.Exec:

@@ -24,6 +24,7 @@ type Findings struct {
 	ResultLost int64            `json:"result_lost"`
 	Execs      int64            `json:"execs"`
 	Shapes     []Shape          `json:"shapes"`
+	Tenants    []TenantCounts   `json:"tenants,omitempty"`
 	// Damaged counts the results that only damaged bytes excuse, of which there may be MayDamage.
 	Damaged   int64 `json:"damaged"`
 	MayDamage int64 `json:"may_damage"`
@@ -111,6 +112,7 @@ func newFindings(s *setting, shard Shard) *Findings {
 			Frozen:    isFrozen && freeze.until >= until && !others.touch(from, until),
 		}
 	}
+	f.resetTenants()
 	f.MayDamage = s.faults.mayDamage()
 	return f
 }
@@ -149,6 +151,9 @@ func (f *Findings) add(o *Findings) {
 	}
 	for _, shape := range o.Shapes {
 		f.addShape(shape)
+	}
+	for i := range f.Tenants {
+		f.Tenants[i].add(&o.Tenants[i])
 	}
 	f.Latencies.add(&o.Latencies)
 	f.Execs += o.Execs
@@ -205,6 +210,7 @@ func (j *judge) count(s *sandbox) {
 		cohort.Attempts += int64(max(outcome.Attempts, 1))
 	}
 	f.addShape(ofShape)
+	j.countForTenant(s)
 	switch {
 	case outcome.Code == apiv1.Error_refused:
 		cohort.Refused++

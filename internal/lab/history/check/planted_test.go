@@ -38,6 +38,7 @@ var scenes = map[string]scene{
 	"snapshots":        snapshots,
 	"an accepted loss": acceptedLoss, "an accepted loss of keys": acceptedKeyLoss, "a lost index": lostIndex,
 	"a restored segment": restoredSegment, "an eviction": eviction,
+	"tenants": tenants,
 }
 
 func TestEachPlantedBugIsCaught(t *testing.T) {

@@ -26,8 +26,9 @@ type Figures struct {
 	WorstSecondFraction float64 `json:"worst_second_fraction"`
 	AttemptsPerCreate   float64 `json:"attempts_per_create"`
 	Percentiles
-	Shapes  []Shape  `json:"shapes"`
-	Seconds []Second `json:"seconds"`
+	Shapes  []Shape         `json:"shapes"`
+	Tenants []TenantFigures `json:"tenants,omitempty"`
+	Seconds []Second        `json:"seconds"`
 	// Minutes are as coarse as Seconds.
 	Minutes []Percentiles `json:"minutes"`
 }

@@ -140,6 +140,8 @@ const (
 	keyFreed
 	cursorExpiry
 	storeExpiry
+	tenantsApart
+	tenantsFair
 	expectations
 	ruleCount
 )
@@ -209,5 +211,7 @@ var rules = [ruleCount]struct{ name, promise string }{
 	keyFreed:             {"expiry.freed", "a key is free twice the retention and 30 s after its last sandbox and its last create"},
 	cursorExpiry:         {"expiry.cursor", "a feed refuses a cursor only after the result retention"},
 	storeExpiry:          {"expiry.store", "results leave the store within a minute of their retention"},
+	tenantsApart:         {"tenant.apart", "to any other tenant, a sandbox does not exist"},
+	tenantsFair:          {"tenant.fair", "after fair_within_s, a tenant gets 90% of its share of the starts, or of what it asks for, in every 5 s"},
 	expectations:         {"expect", "the workload's limits on latency and acceptance hold"},
 }

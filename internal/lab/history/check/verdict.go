@@ -38,6 +38,7 @@ func Conclude(shards ...*Findings) (*Verdict, error) {
 	for _, c := range shards[0].Seconds {
 		all.Seconds = append(all.Seconds, Counts{Weather: c.Weather})
 	}
+	all.resetTenants()
 	seen := map[int]bool{}
 	for _, f := range shards {
 		if !reflect.DeepEqual(f.Meta, all.Meta) || f.Sources != all.Sources || len(f.Seconds) != len(all.Seconds) {
@@ -56,6 +57,7 @@ func (f *Findings) verdict() *Verdict {
 	v := &Verdict{Violations: []Violation{}, Cases: map[string]int64{}, Figures: f.figures()}
 	f.judgeSeconds(&v.Figures)
 	f.judgeTotals(&v.Figures)
+	f.judgeTenants(&v.Figures)
 	var idle []string
 	for r, t := range f.Rules {
 		v.Cases[rules[r].name] = t.Cases
@@ -119,6 +121,9 @@ func (v *Verdict) Print(w io.Writer) {
 		for _, shape := range f.Shapes {
 			fmt.Fprintln(w, shape)
 		}
+	}
+	for _, tenant := range f.Tenants {
+		fmt.Fprintln(w, tenant)
 	}
 	if f.Execs > 0 {
 		fmt.Fprintf(w, "%d commands completed; with no fault each added %g ms at the median and %g at the p99\n", f.Execs, f.ExecP50Ms, f.ExecP99Ms)
