@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/images/edit"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -23,6 +24,7 @@ import (
 
 const (
 	maxTextBytes, maxSecretBytes = 1 << 20, 500 << 10
+	maxUploadTries               = 5
 	// patience is how long a call waits out an outage or a full cluster. It outlasts the loss of a worker.
 	patience                 = time.Minute
 	firstPause, longestPause = 2 * time.Millisecond, time.Second
@@ -135,6 +137,9 @@ func (b *builder) build(ctx context.Context) (name string, _ error) {
 		return "", err
 	}
 	image, err := b.take(ctx, target.files)
+	if n, ok := errors.AsType[need](err); ok {
+		err = b.askFor(n.Upload)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -143,6 +148,20 @@ func (b *builder) build(ctx context.Context) (name string, _ error) {
 		err = b.tag(ctx, image)
 	}
 	return name, blame(0, err)
+}
+
+// askFor counts its tries in the logs that the caller has been shown, so that a store which keeps no piece ends the build.
+func (b *builder) askFor(pieces []*apiv1.BuildPiece) error {
+	var bytes int64
+	for _, piece := range pieces {
+		bytes += edit.SizeOf(piece)
+	}
+	for try := range maxUploadTries {
+		if b.progress.sayOnce(fmt.Sprint(pieces[0].Name, "/", try), "sending %d KiB of the context", (bytes+1023)>>10) {
+			return need{&apiv1.BuildNeed{Upload: pieces}}
+		}
+	}
+	return sandbox.Unavailable("the context has been sent %d times, and is not in the store: do the cells share one?", maxUploadTries)
 }
 
 // retry repeats a call that is safe to repeat. Its errors are the API's.

@@ -20,6 +20,9 @@ import (
 // maxLookAheadFiles leaves most of a request for the files that are really needed.
 const maxLookAheadFiles = 50_000
 
+// maxMatches bounds the time that .dockerignore takes, to some seconds.
+const maxMatches = 100_000_000
+
 // A buildContext is what the caller has said of its files, less those that .dockerignore hides. A directory that has not been
 // listed seems empty, and is noted as wanted. So the caller reads only what the Dockerfile copies.
 type buildContext struct {
@@ -55,7 +58,12 @@ func newContext(req *apiv1.BuildRequest) (*buildContext, error) {
 	if err == nil {
 		c.ignore, err = patternmatcher.New(patterns)
 	}
+	if err == nil {
+		_, err = c.ignore.MatchesOrParentMatches("any") // which compiles them
+	}
 	switch {
+	case len(patterns)*len(c.files) > maxMatches:
+		return nil, sandbox.BadRequest(".dockerignore has too many patterns for a context of %d files", len(c.files))
 	case bytes.ContainsRune(req.Dockerignore, 0): // it would hide nothing
 		return nil, sandbox.BadRequest(".dockerignore must be saved as UTF-8")
 	case err != nil:

@@ -42,20 +42,21 @@ func (p *progress) stop() {
 	p.beat = nil
 }
 
-// write takes the text that a log has before an offset.
-func (p *progress) write(log string, text []byte, end uint64) {
+// write takes the text that a log has before an offset, and reports whether any of it is new.
+func (p *progress) write(log string, text []byte, end uint64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.beat == nil || end <= p.shown[log] {
-		return
+		return false
 	}
 	fresh := min(uint64(len(text)), end-p.shown[log])
 	p.shown[log] = end
 	_ = p.send(&apiv1.BuildEvent{Log: log, Text: text[uint64(len(text))-fresh:], End: end})
+	return true
 }
 
 // sayOnce writes a log that is one line, whose words may differ in a later call.
-func (p *progress) sayOnce(log, format string, args ...any) {
+func (p *progress) sayOnce(log, format string, args ...any) bool {
 	const longerThanAnyLine = 1 << 30
-	p.write(log, fmt.Appendf(nil, format+"\n", args...), longerThanAnyLine)
+	return p.write(log, fmt.Appendf(nil, format+"\n", args...), longerThanAnyLine)
 }

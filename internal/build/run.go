@@ -80,6 +80,9 @@ func (c *command) withHeredocs(line instructions.ShellDependantCmdLine) instruct
 		return line
 	}
 	text := strings.Join(line.CmdLine, " ")
+	for i, file := range line.Files { // or the shell would take each carriage return for part of a word
+		line.Files[i].Data = strings.ReplaceAll(file.Data, "\r\n", "\n")
+	}
 	if first := line.Files[0]; parser.MustParseHeredoc(text) == nil { // a command reads them, so the shell does the work
 		for _, file := range line.Files {
 			text += "\n" + file.Data + file.Name

@@ -7,6 +7,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -71,7 +73,11 @@ func (w workshop) build(t *testing.T, dir string, options *apiv1.BuildRequest) (
 }
 
 func TestDockerfiles(t *testing.T) {
-	w := startWorkshop(t, workers(1, 8))
+	web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "fetched") }))
+	defer web.Close()
+	config := workers(1, 8)
+	config.PermitNetwork = []string{web.Listener.Addr().String()}
+	w := startWorkshop(t, config)
 	archive := imagetest.Layer(imagetest.Symlink("root", "/"), imagetest.File("../root/in/tar", 0o600, "unpacked\n"))
 
 	for name, c := range map[string]struct {
@@ -103,7 +109,7 @@ func TestDockerfiles(t *testing.T) {
 			script: "stat -c '%h %u:%g' /e/b; cat /e/b; test ! -e /etc/passwd", want: "2 3:4\none\n",
 		},
 		"heredocs and triggers": {
-			dockerfile: "ONBUILD RUN echo trigger >/0\nFROM base\nENV V=v\nCOPY <<A <<'B' /\n$V\nA\n$V\nB\nRUN <<E\necho plain >/1\nE\nRUN cat <<E >/2\n$V\nE\n" +
+			dockerfile: "ONBUILD RUN echo trigger >/0\nFROM base\nENV V=v\nCOPY <<A <<'B' /\n$V\nA\n$V\nB\nRUN <<E\r\necho plain >/1\r\nE\r\nRUN cat <<E >/2\n$V\nE\n" +
 				"RUN <<E\n#!/bin/awk -f\nBEGIN { print \"awk\" >\"/3\" }\nE",
 			script: "cat /0 /1 /2 /3 /A /B", want: "trigger\nplain\nv\nawk\nv\n$V\n",
 		},
@@ -113,6 +119,10 @@ func TestDockerfiles(t *testing.T) {
 				"test ! -e /c/old && touch /c/new && cp /a/b/f /f && test $S = $(cat /run/secrets/s) && echo ${#S} >>/f",
 			script: "cat /f /c/*; test ! -e /a -a ! -e /run/secrets -a ! -e /c/new", want: "bound\n6\nunder\n",
 		},
+		"the network": {
+			dockerfile: fmt.Sprintf("RUN wget -qO /1 %[1]s\nRUN --network=none ! wget %[1]s\nADD --checksum=sha256:%x %[1]s/a/b?c /d/", web.URL, sha256.Sum256([]byte("fetched\n"))),
+			script:     "cat /1 /d/b; stat -c %a /d/b; test ! -e /.download", want: "fetched\nfetched\n600\n",
+		},
 		"a daemon does not hold up its step": {dockerfile: "RUN sleep 1000 & echo done >/f\nVOLUME /v", script: "cd /v; cat /f", want: "done\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -120,6 +130,22 @@ func TestDockerfiles(t *testing.T) {
 			require.Equal(t, c.want, w.output(t, shell(image, c.script)))
 		})
 	}
+
+	t.Run("a private base needs its password, even once it is cached", func(t *testing.T) {
+		dir := newContext(t, "FROM "+w.busybox(t, "private:v1", "note"))
+		w.registry.Protect("private", "sesame")
+		auth := &apiv1.RegistryAuth{Username: imagetest.Username, Password: "sesame"}
+		image, _ := w.build(t, dir, &apiv1.BuildRequest{RegistryAuth: map[string]*apiv1.RegistryAuth{w.registry.Host: auth}})
+		require.Equal(t, "note", w.output(t, shell(image, "cat /note")))
+		_, err := w.try(t, dir, &apiv1.BuildRequest{RegistryAuth: map[string]*apiv1.RegistryAuth{"other.invalid": auth}}, io.Discard)
+		require.ErrorContains(t, err, "line 1")
+	})
+
+	t.Run("a kill ends a build", func(t *testing.T) {
+		kill := &cue{words: "42\n", act: func() { require.NoError(t, w.KillRun(t.Context(), "killed")) }}
+		_, err := w.try(t, newContext(t, onBase+"RUN expr 6 \\* 7; sleep 1000"), &apiv1.BuildRequest{Run: "killed"}, kill)
+		require.ErrorIs(t, err, client.ErrForbidden)
+	})
 
 	t.Run("commands", func(t *testing.T) {
 		image, _ := w.build(t, newContext(t, onBase+`ENTRYPOINT ["echo", "entry"]`), nil)
@@ -132,6 +158,8 @@ func TestDockerfiles(t *testing.T) {
 	})
 
 	for instruction, want := range map[string]string{
+		fmt.Sprintf("ADD --checksum=sha256:%064d %s /f", 0, web.URL): "does not have that --checksum",
+
 		"FORM x":                          "unknown instruction",
 		"COPY missing /":                  `"/missing" is not found`,
 		"COPY escape /":                   `"/escape" is not found`,

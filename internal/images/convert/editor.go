@@ -2,6 +2,7 @@ package convert
 
 import (
 	"archive/tar"
+	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -15,6 +16,9 @@ import (
 )
 
 // This lets a build read and change a composed tree. Its paths are absolute and clean.
+
+// maxEditSteps is above maxSteps, since a build looks up each directory on the way to each file.
+const maxEditSteps = 16 * maxSteps
 
 func (t *Tree) at(name string) *inode {
 	if name == "/" {
@@ -74,7 +78,9 @@ func (t *Tree) Edit(writer *LayerWriter) *Editor {
 	t.layer++
 	e := &Editor{Tree: t, writer: writer}
 	writer.onEntry = func(entry *nodev1.ImageEntry) error {
-		e.Changed = true
+		if e.Changed = true; t.steps > maxEditSteps {
+			return errors.New("it makes too many changes, or follows too many links")
+		}
 		return t.change(entry, nil)
 	}
 	return e

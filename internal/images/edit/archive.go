@@ -5,17 +5,20 @@ import (
 	"bufio"
 	"bytes"
 	"compress/bzip2"
+	"errors"
 	"fmt"
 	"io"
 	"path"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
+	"github.com/ulikunitz/xz/lzma"
 
 	"github.com/swarmbox/swarmbox/internal/images/convert"
 )
 
-// maxSniffedBytes has room for bzip2's largest block.
-const maxSniffedBytes = 2 << 20
+// These have room for bzip2's largest block, and for twice the dictionary of xz -9.
+const maxSniffedBytes, maxDictionaryBytes = 2 << 20, 128 << 20
 
 func decompress(file io.Reader) (io.ReadCloser, error) {
 	buffered := bufio.NewReader(file)
@@ -23,7 +26,7 @@ func decompress(file io.Reader) (io.ReadCloser, error) {
 	case bytes.HasPrefix(start, []byte("BZh")):
 		return io.NopCloser(bzip2.NewReader(buffered)), nil
 	case xz.ValidHeader(start):
-		plain, err := xz.NewReader(buffered)
+		plain, err := xz.ReaderConfig{DictCap: maxDictionaryBytes}.NewReader(buffered)
 		return io.NopCloser(plain), err
 	}
 	return convert.Decompress(buffered)
@@ -37,7 +40,8 @@ func sniff(file io.Reader) (_ io.Reader, isArchive bool) {
 		_, err = tar.NewReader(plain).Next()
 		plain.Close()
 	}
-	return io.MultiReader(&start, file), err == nil
+	_, isTooLarge := errors.AsType[*lzma.ErrDictSize](err) // which unpack then says
+	return io.MultiReader(&start, file), err == nil || isTooLarge || errors.Is(err, zstd.ErrWindowSizeExceeded)
 }
 
 // unpack keeps every name and link within the destination, as Docker does.

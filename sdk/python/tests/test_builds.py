@@ -37,7 +37,9 @@ def test_only_what_is_copied_is_read(
     image = client.build(
         tmp_path, dockerfile="Other", build_args={"WORD": "é"}, memory_mib=64, progress=log
     )
-    assert log.getvalue().endswith("[line 2] COPY a /a\n[line 4] RUN echo said $WORD\nsaid é\n")
+    assert log.getvalue().endswith(
+        "5120 KiB of the context\n[line 4] RUN echo said $WORD\nsaid é\n"
+    )
     script = "cd /a; echo *; stat -c '%s %a' b/large; readlink link"
     assert output(client, image, script) == b"b link \xff\n5242880 750\n/etc/passwd\n"
 
