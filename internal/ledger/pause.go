@@ -16,7 +16,8 @@ const pauseLookFraction, minPauseLook, maxPauseLook = 16, 20 * time.Millisecond,
 func (l *ledger) DatePause(ctx context.Context, req *nodev1.SetRunPausedRequest) (*nodev1.PauseDate, error) {
 	date, err := read(ctx, l, func(s *state.State) *nodev1.PauseDate { return s.DatePause(req, l.env.Now()) })
 	if date == nil && err == nil {
-		return nil, sandbox.Conflict("too many runs are paused, or have lately been: at most %d can be paused at once", state.MaxPausedRuns)
+		return nil, sandbox.Conflict("too many runs are paused, or have lately been: at most %d can be paused at once, and %d of one tenant's",
+			state.MaxPausedRuns, state.MaxPausedRuns/state.TenantPauseShares)
 	}
 	return date, err
 }

@@ -77,7 +77,7 @@ func sumRuns(cells []*apiv1.ListRunsResponse) map[string]*apiv1.Run {
 		}
 		for _, run := range cell.Runs {
 			sum := totals[run.Name].GetCounts()
-			totals[run.Name] = &apiv1.Run{Name: run.Name, Counts: &apiv1.Counts{
+			totals[run.Name] = &apiv1.Run{Name: run.Name, Paused: cmp.Or(run.Paused, cmp.Or(totals[run.Name], run).Paused), Counts: &apiv1.Counts{
 				Running: sum.GetRunning() + run.Counts.GetRunning() + run.GetRunning(), Exited: sum.GetExited() + run.Counts.GetExited(),
 				Lost: sum.GetLost() + run.Counts.GetLost(), Stored: sum.GetStored() + run.Counts.GetStored(),
 			}}

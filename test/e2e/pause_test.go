@@ -68,6 +68,7 @@ func TestPauses(t *testing.T) {
 		}
 		require.Equal(t, []bool{true, true, true, false}, paused())
 		within(t, patience, "a status", func() bool { sb := a.get(later); return sb.Paused && sb.State == "running" })
+		require.Contains(t, swarmbox(t, "ls", "--dir", c.Dir).succeeds(), "r (paused)")
 		a.fails(429, "POST", "/v1/sandboxes/"+later+"/exec", object{"key": "k", "command": sh("echo ran")})
 		a.fails(409, "POST", "/v1/sandboxes/"+later+"/resume", nil)
 

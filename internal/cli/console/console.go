@@ -135,10 +135,13 @@ func (c Console) Sandboxes(sandboxes []*apiv1.Sandbox) {
 // Runs shows each run's counts.
 func (c Console) Runs(runs []*apiv1.Run) {
 	table(c, runs, "RUN RUNNING EXITED LOST STORED", func(run *apiv1.Run) []any {
-		n := run.Counts
-		if n == nil {
-			return []any{run.Name, run.GetRunning(), "?", "?", "?"}
+		name, n := run.Name, run.Counts
+		if run.GetPaused() {
+			name += " (paused)"
 		}
-		return []any{run.Name, n.GetRunning(), n.GetExited(), n.GetLost(), n.GetStored()}
+		if n == nil {
+			return []any{name, run.GetRunning(), "?", "?", "?"}
+		}
+		return []any{name, n.GetRunning(), n.GetExited(), n.GetLost(), n.GetStored()}
 	})
 }

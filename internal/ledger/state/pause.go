@@ -20,6 +20,8 @@ const (
 	MaxPausedRuns = 512
 	// maxRunPauses bounds the runs whose calls are remembered, and keptPauseCalls those of each.
 	maxRunPauses, keptPauseCalls = 1 << 14, 64
+	// A tenant gets one of so many shares of both bounds, so that it cannot keep the others from pausing.
+	TenantPauseShares = 8
 	// A request that is older than pauseWindow is void, since the calls that came after it may soon be forgotten.
 	pauseWindow = cancelMemory / 2
 )
@@ -33,7 +35,8 @@ func (s *State) findPause(run string) (int, *ledgerv1.RunPause) {
 }
 
 func (s *State) isPaused(run string) bool {
-	return slices.Contains(s.head.PausedRuns.GetRuns(), sandbox.RunHash(run))
+	_, p := s.findPause(run)
+	return p.GetPaused()
 }
 
 // PauseOrder returns the order of a call that has been applied, or 0.
@@ -62,10 +65,23 @@ func (s *State) DatePause(req *nodev1.SetRunPausedRequest, now time.Time) *nodev
 
 // hasRoomFor is always true of the resume of a run that is paused.
 func (s *State) hasRoomFor(req *nodev1.SetRunPausedRequest) bool {
-	if _, p := s.findPause(req.Run); p == nil && len(s.head.RunPauses) >= maxRunPauses {
-		return false
+	_, p := s.findPause(req.Run)
+	fits := func(among []*ledgerv1.RunPause, shares int) bool {
+		paused := 0
+		for _, other := range among {
+			if other.Paused {
+				paused++
+			}
+		}
+		return (p != nil || len(among) < maxRunPauses/shares) && (!req.Paused || p.GetPaused() || paused < MaxPausedRuns/shares)
 	}
-	return !req.Paused || len(s.head.PausedRuns.GetRuns()) < MaxPausedRuns || s.isPaused(req.Run)
+	var own []*ledgerv1.RunPause
+	if tenant := sandbox.TenantOf(req.Run); tenant != "" {
+		first, _ := s.findPause(sandbox.Scoped(tenant, ""))
+		end, _ := s.findPause(sandbox.Scoped(tenant, "\xff"))
+		own = s.head.RunPauses[first:end]
+	}
+	return fits(own, TenantPauseShares) && fits(s.head.RunPauses, 1)
 }
 
 func (s *State) setRunPaused(req *nodev1.SetRunPausedRequest) {
@@ -101,7 +117,7 @@ func addCall(p *ledgerv1.RunPause, nonce, order uint64) bool {
 
 // listPaused replaces the list, since answers that are on their way share it.
 func (s *State) listPaused(p *ledgerv1.RunPause, paused bool) {
-	if paused == s.isPaused(p.Run) {
+	if paused == p.Paused {
 		return
 	}
 	hash := sandbox.RunHash(p.Run)
@@ -109,7 +125,7 @@ func (s *State) listPaused(p *ledgerv1.RunPause, paused bool) {
 	if paused {
 		runs = append(runs, hash)
 	}
-	p.Version = s.head.PausedRuns.GetVersion() + 1
+	p.Paused, p.Version = paused, s.head.PausedRuns.GetVersion()+1
 	s.head.PausedRuns = &nodev1.PausedRuns{Version: p.Version, Runs: runs}
 }
 
@@ -127,7 +143,7 @@ func (s *State) expirePauses() {
 		if s.age(p.AtMs) > sandbox.MaxPause+sandbox.MaxTimeout { // by when all that it paused have timed out
 			s.listPaused(p, false)
 		}
-		return s.age(p.AtMs) > max(cancelMemory, s.Retention()) && !s.isPaused(p.Run)
+		return s.age(p.AtMs) > max(cancelMemory, s.Retention()) && !p.Paused
 	})
 }
 

@@ -98,3 +98,15 @@ func TestOnlySoManyRunsArePausedAndAKillEndsAPause(t *testing.T) {
 	require.False(t, c.isPaused("0"))
 	require.NotNil(t, c.DatePause(extra, c.now))
 }
+
+func TestATenantCannotKeepOthersFromPausing(t *testing.T) {
+	c := newCell()
+	for n := range maxRunPauses {
+		c.sendPause(c.beginPause(sandbox.Scoped("greedy", fmt.Sprint(n)), n%2 == 0, 1))
+	}
+	require.Len(t, c.head.PausedRuns.Runs, MaxPausedRuns/TenantPauseShares)
+	for _, run := range []string{"run", sandbox.Scoped("greedy2", "run")} {
+		c.sendPause(c.beginPause(run, true, 1))
+		require.True(t, c.isPaused(run))
+	}
+}

@@ -145,6 +145,9 @@ func (s *State) ListRuns(req *apiv1.ListRunsRequest) *apiv1.ListRunsResponse {
 			if r.Reopened {
 				listed.Counts, listed.Running = nil, new(r.Counts.Running)
 			}
+			if s.isPaused(name) {
+				listed.Paused = new(true)
+			}
 			resp.Runs = append(resp.Runs, listed)
 		}
 		return len(resp.Runs) < int(req.Limit)

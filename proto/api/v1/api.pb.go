@@ -5063,7 +5063,9 @@ type Run struct {
 	// Left out if a cell may have dropped some, because it has over 100,000 idle runs.
 	Counts *Counts `protobuf:"bytes,2,opt,name=counts,proto3" json:"counts,omitempty"`
 	// Given in place of the counts, since this one is always known.
-	Running       *uint64 `protobuf:"varint,420,opt,name=running,proto3,oneof" json:"running,omitempty"`
+	Running *uint64 `protobuf:"varint,420,opt,name=running,proto3,oneof" json:"running,omitempty"`
+	// Left out unless PauseRun has paused it.
+	Paused        *bool `protobuf:"varint,780,opt,name=paused,proto3,oneof" json:"paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5117,6 +5119,13 @@ func (x *Run) GetRunning() uint64 {
 		return *x.Running
 	}
 	return 0
+}
+
+func (x *Run) GetPaused() bool {
+	if x != nil && x.Paused != nil {
+		return *x.Paused
+	}
+	return false
 }
 
 type ListRunsResponse struct {
@@ -7561,13 +7570,15 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12$\n" +
 	"\x0ewith_keys_kept\x18\x14 \x01(\bR\fwithKeysKept\x12\x19\n" +
-	"\apartial\x18\x80\x05 \x01(\bR\apartial\"r\n" +
+	"\apartial\x18\x80\x05 \x01(\bR\apartial\"\x9b\x01\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x06counts\x18\x02 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\x12\x1e\n" +
-	"\arunning\x18\xa4\x03 \x01(\x04H\x00R\arunning\x88\x01\x01B\n" +
+	"\arunning\x18\xa4\x03 \x01(\x04H\x00R\arunning\x88\x01\x01\x12\x1c\n" +
+	"\x06paused\x18\x8c\x06 \x01(\bH\x01R\x06paused\x88\x01\x01B\n" +
 	"\n" +
-	"\b_running\"\xb1\x02\n" +
+	"\b_runningB\t\n" +
+	"\a_paused\"\xb1\x02\n" +
 	"\x10ListRunsResponse\x12$\n" +
 	"\n" +
 	"incomplete\x18\xa4\x03 \x01(\bH\x00R\n" +

@@ -2157,6 +2157,7 @@ type RunPause struct {
 	AtMs int64 `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
 	// The version of the list of paused runs in which it was last added or removed.
 	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Paused        bool   `protobuf:"varint,5,opt,name=paused,proto3" json:"paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2217,6 +2218,13 @@ func (x *RunPause) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *RunPause) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
 }
 
 type StoredSegment struct {
@@ -3260,12 +3268,13 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06Cancel\x12<\n" +
 	"\arequest\x18\x01 \x01(\v2\".swarmbox.node.v1.CancelRunRequestR\arequest\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1c\n" +
-	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"\xb8\x01\n" +
+	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"\xd0\x01\n" +
 	"\bRunPause\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x127\n" +
 	"\x05calls\x18\x02 \x03(\v2!.swarmbox.ledger.v1.RunPause.CallR\x05calls\x12\x13\n" +
 	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\x1a2\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06paused\x18\x05 \x01(\bR\x06paused\x1a2\n" +
 	"\x04Call\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\x04R\x05order\"|\n" +

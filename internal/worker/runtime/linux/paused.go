@@ -60,6 +60,7 @@ func (p *process) tryPause(ctx context.Context, patience time.Duration) error {
 	pause.endChores = func() { end(); chores.Wait() }
 	chores.Go(func() { pause.swapped = swapOut(lasting, p.berth.cgroups) })
 	go p.freezeStrays(lasting)
+	p.stalls.setPaused(true)
 	p.suspension.pause.Store(pause)
 	return nil
 }
@@ -90,4 +91,21 @@ func (p *process) endPauseLocked() {
 		swapIn(p.live, p.berth.cgroups)
 	}
 	p.endStop(pause.stop, true)
+	p.stalls.setPaused(false)
+}
+
+// setPaused keeps a meter from looking at timeouts whose clocks stand still. It would take the resume for a long stall.
+func (m *stallMeter) setPaused(paused bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	if paused {
+		m.stalled = m.total(now)
+	}
+	m.paused, m.lookedAt, m.rate, m.uncounted = paused, now, 0, 0
+	if !paused && m.cgroups != nil && m.timer != nil {
+		m.rate = float64(min(m.holds, 1))
+		m.timer.Reset(minLookGap)
+		m.due = now.Add(minLookGap)
+	}
 }

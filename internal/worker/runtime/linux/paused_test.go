@@ -44,7 +44,9 @@ func TestAPauseStopsTimeoutsAndKeepsCommands(t *testing.T) {
 	s.Resume()
 
 	require.True(t, sandbox.Scorable(usageOf(t, execute(t, s, "touch end"))))
-	require.GreaterOrEqual(t, usageOf(t, during).FrozenS, timeout.Seconds())
+	spanning := usageOf(t, during)
+	require.GreaterOrEqual(t, spanning.FrozenS, timeout.Seconds())
+	require.False(t, spanning.Starved && spanning.StalledS < 0.25, "a pause is no stall")
 	if usage := usageOf(t, timed); pausedInTime {
 		require.GreaterOrEqual(t, time.Since(began), 2*timeout)
 		require.GreaterOrEqual(t, usage.FrozenS, timeout.Seconds())

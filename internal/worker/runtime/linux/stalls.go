@@ -49,7 +49,8 @@ type stallMeter struct {
 	rate    float64       // the fraction of the last interval that was a stall
 	// recentRate is the highest rate of late. One interval can miss a stall, and a late look must not then lose the sandbox.
 	recentRate float64
-	holds      int // by evictors, during which all its time is a stall
+	holds      int  // by evictors, during which all its time is a stall
+	paused     bool // so nothing is measured, and no look is due
 
 	lookedAt, throttledAt time.Time
 	used                  time.Duration
@@ -258,7 +259,7 @@ func (m *stallMeter) look() {
 	}
 	var orders []order
 	m.mu.Lock()
-	if m.cgroups != nil {
+	if m.cgroups != nil && !m.paused {
 		now := time.Now()
 		m.measure(now)
 		m.recentRate = max(m.rate, m.recentRate*recentDecay)

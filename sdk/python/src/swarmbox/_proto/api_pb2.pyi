@@ -1040,14 +1040,16 @@ class ListRunsRequest(_message.Message):
     def __init__(self, run: _Optional[str] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., with_keys_kept: bool = ..., partial: bool = ...) -> None: ...
 
 class Run(_message.Message):
-    __slots__ = ("name", "counts", "running")
+    __slots__ = ("name", "counts", "running", "paused")
     NAME_FIELD_NUMBER: _ClassVar[int]
     COUNTS_FIELD_NUMBER: _ClassVar[int]
     RUNNING_FIELD_NUMBER: _ClassVar[int]
+    PAUSED_FIELD_NUMBER: _ClassVar[int]
     name: str
     counts: Counts
     running: int
-    def __init__(self, name: _Optional[str] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ..., running: _Optional[int] = ...) -> None: ...
+    paused: bool
+    def __init__(self, name: _Optional[str] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ..., running: _Optional[int] = ..., paused: bool = ...) -> None: ...
 
 class ListRunsResponse(_message.Message):
     __slots__ = ("incomplete", "runs", "keys_kept_s", "stale", "cursor", "missing")
