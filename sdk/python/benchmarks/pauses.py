@@ -25,13 +25,15 @@ def main(sandboxes: int = 10_000, workers: int = 32) -> None:
             times = [seconds_of(call) for call in (box.pause, box.resume) * SINGLE_ROUNDS]
         print(f"one sandbox: median {statistics.median(times):.3f} s, worst {max(times):.3f} s")
         run.submit([job] * sandboxes)
-        run.flush()
+        print(f"start of {sandboxes}: {seconds_of(run.flush):.2f} s")
         for _ in range(ROUNDS):
             for call, wanted in (run.pause, sandboxes), (run.resume, 0):
                 took = seconds_of(call)
                 paused = sum(status.paused for status in client.list(run.name))
                 assert paused == wanted, paused
                 print(f"{call.__name__} of {sandboxes}: {took:.2f} s", flush=True)
+        run.pause()
+        print(f"kill of {sandboxes} that are paused: {seconds_of(run.cancel):.2f} s")
 
 
 if __name__ == "__main__":

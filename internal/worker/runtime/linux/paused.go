@@ -59,13 +59,15 @@ func (p *process) tryPause(ctx context.Context, patience time.Duration) error {
 	lasting, end := context.WithCancel(p.live)
 	pause.endChores = func() { end(); chores.Wait() }
 	chores.Go(func() { pause.swapped = swapOut(lasting, p.berth.cgroups) })
-	go p.freezeStrays(lasting)
+	if p.visits.Load() > 0 {
+		go p.freezeStrays(lasting)
+	}
 	p.stalls.setPaused(true)
 	p.suspension.pause.Store(pause)
 	return nil
 }
 
-// freezeStrays stops the processes that enter the sandbox's cgroups during a pause: a broker, or a command that was very slow to.
+// freezeStrays stops a command that was so slow to enter the sandbox's cgroups that it counted as started first.
 func (p *process) freezeStrays(lasting context.Context) {
 	for wait := firstStrayLook; wait < lastStrayLook && ctxtime.Sleep(lasting, wait); wait *= 2 {
 		p.suspension.gate.Lock()
