@@ -49,7 +49,7 @@ groups:
           summary: The witnesses of cell {{ $labels.cell }} have not all caught up. Its creates need the ledger, or fail.
 
       - alert: CellDecidesNoKeys
-        expr: max by (cell) (swarmbox_cell_deciding_keys) == 0
+        expr: max by (cell) (swarmbox_cell_deciding_keys) == 0 and max by (cell) (swarmbox_cell_key_share) > 0
         for: 30s
         labels: {severity: page}
         annotations:

@@ -48,6 +48,7 @@ Disks, logs and a cluster.json with the pids are in DIR/ROLE.`,
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.Var(&fleet.Ledgers, "ledgers", "every cell's ledgers, as a:1,b:1,c:1/d:1,e:1,f:1")
+	flags.Var(&fleet.AddedLedgers, "added-ledgers", addedLedgersHelp)
 	flags.IntVar(&fleet.Count, "count", 1, "number of nodes")
 	flags.StringVar(&fleet.Dir, "dir", "/var/lib/swarmbox", "where the nodes keep their disks and logs")
 	flags.StringVar(&fleet.AdvertiseHost, "advertise-host", hostname, "the name or address at which other machines reach this one")
@@ -56,6 +57,7 @@ Disks, logs and a cluster.json with the pids are in DIR/ROLE.`,
 	flags.IntVar(&fleet.BasePort, "base-port", 0, "node i listens on this port + i (default: 7000 for schedulers, 8000 for collectors, 10000 for workers)")
 	flags.IntVar(&fleet.MetricsBasePort, "metrics-base-port", 0, "node i serves metrics on this port + i (default: off)")
 	flags.IntVar(&fleet.CellOffset, "cell-offset", 0, "node i is in cell (offset + i) mod cells; use the number of such nodes on the machines before this one")
+	flags.IntSliceVar(&fleet.InCells, "in-cells", nil, "the cells that its workers or collectors go to in turn (default: those of --ledgers)")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		fleet.Role, fleet.Flags = cluster.Role(args[0]), args[1:]

@@ -11,7 +11,7 @@ import (
 var helpGroups = []struct{ title, commands string }{
 	{"Get started:", "demo up"},
 	{"Use sandboxes:", "run exec attach signal inspect forward proxy status ls results kill pull build images snapshot snapshots fork"},
-	{"Operate a cluster:", "init nodes ready drain tenant accept-key-loss fleet credentials"},
+	{"Operate a cluster:", "init nodes ready drain cell tenant accept-key-loss fleet credentials"},
 	{"Run one node:", "scheduler worker ledger collector"},
 	{"Measure and check:", "bench check"},
 }

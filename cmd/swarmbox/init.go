@@ -11,11 +11,12 @@ import (
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 func init() { root.AddCommand(initCommand()) }
 
-// sayWaitingEvery is how often init says what it is waiting for.
+// sayWaitingEvery is how often a command says what it is waiting for.
 const sayWaitingEvery = 5 * time.Second
 
 func initCommand() *cobra.Command {
@@ -44,13 +45,7 @@ it cannot tell, so never put it in a script that runs at each start.
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
 		defer cancel()
-		seldom := rate.NewLimiter(rate.Every(sayWaitingEvery), 1)
-		seldom.Allow() // an ordinary start says nothing
-		m, founded, err := cluster.Init(ctx, ledgers, *dir, func(why error) {
-			if seldom.Allow() {
-				fmt.Fprintln(cmd.ErrOrStderr(), "still waiting:", why)
-			}
-		})
+		m, founded, err := cluster.Init(ctx, ledgers, *dir, sayWaiting(cmd))
 		switch {
 		case err != nil && apiv1.ErrorOf(err).Code == apiv1.Error_conflict:
 			return fmt.Errorf("%s. Nothing was founded; see Repair in docs/operations.md", apiv1.ErrorOf(err).Message)
@@ -61,12 +56,26 @@ it cannot tell, so never put it in a script that runs at each start.
 		if founded {
 			outcome = "is founded"
 		}
-		out := cmd.OutOrStdout()
-		fmt.Fprintf(out, "cluster %016x %s: map version %d, feature level %d, %d ranges of keys\n", m.Id, outcome, m.Version, m.FeatureLevel, len(m.Homes))
-		for number, cell := range m.Cells {
-			fmt.Fprintf(out, "cell %d: ID %s, ledgers %s\n", number, cell.Id, topology.Ledgers{cell.Members})
-		}
+		showMap(cmd, m, outcome)
 		return nil
 	}
 	return cmd
+}
+
+func sayWaiting(cmd *cobra.Command) func(why error) {
+	seldom := rate.NewLimiter(rate.Every(sayWaitingEvery), 1)
+	seldom.Allow() // a short wait says nothing
+	return func(why error) {
+		if seldom.Allow() {
+			fmt.Fprintln(cmd.ErrOrStderr(), "still waiting:", why)
+		}
+	}
+}
+
+func showMap(cmd *cobra.Command, m *nodev1.ClusterMap, outcome string) {
+	out, ranges := cmd.OutOrStdout(), topology.RangeCounts(m)
+	fmt.Fprintf(out, "cluster %016x %s: map version %d, feature level %d, %d ranges of keys\n", m.Id, outcome, m.Version, m.FeatureLevel, len(m.Homes))
+	for number, cell := range m.Cells {
+		fmt.Fprintf(out, "cell %d: ID %s, %d ranges, ledgers %s\n", number, cell.Id, ranges[number], topology.Ledgers{cell.Members})
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -42,7 +43,7 @@ const flushLogWithin = 2 * time.Second
 // A node is what every role is given.
 type node struct {
 	name, zone, listen, logLevel string
-	ledgers                      topology.Ledgers
+	ledgers, addedLedgers        topology.Ledgers
 	cell                         int
 	access                       accessFlags
 
@@ -66,6 +67,7 @@ func (n *node) command(role, short string, run func(context.Context) error) *cob
 	}
 	flags := cmd.Flags()
 	flags.Var(&n.ledgers, "ledgers", "every ledger's HOST:PORT, with commas within a cell and a slash between cells")
+	flags.Var(&n.addedLedgers, "added-ledgers", addedLedgersHelp)
 	flags.StringVar(&n.listen, "listen", "", "HOST:PORT to serve on")
 	flags.StringVar(&n.name, "name", "", "this node's name (default: the host's name and the port)")
 	flags.StringVar(&n.zone, "zone", "", "the group of machines that this one may fail together with; witnesses are spread over zones")
@@ -80,7 +82,7 @@ func (n *node) command(role, short string, run func(context.Context) error) *cob
 
 func (n *node) open(role string, log io.Writer) (err error) {
 	var level slog.Level
-	if err := cmp.Or(level.UnmarshalText([]byte(n.logLevel)), n.ledgers.CheckCell(n.cell), topology.CheckZone(n.zone)); err != nil {
+	if err := cmp.Or(level.UnmarshalText([]byte(n.logLevel)), n.allLedgers().CheckCell(n.cell), topology.CheckZone(n.zone)); err != nil {
 		return err
 	}
 	_, portNumber, err := net.SplitHostPort(n.listen)
@@ -99,6 +101,10 @@ func (n *node) open(role string, log io.Writer) (err error) {
 	n.listener, err = n.network.Listen(n.listen)
 	return err
 }
+
+const addedLedgersHelp = "likewise, in order, for the cells that come after those of --ledgers; a node of such a cell needs it"
+
+func (n *node) allLedgers() topology.Ledgers { return slices.Concat(n.ledgers, n.addedLedgers) }
 
 // advertised is the address that other nodes dial.
 func (n *node) advertised(flag string) string {
@@ -129,7 +135,7 @@ func schedulerCommand() *cobra.Command {
 		}
 		// The gateway bounds what is in use, and this the garbage. It leaves room for the program itself.
 		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), memoryMiB<<20/5*4))
-		api := scheduler.New(scheduler.Config{Ledgers: n.ledgers, ViewDelay: viewDelay, PermitNetwork: permitted, Network: n.network, Logger: n.logger})
+		api := scheduler.New(scheduler.Config{Ledgers: n.allLedgers(), AddedCells: len(n.addedLedgers), ViewDelay: viewDelay, PermitNetwork: permitted, Network: n.network, Logger: n.logger})
 		terminated := ctx
 		ctx, stop := context.WithCancel(interrupted)
 		defer stop()
@@ -182,7 +188,7 @@ func workerCommand() *cobra.Command {
 		if spoolMiB > 0 && spoolMiB < minSpoolMiB {
 			return fmt.Errorf("--spool-mib must be at least %d, which is the largest result and what each call of /run_code reserves", minSpoolMiB)
 		}
-		cfg.Name, cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.name, n.listener, n.ledgers, n.cell, n.network, n.logger
+		cfg.Name, cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.name, n.listener, n.allLedgers(), n.cell, n.network, n.logger
 		cfg.Advertise, cfg.SpoolBytes, cfg.ImageCacheBytes = n.advertised(cfg.Advertise), spoolMiB<<20, imageCacheMiB<<20
 		cfg.OpenRuntime = func(dir string) (runtime.Runtime, error) {
 			sandboxes.Dir, sandboxes.Slots, sandboxes.Logger = dir, int(c.Slots), n.logger
@@ -191,7 +197,7 @@ func workerCommand() *cobra.Command {
 			return openRuntime(runtimeName, sandboxes, killTime)
 		}
 		cfg.Lean, cfg.Terminated = sandboxes.Lean, ctx.Done()
-		cfg.Zone = n.zone
+		cfg.Zone, cfg.AddedCells = n.zone, len(n.addedLedgers)
 		return worker.Run(interrupted, cfg)
 	})
 	cmd.Long = `Run sandboxes.
@@ -238,21 +244,21 @@ func ledgerCommand() *cobra.Command {
 	var n node
 	var cfg ledger.Config
 	cmd := n.command("ledger", "Keep one replica of a cell's published state", func(ctx context.Context) error {
-		cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.listener, n.ledgers, n.cell, n.network, n.logger
-		cfg.Zone = n.zone
+		cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.listener, n.allLedgers(), n.cell, n.network, n.logger
+		cfg.Zone, cfg.AddedCells = n.zone, len(n.addedLedgers)
 		return ledger.Run(ctx, cfg)
 	})
 	cmd.PreRunE = func(*cobra.Command, []string) error {
-		if err := n.ledgers.CheckCell(n.cell); err != nil {
+		if err := n.allLedgers().CheckCell(n.cell); err != nil {
 			return err
 		}
-		if cfg.Replica < 0 || cfg.Replica >= len(n.ledgers[n.cell]) {
-			return fmt.Errorf("there is no replica %d: cell %d has %d", cfg.Replica, n.cell, len(n.ledgers[n.cell]))
+		if cfg.Replica < 0 || cfg.Replica >= len(n.allLedgers()[n.cell]) {
+			return fmt.Errorf("there is no replica %d: cell %d has %d", cfg.Replica, n.cell, len(n.allLedgers()[n.cell]))
 		}
 		if cfg.Retention < time.Second || cfg.ResultRetention < time.Second {
 			return errors.New("--retention and --result-retention must be at least 1s")
 		}
-		n.listen = cmp.Or(n.listen, n.ledgers[n.cell][cfg.Replica])
+		n.listen = cmp.Or(n.listen, n.allLedgers()[n.cell][cfg.Replica])
 		return nil
 	}
 	flags := cmd.Flags()
@@ -271,7 +277,7 @@ func collectorCommand() *cobra.Command {
 	var cfg collector.Config
 	var maxImageMiB uint32
 	cmd := n.command("collector", "Pack a cell's results into the store", func(ctx context.Context) error {
-		cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.listener, n.ledgers, n.cell, n.network, n.logger
+		cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.listener, n.allLedgers(), n.cell, n.network, n.logger
 		cfg.Advertise, cfg.Images.MaxBytes = n.advertised(cfg.Advertise), int64(maxImageMiB)<<20
 		if err := cfg.Images.Check(); err != nil {
 			return fmt.Errorf("--registry-realm or --registry-mirror: %w", err)

@@ -239,8 +239,9 @@ func (c *catchUp) mayGoOn(merge *witness.Merge) bool {
 }
 
 func (c *catchUp) readPublished(ctx context.Context, panel *nodev1.Panel, merge *witness.Merge) error {
-	for cell := range uint32(len(c.keeper.ledgers)) {
-		err := c.readLedger(ctx, cell, &nodev1.BindingsRequest{Published: true, Home: panel.Cell}, merge.AddPublished)
+	req := &nodev1.BindingsRequest{Published: true, Home: panel.Cell, MapVersion: panel.Share.GetMapVersion(), Cells: uint32(len(c.keeper.ledgers.Cells()))}
+	for cell := range req.Cells {
+		err := c.readLedger(ctx, cell, req, merge.AddPublished)
 		if err != nil {
 			return err
 		}
@@ -251,7 +252,7 @@ func (c *catchUp) readPublished(ctx context.Context, panel *nodev1.Panel, merge 
 // readLedger tries each replica in turn. A replica that fails partway may have given some bindings,
 // which are as true as the rest.
 func (c *catchUp) readLedger(ctx context.Context, cell uint32, req *nodev1.BindingsRequest, add func([]*nodev1.Binding)) (err error) {
-	ledger := c.keeper.ledgers[cell]
+	ledger := c.keeper.ledgers.Cell(cell)
 	began, timeout := c.keeper.env.Now(), max(firstChunkTimeout, c.ledgerTimeout)
 	for _, replica := range ledger.ByPreference() {
 		err = openChunks(ctx, c, timeout, replica.Bindings, req).each(add)

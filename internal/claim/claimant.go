@@ -18,7 +18,7 @@ import (
 
 // A Claimant runs a round.Claimant on the real network and clock. It is safe for concurrent use.
 type Claimant struct {
-	ledgers ledgerclient.Cells
+	ledgers *ledgerclient.Directory
 	peers   *rpc.Peers
 	env     env.Env
 	keeper  *Keeper // this process's own, if it is a worker
@@ -28,10 +28,11 @@ type Claimant struct {
 }
 
 // NewClaimant returns a claimant that knows no panels yet.
-func NewClaimant(ledgers ledgerclient.Cells, peers *rpc.Peers) *Claimant {
+func NewClaimant(ledgers *ledgerclient.Directory, peers *rpc.Peers) *Claimant {
 	c := &Claimant{ledgers: ledgers, peers: peers, env: peers.Network().Env()}
 	c.serial.Env = c.env
-	c.machine = round.NewClaimant(world{c}, len(ledgers))
+	c.machine = round.NewClaimant(world{c}, ledgers.FirstCells())
+	c.machine.Map = ledgers.Map
 	return c
 }
 
@@ -47,6 +48,14 @@ func (c *Claimant) LearnFromLedger(panel *nodev1.Panel) {
 func (c *Claimant) Panel(cell uint32) (panel *nodev1.Panel) {
 	c.serial.Do(func() { panel = c.machine.Panel(cell) })
 	return panel
+}
+
+// Home returns where to begin a claim, given the panel that a scheduler sent with it, if any. Either's map may be the older.
+func (c *Claimant) Home(key sandbox.Key, offered *nodev1.Panel) uint32 {
+	if offered != nil && int(offered.Cell) < len(c.ledgers.Cells()) {
+		return offered.Cell
+	}
+	return key.Home(c.ledgers.Homes())
 }
 
 // Stuck reports whether claims are waiting on a cell none of whose witnesses will vote.
@@ -106,7 +115,7 @@ func (w world) Vote(seat *nodev1.Seat, req *nodev1.ClaimRequest, then func(*node
 
 func (w world) Decide(cell uint32, req *nodev1.DecideRequest, then func(*nodev1.DecideResponse)) {
 	call(w, then, func(ctx context.Context) (*nodev1.DecideResponse, error) {
-		return ledgerclient.Hedge(ctx, w.ledgers[cell], retry.MinPatience, nodev1.LedgerClient.Decide, req)
+		return ledgerclient.Hedge(ctx, w.ledgers.Cell(cell), retry.MinPatience, nodev1.LedgerClient.Decide, req)
 	})
 }
 

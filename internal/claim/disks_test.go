@@ -15,7 +15,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/claim/witness"
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -56,7 +58,7 @@ func (d *diskCopy) RecvMsg(m any) error {
 func TestTwoDisksWaitForTheThirdHoweverLongItIsAway(t *testing.T) {
 	for _, thirdIsAway := range []time.Duration{disksWait - time.Second, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
-			k := &Keeper{claimant: &Claimant{}, witness: &witness.Witness{}, logger: slog.New(slog.DiscardHandler)}
+			k := &Keeper{claimant: &Claimant{}, ledgers: noLedgers(), witness: &witness.Witness{}, logger: slog.New(slog.DiscardHandler)}
 			c, panel := &catchUp{keeper: k, began: time.Now()}, &nodev1.Panel{Epoch: 2, Base: 1}
 			for name, away := range map[string]time.Duration{"a": 0, "b": 0, "c": thirdIsAway} {
 				seat := &nodev1.Seat{Name: name, Address: name}
@@ -71,4 +73,8 @@ func TestTwoDisksWaitForTheThirdHoweverLongItIsAway(t *testing.T) {
 			require.LessOrEqual(t, time.Since(c.began), thirdIsAway+2*retryAfter)
 		})
 	}
+}
+
+func noLedgers() *ledgerclient.Directory {
+	return ledgerclient.NewDirectory(rpc.Network{}, topology.NewNewest(nil, 0))
 }

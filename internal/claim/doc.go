@@ -30,6 +30,10 @@
 // A witness may still hold a loser when the key is freed, and that can then win. Its votes are doubtful by then, so a scheduler
 // asks its ledger. That has heard by then that it lost or was abandoned, or else says that its worker's news is held up.
 //
+// A key is put only to a panel whose share has it, and a change of share is a new epoch. To move some keys, their cell begins an
+// epoch without them. Once every seat has settled in that, each holds all of their winners, and no more can be decided. The
+// other cell logs what one seat holds, and only then begins an epoch with them. A claim that was undecided is made again there.
+//
 // Packages round and witness are the protocol, and do no network I/O. Claimant and Keeper drive them.
 // models/claim.pml is the same protocol for a model checker.
 package claim

@@ -24,7 +24,7 @@ func TestAWorkerWithAnothersBootDoesNotStandInForItsEarlierMap(t *testing.T) {
 		{Name: "intruder", Boot: 1, Address: rpctest.Serve(t, &nodev1.Witness_ServiceDesc, intruderWithEmptyMap{})},
 		{Name: "honest", Boot: 1, Address: rpctest.Dead},
 	}}
-	c := &catchUp{keeper: &Keeper{claimant: NewClaimant(nil, rpctest.Peers(t))}, began: time.Now().Add(time.Hour)} // its wait never ends
+	c := &catchUp{keeper: &Keeper{claimant: NewClaimant(noLedgers(), rpctest.Peers(t))}, began: time.Now().Add(time.Hour)} // its wait never ends
 	defer c.close()
 	_, err := c.inherit(t.Context(), panel)
 	require.ErrorContains(t, err, "honest")

@@ -35,7 +35,7 @@ type Keeper struct {
 	witness  *witness.Witness
 	relay    *round.Relay // guarded by the claimant
 	claimant *Claimant
-	ledgers  ledgerclient.Cells
+	ledgers  *ledgerclient.Directory
 	env      env.Env
 	cell     uint32
 	logger   *slog.Logger
@@ -54,7 +54,7 @@ type Keeper struct {
 
 // NewKeeper returns a keeper that calls news when it has something to publish. Its audits and catch-ups are large, so
 // ledgers should not be the clients that renew the lease.
-func NewKeeper(w *witness.Witness, claimant *Claimant, ledgers ledgerclient.Cells, cell uint32, logger *slog.Logger, news func()) *Keeper {
+func NewKeeper(w *witness.Witness, claimant *Claimant, ledgers *ledgerclient.Directory, cell uint32, logger *slog.Logger, news func()) *Keeper {
 	k := &Keeper{witness: w, claimant: claimant, ledgers: ledgers, env: claimant.env, cell: cell, logger: logger, news: news, changed: make(chan struct{}, 1)}
 	k.relay = round.NewRelay(claimant.machine, w.Boot(), func(req *nodev1.ClaimRequest) *nodev1.ClaimResponse { return w.Claim(req, k.env.Now()) })
 	claimant.keeper = k
@@ -241,7 +241,7 @@ func (k *Keeper) handOver(ctx context.Context, panel *nodev1.Panel) error {
 	for chunk := range k.witness.Copy(&nodev1.CopyRequest{Life: panel.Life}) {
 		// A closing epoch has no fast path for a late request to contradict, so any term will do.
 		req := &nodev1.DecideRequest{Life: panel.Life, Epoch: panel.Epoch, Term: math.MaxInt32, Candidates: chunk.Bindings}
-		resp, err := ledgerclient.Call(ctx, k.ledgers[k.cell], nodev1.LedgerClient.Decide, req)
+		resp, err := ledgerclient.Call(ctx, k.ledgers.Cell(k.cell), nodev1.LedgerClient.Decide, req)
 		if err != nil {
 			return err
 		}
@@ -253,7 +253,7 @@ func (k *Keeper) handOver(ctx context.Context, panel *nodev1.Panel) error {
 }
 
 func (k *Keeper) audit(ctx context.Context) {
-	auditor := k.ledgers.Auditor(auditTimeout)
+	auditor := k.ledgers.Cells().Auditor(auditTimeout)
 	k.followLives(ctx, auditor)
 	next := k.witness.Due(k.env.Now())
 	for audit := next(); audit != nil; audit = next() {
@@ -266,9 +266,7 @@ func (k *Keeper) audit(ctx context.Context) {
 
 // followLives has a cell's sandboxes audited again when it begins a new life, which may not know those that the last one did.
 func (k *Keeper) followLives(ctx context.Context, auditor *ledgerclient.Auditor) {
-	if k.lives == nil {
-		k.lives = make([]uint64, len(k.ledgers))
-	}
+	k.lives = append(k.lives, make([]uint64, len(k.ledgers.Cells())-len(k.lives))...)
 	if k.env.Since(k.livesAt) < followLivesEvery && !slices.Contains(k.lives, 0) {
 		return
 	}
@@ -290,7 +288,7 @@ func (k *Keeper) sweep(ctx context.Context, settledIn *nodev1.Panel) {
 		k.witness.Sweep(panel, func(req *nodev1.DecideRequest) *nodev1.DecideResponse {
 			ctx, cancel := k.env.WithTimeout(ctx, auditTimeout)
 			defer cancel()
-			resp, _ := ledgerclient.Call(ctx, k.ledgers[k.cell], nodev1.LedgerClient.Decide, req)
+			resp, _ := ledgerclient.Call(ctx, k.ledgers.Cell(k.cell), nodev1.LedgerClient.Decide, req)
 			return resp
 		})
 	}
@@ -324,6 +322,8 @@ func (k *Keeper) adopt(ctx context.Context, auditor *ledgerclient.Auditor, audit
 			if !winner.Expired {
 				audit.KeptFor[i] = -1 // it must be gone before the winner is, or it would win after all
 			}
+		case sandbox.KeyFrom(bindings[i].Key).Home(k.ledgers.Homes()) != k.cell:
+			fates[i] = nodev1.AuditResponse_EXPIRED // its key has moved without it
 		}
 	})
 	auditor.Adopt(ctx, winners)

@@ -41,30 +41,26 @@ func (l *ledger) keepMap(ctx context.Context) {
 		if !l.leads() {
 			continue
 		}
-		err := l.updateMap(ctx)
-		switch now := l.env.Now(); {
-		case err == nil || remindAt.IsZero():
-			remindAt = now.Add(remindEvery)
-		case now.After(remindAt):
-			remindAt = now.Add(remindEvery)
-			l.cfg.Logger.Warn("the ledger has yet to get the cluster's map", "why", err)
-		}
+		l.remindOf(l.updateMap(ctx), &remindAt, "the ledger has yet to get the cluster's map")
 	}
 }
 
-// updateMap returns an error if the cell still has no map.
+// updateMap returns an error if the cell still has no map that it can go by.
 func (l *ledger) updateMap(ctx context.Context) error {
-	m, cells := peek(l, (*state.State).Map), l.cells
+	m, cells := peek(l, (*state.State).Map), l.cells.Cells()
 	if m == nil {
-		first, err := l.firstMap(ctx, cells)
+		first, err := l.firstMap(ctx)
 		if err != nil {
 			return err
 		}
 		return l.append(ctx, []*ledgerv1.Command{{Map: first}})
 	}
+	if peek(l, (*state.State).AwaitsFirstPanel) && l.missingComparison() != nil {
+		return l.recoverMaps(ctx)
+	}
 	// Whatever fails from here on is left to the next turn.
 	makesMaps := l.cfg.Cell == topology.MapCell
-	if makesMaps && !l.cfg.Ledgers.AreIn(m) {
+	if makesMaps && !l.cfg.Ledgers.AreIn(m) && l.reachesAddedCells(ctx, m) {
 		_, _ = l.ChangeMap(ctx, l.cfg.Ledgers.Readdress(topology.Next(m, l.env.Uint64())))
 	}
 	if len(cells) > 1 && (makesMaps || l.compareMaps(ctx, cells[topology.MapCell]) != nil) {
@@ -100,57 +96,129 @@ func (l *ledger) ReadMap(ctx context.Context, known *nodev1.MapNews) (*nodev1.Ma
 }
 
 func (l *ledger) CopyMap(ctx context.Context, m *nodev1.ClusterMap) (*apiv1.Empty, error) {
-	if err := l.cfg.Ledgers.CheckMap(m); err != nil {
+	if err := l.cfg.firstLedgers().CheckMap(m); err != nil {
 		return nil, sandbox.BadRequest("%v", err)
 	}
 	return &apiv1.Empty{}, l.submit(ctx, &ledgerv1.Command{Map: m})
 }
 
 func (l *ledger) ChangeMap(ctx context.Context, next *nodev1.ClusterMap) (*apiv1.Empty, error) {
-	if l.cfg.Cell != topology.MapCell {
-		return nil, sandbox.BadRequest("only cell %d changes the map", topology.MapCell)
-	}
 	m, err := read(ctx, l, (*state.State).Map)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if m == nil {
+	case m == nil:
 		return nil, ledgerclient.ErrNoMap
+	case !topology.Follows(next, m):
+		return &apiv1.Empty{}, checkMade(next, m)
 	}
-	if topology.Follows(next, m) {
-		if err := l.cfg.Ledgers.CheckChange(m, next); err != nil {
-			return nil, sandbox.BadRequest("%v", err)
-		}
-		if err := l.recoverMaps(ctx); err != nil {
-			return nil, err
-		}
-		if m, err = write(ctx, l, &ledgerv1.Command{ChangeMap: next}, (*state.State).Map); err != nil {
-			return nil, err
-		}
+	if err := l.cfg.firstLedgers().CheckChange(m, next); err != nil {
+		return nil, sandbox.BadRequest("%v", err)
 	}
-	if err := topology.CheckMade(next, m); err != nil {
-		return nil, sandbox.Conflict("%v", err)
-	}
-	return &apiv1.Empty{}, nil
+	return &apiv1.Empty{}, l.changeMap(ctx, next)
 }
 
-// recoverMaps gets back any version that a repair has taken from this cell, so that it never makes two maps of one version.
-func (l *ledger) recoverMaps(ctx context.Context) error {
-	if !peek(l, (*state.State).MayHaveLostMaps) {
-		return nil
+func (l *ledger) changeMap(ctx context.Context, next *nodev1.ClusterMap) error {
+	if l.cfg.Cell != topology.MapCell {
+		return sandbox.BadRequest("only cell %d changes the map", topology.MapCell)
 	}
-	for number, cell := range l.cells {
-		if number == l.cfg.Cell {
-			continue
+	if err := l.whyMayBeRolledBack(); err != nil { // the latest disks may have another map of that version
+		return err
+	}
+	if peek(l, (*state.State).MayHaveLostMaps) {
+		if err := l.recoverMaps(ctx); err != nil {
+			return err
 		}
-		if err := l.compareMaps(ctx, cell); err != nil {
-			return sandbox.Unavailable("cell %d has been repaired, and cell %d may have a newer map: %s", l.cfg.Cell, number, apiv1.ErrorOf(err).Message)
-		}
+	}
+	m, err := write(ctx, l, &ledgerv1.Command{ChangeMap: next}, (*state.State).Map)
+	if err != nil {
+		return err
+	}
+	return checkMade(next, m)
+}
+
+func checkMade(proposed, current *nodev1.ClusterMap) error {
+	if err := topology.CheckMade(proposed, current); err != nil {
+		return sandbox.Conflict("%v", err)
 	}
 	return nil
 }
 
-func (l *ledger) firstMap(ctx context.Context, cells ledgerclient.Cells) (_ *nodev1.ClusterMap, missing error) {
+// A comparison is one life's with all of so many cells.
+type comparison struct {
+	life  uint64
+	cells int
+}
+
+// missingComparison returns nil unless a repair may have taken versions of the map from this cell, and it has yet to ask for them.
+func (l *ledger) missingComparison() *comparison {
+	return peek(l, func(s *state.State) *comparison {
+		due, done := comparison{s.Life(), len(s.Map().GetCells())}, l.comparedWithAll.Load()
+		if !s.FollowsALoss() || done != nil && *done == due {
+			return nil
+		}
+		return &due
+	})
+}
+
+// recoverMaps gets those versions back. Until then the cell might make a second map of one version, or decide keys that have left it.
+func (l *ledger) recoverMaps(ctx context.Context) error {
+	for due := l.missingComparison(); due != nil; due = l.missingComparison() {
+		for number := range due.cells {
+			if number == l.cfg.Cell {
+				continue
+			}
+			if err := l.compareMaps(ctx, l.cells.Cell(uint32(number))); err != nil {
+				return sandbox.Unavailable("cell %d has been repaired, and cell %d may have a newer map: %s", l.cfg.Cell, number, apiv1.ErrorOf(err).Message)
+			}
+		}
+		l.comparedWithAll.Store(due)
+	}
+	return nil
+}
+
+// isHastyPanel reports whether a command would seat a life's first witnesses before it knows which keys are its own.
+func (l *ledger) isHastyPanel(c *ledgerv1.Command) bool {
+	return c.Reseat != nil && peek(l, (*state.State).AwaitsFirstPanel) && l.missingComparison() != nil
+}
+
+// followMap is called with mu held.
+func (l *ledger) followMap() {
+	if m := l.state.Map(); m != nil && m.Version > l.cells.Map().GetVersion() {
+		_ = l.cells.Hear(m) // it was checked before it was logged
+	}
+}
+
+// reachesAddedCells keeps a mistake in one replica's list of them out of the map.
+func (l *ledger) reachesAddedCells(ctx context.Context, m *nodev1.ClusterMap) bool {
+	for number := len(l.cfg.firstLedgers()); number < len(m.Cells); number++ {
+		if other, _ := l.cells.Cell(uint32(number)).Describe(ctx); other.GetCellId() != m.Cells[number].Id {
+			return false
+		}
+	}
+	return true
+}
+
+// mapOfAddedCell returns one once every earlier cell has logged this one. From then on any ledger will tell a node that has not heard
+// of this cell, so nobody leaves out its sandboxes.
+func (l *ledger) mapOfAddedCell(ctx context.Context) (m *nodev1.ClusterMap, _ error) {
+	for number := range uint32(l.cfg.Cell) {
+		news, err := l.cells.Cell(number).ReadMap(ctx, 0)
+		if err != nil {
+			return nil, err
+		}
+		if m = news.Map; !peek(l, func(s *state.State) bool { return s.IsIn(m) }) {
+			return nil, fmt.Errorf("the map of cell %d does not list this cell's ID", number)
+		}
+	}
+	return m, l.cfg.firstLedgers().CheckMap(m)
+}
+
+func (l *ledger) firstMap(ctx context.Context) (_ *nodev1.ClusterMap, missing error) {
+	cells := l.cells.Cells()[:len(l.cfg.firstLedgers())]
+	if l.cfg.Cell >= len(cells) {
+		return l.mapOfAddedCell(ctx)
+	}
 	ids := make([]string, len(cells))
 	ids[l.cfg.Cell] = peek(l, (*state.State).CellID)
 	for number, cell := range cells {
@@ -163,7 +231,7 @@ func (l *ledger) firstMap(ctx context.Context, cells ledgerclient.Cells) (_ *nod
 		case other.Map != nil && !peek(l, func(s *state.State) bool { return s.IsIn(other.Map) }):
 			return nil, fmt.Errorf("the map of cell %d does not list this cell's ID, so one of the two is another cluster's", number)
 		case other.Map != nil:
-			if err := l.cfg.Ledgers.CheckMap(other.Map); err != nil {
+			if err := l.cfg.firstLedgers().CheckMap(other.Map); err != nil {
 				return nil, err
 			}
 			return other.Map, nil
@@ -176,5 +244,5 @@ func (l *ledger) firstMap(ctx context.Context, cells ledgerclient.Cells) (_ *nod
 	if missing != nil {
 		return nil, missing
 	}
-	return l.cfg.Ledgers.FirstMap(ids), nil
+	return l.cfg.firstLedgers().FirstMap(ids), nil
 }

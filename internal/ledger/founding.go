@@ -114,6 +114,8 @@ func (l *ledger) Describe(ctx context.Context, _ *apiv1.Empty) (*nodev1.CellDesc
 	if err != nil {
 		return nil, err
 	}
+	askedAt := l.identity.joinAskedAt.Load()
+	d.HasWorker = askedAt != nil && l.env.Since(*askedAt) < strangerSilence
 	if d.Founding = l.log.Founding(); d.CellId == "" {
 		if d.WhyNotNew = whyNotNew; whyNotNew == "" && !heardStore {
 			return nil, l.whyNoCellID()
@@ -175,6 +177,8 @@ func (l *ledger) whyNoCellID() error {
 		return sandbox.Unavailable("the ledger of cell %d is empty, and %s", l.cfg.Cell, whyNotNew)
 	case !l.identity.hasHeardStore():
 		return sandbox.Unavailable("cell %d has no cell ID yet: it waits for a collector that can reach the store, and a new cluster for `swarmbox init`", l.cfg.Cell)
+	case l.cfg.Cell >= len(l.cfg.firstLedgers()):
+		return sandbox.Unavailable("cell %d waits for `swarmbox cell add`. If it is not new, its ledger's disks and its store may both be missing", l.cfg.Cell)
 	}
 	return sandbox.Unavailable("cell %d waits for `swarmbox init`. If the cluster is not new, do not run that: its ledger's disks and its store may both be missing", l.cfg.Cell)
 }

@@ -43,6 +43,9 @@ type identity struct {
 	otherStore   string
 	otherStoreAt time.Time
 
+	// joinAskedAt is when a worker that could join last asked to.
+	joinAskedAt atomic.Pointer[time.Time]
+
 	// foundUntil is when the latest call of Found stops counting.
 	foundUntil atomic.Pointer[time.Time]
 
@@ -96,6 +99,9 @@ func (l *ledger) refusal(method string) error {
 	case peek(l, (*state.State).Life) == 0:
 		return l.whyNoCellID()
 	case peek(l, (*state.State).AwaitsMap):
+		if l.cfg.Cell >= len(l.cfg.firstLedgers()) {
+			return sandbox.Unavailable("cell %d waits for `swarmbox cell add`, and then for every other cell to log it", l.cfg.Cell)
+		}
 		return sandbox.Unavailable("cell %d waits for `swarmbox init` to found the other cells. If that was cut short, run it again", l.cfg.Cell)
 	case renewals[method]:
 		return nil
@@ -107,8 +113,6 @@ func (l *ledger) refusal(method string) error {
 	case readsOfHistory[method]:
 		return l.whyHistoryIsInDoubt()
 	case method == nodev1.Ledger_Commit_FullMethodName: // its worker would delete a result that the latest disks know nothing of
-		return l.whyMayBeRolledBack()
-	case method == nodev1.Ledger_ChangeMap_FullMethodName: // the latest disks may have another map of that version
 		return l.whyMayBeRolledBack()
 	}
 	return nil
@@ -171,6 +175,7 @@ func (l *ledger) noticeStranger(ctx context.Context, request any) {
 	}
 	knowsItsCell := peek(l, func(s *state.State) bool { return s.Life() != 0 && s.HasCaughtUp() })
 	if !peek(l, func(s *state.State) bool { return s.IsStranger(join) }) {
+		l.identity.joinAskedAt.Store(new(l.env.Now()))
 		return
 	}
 	if _, ok := nodev1.FoundingOf(join.CellId); !ok {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,6 +52,7 @@ const (
 type Config struct {
 	Listener      net.Listener
 	Ledgers       topology.Ledgers
+	AddedCells    int // how many of those come after the first map's
 	Cell, Replica int
 	Dir, Zone     string
 	// A new cell takes these retentions. One that exists keeps its own, unless they are the Replaced ones.
@@ -83,8 +85,10 @@ type ledger struct {
 	cfg Config
 	env env.Env
 	log Log
-	// cells is for calls about the map.
-	cells ledgerclient.Cells
+	// cells follows the state's map.
+	cells *ledgerclient.Directory
+	// comparedWithAll is set by recoverMaps.
+	comparedWithAll atomic.Pointer[comparison]
 	// Two queues, so that leases never wait behind results or keys.
 	leases, urgent *queue
 	barriers       *batch.Queue[struct{}]
@@ -143,7 +147,7 @@ func newLedger(ctx context.Context, cfg Config, openLog func(raftlog.Machine) Lo
 		feedGrew: make(chan struct{}), admission: newAdmission(), cancels: newCancels(),
 		killLoans: killLoans{until: map[uint32]time.Time{}},
 	}
-	l.cells = ledgerclient.New(cfg.Network, cfg.Ledgers)
+	l.cells = ledgerclient.NewDirectory(cfg.Network, topology.NewNewest(cfg.Ledgers, cfg.AddedCells))
 	l.log = openLog(l)
 	l.leases, l.urgent = l.newQueue(ctx, leaseWritesPerS), l.newQueue(ctx, urgentWritesPerS)
 	l.barriers = batch.NewQueue(batch.Config[struct{}]{
@@ -157,20 +161,24 @@ func newLedger(ctx context.Context, cfg Config, openLog func(raftlog.Machine) Lo
 
 // loops is a replica's background work.
 func (l *ledger) loops() []func(context.Context) {
-	return []func(context.Context){l.doChores, l.checkRetentions, l.auditLogged, l.keepMap, l.makeDigests, l.watchKills}
+	return []func(context.Context){l.doChores, l.checkRetentions, l.auditLogged, l.keepMap, l.moveKeys, l.makeDigests, l.watchKills}
+}
+
+func (cfg Config) firstLedgers() topology.Ledgers {
+	return cfg.Ledgers[:len(cfg.Ledgers)-cfg.AddedCells]
 }
 
 func (cfg Config) stateConfig() state.Config {
 	return state.Config{
-		Cell: cfg.Cell, Cells: len(cfg.Ledgers), Replica: cfg.Replica, Replicas: len(cfg.Ledgers[cfg.Cell]), Boot: cfg.boot, Zone: cfg.Zone,
+		Cell: cfg.Cell, Cells: len(cfg.firstLedgers()), Replica: cfg.Replica, Replicas: len(cfg.Ledgers[cfg.Cell]), Boot: cfg.boot, Zone: cfg.Zone,
 		Retention:       cmp.Or(cfg.Retention, DefaultRetention),
 		ResultRetention: cmp.Or(cfg.ResultRetention, DefaultResultRetention),
 	}
 }
 
 func (cfg Config) logConfig() (c raftlog.Config, err error) {
-	// Keys are spread over cells by their number, so the name keeps that number from changing.
-	c = raftlog.Config{Dir: cfg.Dir, Self: cfg.Replica, Logger: cfg.Logger, Name: fmt.Sprintf("cell-%d-of-%d", cfg.Cell, len(cfg.Ledgers))}
+	// The first map follows from the first number of cells, so the name keeps that number from changing.
+	c = raftlog.Config{Dir: cfg.Dir, Self: cfg.Replica, Logger: cfg.Logger, Name: fmt.Sprintf("cell-%d-of-%d", cfg.Cell, len(cfg.firstLedgers()))}
 	c.Cell, c.Network = cfg.Cell, cfg.Network
 	for _, address := range cfg.Ledgers[cfg.Cell] {
 		peer, err := topology.PeerAddress(address)
@@ -193,6 +201,7 @@ func (l *ledger) Apply(entry []byte) {
 	defer l.mu.Unlock()
 	head, panel := l.state.FeedHead(), l.state.Panel()
 	l.state.Apply(commands, l.env.Now())
+	l.followMap()
 	if l.state.FeedHead() != head {
 		close(l.feedGrew)
 		l.feedGrew = make(chan struct{})
@@ -216,6 +225,7 @@ func (l *ledger) Restore(snapshot []byte) error {
 	defer l.mu.Unlock()
 	restored.KeepClock(l.state)
 	l.state = restored
+	l.followMap()
 	l.cancels.stateChanged()
 	return nil
 }
@@ -268,7 +278,7 @@ func (l *ledger) doChores(ctx context.Context) {
 		}
 		leads := l.leads()
 		commands := peek(l, func(s *state.State) []*ledgerv1.Command { return s.Chores(l.env.Now(), leads, l.env.Uint64()) })
-		commands = l.withIdentityChores(commands)
+		commands = slices.DeleteFunc(l.withIdentityChores(commands), l.isHastyPanel)
 		if len(commands) == 0 {
 			continue
 		}
@@ -281,14 +291,12 @@ func (l *ledger) doChores(ctx context.Context) {
 // auditLogged does for the logged winners what witnesses do for their maps: it forgets those that
 // have expired, and gets orphans into their feeds.
 func (l *ledger) auditLogged(ctx context.Context) {
-	cells := ledgerclient.New(l.cfg.Network, l.cfg.Ledgers)
-	defer cells.Close()
 	for l.env.Sleep(ctx, min(max(peek(l, (*state.State).Retention)/4, choresEvery), 10*time.Second)) {
 		if !l.leads() {
 			continue
 		}
-		auditor := cells.Auditor(auditTimeout)
-		for chunk := range chunks(peek(l, (*state.State).Logged)) {
+		auditor := l.cells.Cells().Auditor(auditTimeout)
+		for chunk := range chunks(peek(l, (*state.State).LoggedAtHome)) {
 			fates, _, _ := auditor.Fates(ctx, chunk)
 			byFate := map[nodev1.AuditResponse_Fate][]*nodev1.Binding{}
 			for i, fate := range fates {

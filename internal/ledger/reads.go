@@ -171,6 +171,9 @@ func (l *ledger) Bindings(req *nodev1.BindingsRequest, stream grpc.ServerStreami
 		return err
 	}
 	if req.Published {
+		if m := peek(l, (*state.State).Map); m.GetVersion() < req.MapVersion || len(m.GetCells()) > max(int(req.Cells), len(l.cfg.firstLedgers())) {
+			return sandbox.Unavailable("cell %d and its caller have yet to hold the same map", l.cfg.Cell)
+		}
 		return l.sendPublished(req.Home, stream)
 	}
 	logged, err := inTurn(ctx, l, (*state.State).Logged)

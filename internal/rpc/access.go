@@ -56,7 +56,7 @@ var callers = map[string][]credentials.Role{
 
 	nodev1.Witness_Relay_FullMethodName: {worker, scheduler},
 	nodev1.Witness_Claim_FullMethodName: {worker},
-	nodev1.Witness_Copy_FullMethodName:  {worker},
+	nodev1.Witness_Copy_FullMethodName:  {worker, ledger},
 
 	nodev1.Ledger_Join_FullMethodName:          {worker},
 	nodev1.Ledger_Clock_FullMethodName:         {worker},
@@ -84,7 +84,8 @@ var callers = map[string][]credentials.Role{
 	nodev1.Ledger_Describe_FullMethodName:      {ledger, collector, scheduler},
 	nodev1.Ledger_Found_FullMethodName:         {ledger, collector, scheduler},
 	nodev1.Ledger_ReadMap_FullMethodName:       {ledger, scheduler, worker},
-	nodev1.Ledger_CopyMap_FullMethodName:       {ledger, scheduler},
+	nodev1.Ledger_CopyMap_FullMethodName:       {ledger},
+	nodev1.Ledger_EndMove_FullMethodName:       {ledger},
 	nodev1.Ledger_ChangeMap_FullMethodName:     {ledger, scheduler},
 	nodev1.Ledger_Announce_FullMethodName:      {collector},
 	nodev1.Ledger_Commit_FullMethodName:        {collector},

@@ -29,7 +29,7 @@ func KeyFrom(b []byte) (k Key) {
 
 // Home returns the cell whose witnesses decide the key.
 func (k Key) Home(m *nodev1.ClusterMap) uint32 {
-	return m.Homes[binary.BigEndian.Uint64(k[:])%uint64(len(m.Homes))]
+	return m.Homes[nodev1.RangeOf(k[:], len(m.Homes))]
 }
 
 // SpecHash tells whether two requests with one key ask for the same thing.

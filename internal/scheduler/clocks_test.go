@@ -19,7 +19,7 @@ func digestAt(steady time.Duration, life uint64) *nodev1.Digest {
 
 func TestASchedulerWhoseClockStoppedDropsWhatItHeld(t *testing.T) {
 	s := New(Config{Ledgers: topology.Ledgers{{rpctest.Dead}}})
-	defer s.ledgers.Close()
+	defer s.ledgers().Close()
 	s.clocks.hear(time.Now(), 0, digestAt(time.Minute, 1), true)
 	require.NoError(t, s.checkCaller(t.Context()))
 

@@ -2,20 +2,149 @@ package scheduler
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
-	"github.com/swarmbox/swarmbox/internal/topology"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// Map returns the newest map of the cluster that the scheduler has heard, or nil. It must not be changed.
-func (s *Scheduler) Map() *nodev1.ClusterMap { return s.clusterMap.Map() }
+// A new cell takes no sandbox until every other ledger has logged it. So before a scheduler says that it has asked every cell, or that
+// there is no such cell, it has any one ledger confirm how many there are.
 
-// hearMap takes a digest's map, if it has one. If a repair has taken versions from the cell that makes them, it gives them back,
-// since a cluster of one cell has no other copy.
-func (s *Scheduler) hearMap(ctx context.Context, cell uint32, m *nodev1.ClusterMap) error {
-	if held := s.Map(); cell == topology.MapCell && m != nil && m.Id == held.GetId() && m.Version < held.GetVersion() {
-		go func() { _, _ = ledgerclient.Call(ctx, s.ledgers[cell], nodev1.LedgerClient.CopyMap, held) }() // it tries while the digests last
+// confirmedFor is less than it takes a new cell to get its map, its workers and a sandbox.
+const confirmedFor = 100 * time.Millisecond
+
+// knownCells is the cells that every part of the scheduler has been told of.
+type knownCells struct {
+	ledgers atomic.Pointer[ledgerclient.Cells]
+	hearing sync.Mutex
+	added   chan struct{}
+
+	// These are of the last confirmation that was made for an ID.
+	confirming  sync.Mutex
+	confirmedAt time.Time
+	confirmErr  error
+}
+
+// Map returns the newest map of the cluster that the scheduler has heard, or nil. It must not be changed.
+func (s *Scheduler) Map() *nodev1.ClusterMap { return s.directory.Map() }
+
+// ledgers has a client for each cell. A later call may return more, and never fewer.
+func (s *Scheduler) ledgers() ledgerclient.Cells { return *s.known.ledgers.Load() }
+
+// hearMap takes a map from a ledger, or nil. If this version cannot follow it, the scheduler stops.
+func (s *Scheduler) hearMap(m *nodev1.ClusterMap) error {
+	if m == nil {
+		return nil
 	}
-	return s.clusterMap.Hear(m)
+	s.known.hearing.Lock()
+	defer s.known.hearing.Unlock()
+	s.view.Grow(len(m.Cells))
+	if err := s.directory.Hear(m); err != nil {
+		s.refuse(err)
+		return err
+	}
+	s.placer.Do(func() { s.placer.core.Follow(m) })
+	if cells := s.directory.Cells(); len(cells) > len(s.ledgers()) {
+		s.feed.Grow(cells)
+		s.known.ledgers.Store(&cells)
+		env.Wake(s.known.added)
+	}
+	return nil
+}
+
+// confirmCells returns once the scheduler knows of every cell that had a sandbox when it was called.
+func (s *Scheduler) confirmCells(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	cells := s.ledgers()
+	var heard, absent []*ledgerclient.Cell
+	for _, number := range rand.Perm(len(cells)) {
+		if s.isAbsent(uint32(number)) {
+			absent = append(absent, cells[number])
+		} else {
+			heard = append(heard, cells[number])
+		}
+	}
+	var confirmed atomic.Bool
+	var calls sync.WaitGroup
+	for _, cell := range slices.Concat(heard, absent) {
+		calls.Go(func() {
+			if news, err := ledgerclient.Hedge(ctx, cell, readPatience, nodev1.LedgerClient.ReadMap, &nodev1.MapNews{Version: s.Map().GetVersion()}); err == nil && s.hearMap(news.Map) == nil {
+				confirmed.Store(true)
+				cancel()
+			}
+		})
+		if !ctxtime.Sleep(ctx, readPatience) {
+			break
+		}
+	}
+	if calls.Wait(); !confirmed.Load() {
+		return sandbox.Unavailable("no ledger has told this scheduler whether the cluster has more cells; try another")
+	}
+	s.known.hearing.Lock() // another call may have heard the map, and be passing it on
+	defer s.known.hearing.Unlock()
+	return nil
+}
+
+// checkCells begins a confirmation beside a call that needs every cell. What it returns says whether the call had them all.
+func (s *Scheduler) checkCells(ctx context.Context) (hadAll func() error) {
+	had := len(s.ledgers())
+	hadAll = sync.OnceValue(func() error {
+		err := s.confirmCells(ctx)
+		if err == nil && len(s.ledgers()) > had {
+			return sandbox.Unavailable("this scheduler has only just heard of a new cell; send the call again")
+		}
+		return err
+	})
+	go hadAll()
+	return hadAll
+}
+
+// checkCellsOfFeed lets a page that need not be up to date go by the digests, which bring each new map.
+func (s *Scheduler) checkCellsOfFeed(ctx context.Context, catchUp bool) (hadAll func() error) {
+	if !catchUp && s.view.HearsAny(time.Now()) {
+		return func() error { return nil }
+	}
+	return s.checkCells(ctx)
+}
+
+// withAllCells withholds the answer of a call that left out a cell without knowing it.
+func withAllCells[Req, Resp any](ctx context.Context, hadAll func() error, call func(context.Context, Req) (*Resp, error), req Req) (*Resp, error) {
+	resp, err := call(ctx, req)
+	if err == nil {
+		err = hadAll()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return resp, nil
+}
+
+// checkCellOf returns nil if the scheduler knows a sandbox's cell, or has just come to.
+func (s *Scheduler) checkCellOf(id sandbox.ID) error {
+	if int(id.Cell) < len(s.ledgers()) {
+		return nil
+	}
+	k, askedAt := &s.known, time.Now()
+	k.confirming.Lock()
+	defer k.confirming.Unlock()
+	if askedAt.Sub(k.confirmedAt) > confirmedFor { // or a batch of such IDs would ask for each
+		k.confirmErr = s.confirmCells(context.Background())
+		k.confirmedAt = time.Now()
+	}
+	switch {
+	case int(id.Cell) < len(s.ledgers()):
+		return nil
+	case k.confirmErr != nil:
+		return k.confirmErr
+	}
+	return sandbox.NotFound("there is no sandbox %s", id)
 }

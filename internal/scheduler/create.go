@@ -38,7 +38,7 @@ func unwrap(answer *apiv1.Sandbox, err *apiv1.Error) (*apiv1.Sandbox, error) {
 }
 
 func (s *Scheduler) CreateBatch(ctx context.Context, req *apiv1.CreateBatchRequest) (*apiv1.Answers, error) {
-	answers := &apiv1.Answers{Answers: make([]*apiv1.Answer, len(req.Requests)), Cells: uint32(len(s.ledgers))}
+	answers := &apiv1.Answers{Answers: make([]*apiv1.Answer, len(req.Requests)), Cells: uint32(s.directory.FirstCells())}
 	err := s.createAll(ctx, req, func(some *apiv1.SomeAnswers) error {
 		for n, i := range some.Indexes {
 			answers.Answers[i] = some.Answers[n]

@@ -28,7 +28,7 @@ func TestTheWaitForAnImageCountsTowardsACreatesDeadline(t *testing.T) {
 		defer cancel()
 		s := New(Config{Ledgers: topology.Ledgers{{rpctest.Dead}}})
 		s.placer.core = dispatch.New(silentWitnesses{s.placer}, s.view, 1)
-		s.images = names.New(names.Fleet{Cells: 1, Collectors: func(uint32) []string { <-ctx.Done(); return nil }})
+		s.images = names.New(names.Fleet{Cells: s.directory.CellCount, Collectors: func(uint32) []string { <-ctx.Done(); return nil }})
 
 		began := time.Now()
 		_, err := s.Create(ctx, &apiv1.CreateRequest{Key: "k", Image: "debian", Command: []string{"true"}})
@@ -61,7 +61,7 @@ func TestASchedulerThatHasJustWokenChangesNothing(t *testing.T) {
 
 func TestARetryWhoseSandboxMayHaveExpiredNeedsItsLedger(t *testing.T) {
 	s := New(Config{Ledgers: topology.Ledgers{{rpctest.Dead}}})
-	defer s.ledgers.Close()
+	defer s.ledgers().Close()
 	var retries []*create
 	for _, doubtful := range []bool{false, true} {
 		c := &create{Create: dispatch.Create{Spec: &apiv1.CreateRequest{}}}
@@ -88,7 +88,7 @@ func (pendingLedger) Status(context.Context, *nodev1.StatusRequest) (*nodev1.Sta
 
 func TestADoubtfulWinnerIsNotGivenOutWhileItsWorkersNewsIsHeldUp(t *testing.T) {
 	s := New(Config{Ledgers: topology.Ledgers{{rpctest.Serve(t, &nodev1.Ledger_ServiceDesc, pendingLedger{})}}})
-	defer s.ledgers.Close()
+	defer s.ledgers().Close()
 	var retries []*create
 	require.Eventually(t, func() bool { // on a busy machine the ledger may not answer in time
 		retries = nil

@@ -15,7 +15,7 @@ import (
 
 func TestACreateThatIsHeldUpStartsNothing(t *testing.T) {
 	s := New(Config{Ledgers: topology.Ledgers{{rpctest.Dead}}})
-	defer s.ledgers.Close()
+	defer s.ledgers().Close()
 	for _, sentAt := range []time.Time{time.Now().Add(-time.Hour), time.Now().Add(time.Hour), time.UnixMicro(math.MinInt64)} {
 		date := &apiv1.Date{SentUs: sentAt.UnixMicro(), GoodForS: 60}
 		_, single := s.Create(t.Context(), &apiv1.CreateRequest{Command: []string{"true"}, Date: date})
@@ -33,7 +33,7 @@ func TestACreateThatIsHeldUpStartsNothing(t *testing.T) {
 
 func TestADateIsNotPartOfWhatIsAskedFor(t *testing.T) {
 	s := New(Config{Ledgers: topology.Ledgers{{rpctest.Dead}}})
-	defer s.ledgers.Close()
+	defer s.ledgers().Close()
 	var hashes []uint64
 	for _, date := range []*apiv1.Date{nil, {SentUs: 1, GoodForS: 60}} {
 		spec := &apiv1.CreateRequest{Key: "k", Date: date} // which is refused, since it has no command

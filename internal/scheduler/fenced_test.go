@@ -57,7 +57,7 @@ func TestAWorkerSaysLostOnlyWhereItsLedgerCannotAnswer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := New(Config{Ledgers: topology.Ledgers{{rpctest.Serve(t, &nodev1.Ledger_ServiceDesc, c.ledger)}}})
-			defer s.ledgers.Close()
+			defer s.ledgers().Close()
 			defer s.view.Close()
 			s.view.Update(time.Now(), 0, digestOfOne(1, 1000, rpctest.Serve(t, &nodev1.Worker_ServiceDesc, oddWorker{})), true)
 			var ids, got []string

@@ -13,6 +13,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -21,14 +22,18 @@ import (
 const workerBytes = 1 << 10
 
 func (s *Scheduler) GetFleet(ctx context.Context, req *apiv1.GetFleetRequest) (*apiv1.Fleet, error) {
-	fleet := &apiv1.Fleet{}
-	for number := range uint32(len(s.ledgers)) {
+	fleet, cells := &apiv1.Fleet{}, len(s.ledgers())
+	homes := s.directory.Homes()
+	ranges := topology.RangeCounts(homes)
+	for number := range uint32(cells) {
 		panel := s.claimant.Panel(number)
 		cell, workers := s.view.Describe(time.Now(), number, !req.CellsOnly, panel.GetSeats())
 		if _, err := budget.Take(ctx, len(workers)*workerBytes); err != nil {
 			return nil, err
 		}
-		cell.Ledgers, cell.Witnesses, cell.Epoch, cell.FastPath = s.cfg.Ledgers[number], panel.SeatNames(), panel.GetEpoch(), panel.GetFast() && cell.Reachable
+		cell.Ledgers, cell.Witnesses, cell.Epoch, cell.FastPath = s.directory.Members(int(number)), panel.SeatNames(), panel.GetEpoch(), panel.GetFast() && cell.Reachable
+		cell.KeyShare = float64(ranges[number]) / float64(len(homes.Homes))
+		cell.Retiring = int(number) < len(homes.Cells) && homes.Cells[number].Draining
 		if why, ok := s.watchErrors.Load(number); ok && !cell.Reachable {
 			cell.WhyUnreachable = why.(string)
 		}
@@ -80,7 +85,8 @@ func (s *Scheduler) awaitEveryWorker(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, placement.SilentAfter)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	for cell, ledger := range s.ledgers {
+	group.Go(s.checkCells(ctx))
+	for cell, ledger := range s.ledgers() {
 		group.Go(func() error {
 			joins, err := ledgerclient.Hedge(ctx, ledger, ledgerclient.Patience, nodev1.LedgerClient.Status, &nodev1.StatusRequest{})
 			for err == nil && !s.view.HasSeen(uint32(cell), joins) {
@@ -94,13 +100,13 @@ func (s *Scheduler) awaitEveryWorker(ctx context.Context) bool {
 }
 
 func (s *Scheduler) AcceptKeyLoss(ctx context.Context, req *apiv1.AcceptKeyLossRequest) (*apiv1.Empty, error) {
-	if err := s.cfg.Ledgers.CheckCell(int(req.Cell)); err != nil {
-		return nil, sandbox.BadRequest("%v", err)
+	if cells := len(s.ledgers()); int(req.Cell) >= cells {
+		return nil, sandbox.BadRequest("there is no cell %d: the cluster has %d cells", req.Cell, cells)
 	}
 	if err := s.checkCaller(ctx); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return ledgerclient.Call(ctx, s.ledgers[req.Cell], nodev1.LedgerClient.AcceptKeyLoss, &apiv1.Empty{})
+	return ledgerclient.Call(ctx, s.ledgers()[req.Cell], nodev1.LedgerClient.AcceptKeyLoss, &apiv1.Empty{})
 }

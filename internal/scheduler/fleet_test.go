@@ -29,6 +29,10 @@ type joinsLedger struct {
 	asked func() (next uint32)
 }
 
+func (joinsLedger) ReadMap(context.Context, *nodev1.MapNews) (*nodev1.MapNews, error) {
+	return &nodev1.MapNews{}, nil
+}
+
 func (l joinsLedger) Status(context.Context, *nodev1.StatusRequest) (*nodev1.StatusResponse, error) {
 	return &nodev1.StatusResponse{NextIncarnation: l.asked()}, nil
 }
@@ -52,7 +56,7 @@ func TestNoWorkerIsSaidToBeMissingUntilTheLedgerAgrees(t *testing.T) {
 			ledger := joinsLedger{asked: func() uint32 { <-built; return c.asked(s) }}
 			s = New(Config{Ledgers: topology.Ledgers{{rpctest.Serve(t, &nodev1.Ledger_ServiceDesc, ledger)}}})
 			close(built)
-			defer s.ledgers.Close()
+			defer s.ledgers().Close()
 			defer s.view.Close()
 			s.view.Update(time.Now().Add(time.Hour), 0, digestOfOne(1, 1000, rpctest.Dead), true) // so that it stays recent
 

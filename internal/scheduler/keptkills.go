@@ -28,7 +28,7 @@ const (
 
 // killsToKeep returns what would be kept for each cell. It is called as an attempt arrives, since its caller may leave at any time after.
 func (s *Scheduler) killsToKeep(run string, nonce uint64) (kills []*nodev1.KeptKill) {
-	for cell := range uint32(len(s.ledgers)) {
+	for cell := range uint32(len(s.ledgers())) {
 		heard := s.view.LastHeard(cell)
 		kills = append(kills, &nodev1.KeptKill{Cell: cell, Run: run, Nonce: nonce, Life: heard.Life, SteadyMs: heard.SteadyMs})
 	}
@@ -57,18 +57,18 @@ func (s *Scheduler) keepKill(ctx context.Context, kills []*nodev1.KeptKill, repe
 			kill.Repeat, kept.Kills = repeat, append(kept.Kills, kill)
 		}
 	}
-	keepers := slices.DeleteFunc(rand.Perm(len(s.ledgers)), func(cell int) bool { return slices.Contains(absent, uint32(cell)) })
+	keepers := slices.DeleteFunc(rand.Perm(len(s.ledgers())), func(cell int) bool { return slices.Contains(absent, uint32(cell)) })
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, err := ledgerclient.Call(ctx, s.ledgers[keepers[0]], nodev1.LedgerClient.KeepKills, kept)
+	_, err := ledgerclient.Call(ctx, s.ledgers()[keepers[0]], nodev1.LedgerClient.KeepKills, kept)
 	return err
 }
 
 func (s *Scheduler) carryOutKeptKills(ctx context.Context) {
 	for range ctxtime.Ticks(ctx, keptKillsEvery) {
-		for keeper := range uint32(len(s.ledgers)) {
+		for keeper := range uint32(len(s.ledgers())) {
 			for _, cell := range s.view.LastHeard(keeper).KeepsKillsFor {
-				if int(cell) < len(s.ledgers) && !s.isAbsent(cell) {
+				if int(cell) < len(s.ledgers()) && !s.isAbsent(cell) {
 					s.takeKills(ctx, keeper, cell)
 				}
 			}

@@ -34,6 +34,10 @@ func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 	if err := s.checkCaller(ctx); err != nil {
 		return nil, err
 	}
+	return withAllCells(ctx, s.checkCells(ctx), s.killRun, req)
+}
+
+func (s *Scheduler) killRun(ctx context.Context, req *apiv1.KillRunRequest) (*apiv1.KillRunResponse, error) {
 	nonce := sandbox.Nonce(req.Run, cmp.Or(req.Key, rand.Text()))
 	toKeep, earlier := s.killsToKeep(req.Run, nonce), &nodev1.FoundKills{}
 	if req.Partial && req.Key != "" && len(toKeep) > 1 {
@@ -42,14 +46,14 @@ func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 		cancel()
 	}
 	// A cell is left out only if it was sent no cancellation, which might otherwise take effect late.
-	failures := make([]error, len(s.ledgers))
-	missing, err := s.inEachCell(req.Partial, func(cell uint32) error {
+	failures := make([]error, len(toKeep))
+	missing, err := s.inCells(len(toKeep), req.Partial, func(cell uint32) error {
 		if slices.ContainsFunc(earlier.Kills, func(k *nodev1.KeptKill) bool { return k.Cell == cell }) {
 			return sandbox.Unavailable("another attempt of this call has left cell %d out, and its caller may be using the run anew; kill it with a new key", cell)
 		}
 		began, err := dateIn(ctx, s, cell, req.Partial, nodev1.LedgerClient.Now, &apiv1.Empty{})
 		if err == nil {
-			_, failures[cell] = tellWorkers(ctx, s.ledgers[cell], nodev1.LedgerClient.CancelRun, &nodev1.CancelRunRequest{Run: req.Run, Nonce: nonce, Began: began})
+			_, failures[cell] = tellWorkers(ctx, s.ledgers()[cell], nodev1.LedgerClient.CancelRun, &nodev1.CancelRunRequest{Run: req.Run, Nonce: nonce, Began: began})
 		}
 		return err
 	})
@@ -69,7 +73,7 @@ func dateIn[Req, Date any](ctx context.Context, s *Scheduler, cell uint32, parti
 	}
 	ctx, cancel := context.WithTimeout(ctx, datingTimeout)
 	defer cancel()
-	return ledgerclient.Call(ctx, s.ledgers[cell], method, req)
+	return ledgerclient.Call(ctx, s.ledgers()[cell], method, req)
 }
 
 // tellWorkers makes a call on a whole run, which waits for all of a cell's workers.

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
 	"github.com/swarmbox/swarmbox/internal/timing"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -28,9 +30,17 @@ func (s *Scheduler) unheardFor(cell uint32) time.Duration {
 func (s *Scheduler) isAbsent(cell uint32) bool { return s.unheardFor(cell) >= placement.SilentAfter }
 
 func (s *Scheduler) absentCells() (missing *apiv1.Missing) {
-	for cell := range uint32(len(s.ledgers)) {
+	for cell := range uint32(len(s.ledgers())) {
 		if s.isAbsent(cell) {
-			missing = missing.With(cell, len(s.ledgers))
+			missing = missing.With(cell, len(s.ledgers()))
+		}
+	}
+	if m := s.Map(); missing != nil && m.GetFeatureLevel() >= topology.ReshapedLevel {
+		missing.Homes = make([]byte, len(m.Homes))
+		for r, home := range m.Homes {
+			if slices.Contains(missing.Cells, home) {
+				missing.Homes[r] = 1
+			}
 		}
 	}
 	return missing
@@ -42,25 +52,30 @@ func errAbsent(cell uint32) error {
 
 // askCell spends no time on an absent cell, if the answer may be partial.
 func askCell[Req, Resp any](ctx context.Context, s *Scheduler, cell uint32, partial bool, patience time.Duration, method ledgerclient.Method[Req, Resp], req Req) (none Resp, err error) {
-	if partial && len(s.ledgers) > 1 && s.isAbsent(cell) {
+	if partial && len(s.ledgers()) > 1 && s.isAbsent(cell) {
 		return none, errAbsent(cell)
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return ledgerclient.Hedge(ctx, s.ledgers[cell], patience, method, req)
+	return ledgerclient.Hedge(ctx, s.ledgers()[cell], patience, method, req)
 }
 
 // leaveOut adds a cell that has failed to those missing. It returns the error if the answer cannot do without the cell.
 func (s *Scheduler) leaveOut(missing *apiv1.Missing, cell uint32, partial bool, err error) (*apiv1.Missing, error) {
-	if err == nil || !partial || !apiv1.ErrorOf(err).Retryable || len(missing.GetCells()) == len(s.ledgers)-1 {
+	if err == nil || !partial || !apiv1.ErrorOf(err).Retryable || len(missing.GetCells()) == len(s.ledgers())-1 {
 		return missing, err
 	}
-	return missing.With(cell, len(s.ledgers)), nil
+	return missing.With(cell, len(s.ledgers())), nil
 }
 
 // inEachCell calls all cells side by side. One that fails does not stop the others.
 func (s *Scheduler) inEachCell(partial bool, call func(cell uint32) error) (missing *apiv1.Missing, err error) {
-	errs := make([]error, len(s.ledgers))
+	return s.inCells(len(s.ledgers()), partial, call)
+}
+
+// inCells is inEachCell for a caller that has counted the cells, since one can be added at any moment.
+func (s *Scheduler) inCells(count int, partial bool, call func(cell uint32) error) (missing *apiv1.Missing, err error) {
+	errs := make([]error, count)
 	var calls sync.WaitGroup
 	for cell := range errs {
 		calls.Go(func() { errs[cell] = call(uint32(cell)) })
@@ -79,7 +94,7 @@ type keysKept struct {
 
 // followKeysKept prepares for a cell's absence. The other cells cannot show that a run is young, since all of its sandboxes may have run in this one.
 func (s *Scheduler) followKeysKept(ctx context.Context, cell uint32) {
-	for pause := time.Duration(0); len(s.ledgers) > 1 && ctxtime.Sleep(ctx, pause+rand.N(pause/4+1)); {
+	for pause := time.Duration(0); len(s.ledgers()) > 1 && ctxtime.Sleep(ctx, pause+rand.N(pause/4+1)); {
 		askedAt := time.Now()
 		kept, err := askCell(ctx, s, cell, true, readPatience, nodev1.LedgerClient.KeysKept, &apiv1.Empty{})
 		switch pause = time.Duration(kept.GetLongestMs()) * time.Millisecond / keysKeptReads; {

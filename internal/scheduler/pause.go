@@ -91,7 +91,11 @@ func (s *Scheduler) setRunPaused(ctx context.Context, req *apiv1.PauseRunRequest
 		return nil, err
 	}
 	call := &nodev1.SetRunPausedRequest{Run: req.Run, Paused: paused, Nonce: nonce, Abandoned: abandoned}
+	hadAll := s.checkCells(ctx)
 	calls, missing, err := s.datePause(ctx, call, req.Partial)
+	if err == nil {
+		err = hadAll()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +106,7 @@ func (s *Scheduler) setRunPaused(ctx context.Context, req *apiv1.PauseRunRequest
 		if calls[cell] == nil {
 			return nil
 		}
-		return setRunPausedIn(ctx, s.ledgers[cell], calls[cell])
+		return setRunPausedIn(ctx, s.ledgers()[cell], calls[cell])
 	})
 	return &apiv1.PauseRunResponse{Missing: missing}, err
 }

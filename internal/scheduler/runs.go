@@ -18,6 +18,10 @@ const defaultListLimit, maxListLimit = 1000, 10_000
 
 // ListRuns goes in order of name, so its cursor is just the last name.
 func (s *Scheduler) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*apiv1.ListRunsResponse, error) {
+	return withAllCells(ctx, s.checkCells(ctx), s.listRuns, req)
+}
+
+func (s *Scheduler) listRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*apiv1.ListRunsResponse, error) {
 	limit := cmp.Or(req.Limit, defaultListLimit)
 	if limit > maxListLimit {
 		return nil, sandbox.BadRequest("limit must be at most %d", maxListLimit)
@@ -30,8 +34,8 @@ func (s *Scheduler) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*
 	}
 	// The first names of all cells together are among the first of each. One more says whether there is another page.
 	first := &apiv1.ListRunsRequest{Run: req.Run, Cursor: req.Cursor, Limit: limit + 1, WithKeysKept: req.WithKeysKept}
-	cells := make([]*apiv1.ListRunsResponse, len(s.ledgers))
-	missing, err := s.inEachCell(req.Partial, func(cell uint32) (err error) {
+	cells := make([]*apiv1.ListRunsResponse, len(s.ledgers()))
+	missing, err := s.inCells(len(cells), req.Partial, func(cell uint32) (err error) {
 		cells[cell], err = askCell(ctx, s, cell, req.Partial, readPatience, nodev1.LedgerClient.ListRuns, first)
 		return err
 	})
@@ -97,6 +101,10 @@ func sumRuns(cells []*apiv1.ListRunsResponse) map[string]*apiv1.Run {
 
 // List goes in order of ID, so its cursor is just the last ID.
 func (s *Scheduler) List(ctx context.Context, req *apiv1.ListRequest) (*apiv1.ListResponse, error) {
+	return withAllCells(ctx, s.checkCells(ctx), s.list, req)
+}
+
+func (s *Scheduler) list(ctx context.Context, req *apiv1.ListRequest) (*apiv1.ListResponse, error) {
 	if err := sandbox.CheckRun(req.Run); err != nil {
 		return nil, err
 	}
@@ -105,10 +113,13 @@ func (s *Scheduler) List(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 		return nil, sandbox.BadRequest("limit must be at most %d", maxListLimit)
 	}
 	after, err := s.parseID(req.Cursor)
+	if apiv1.ErrorOf(err).GetRetryable() {
+		return nil, err
+	}
 	if err != nil && req.Cursor != "" {
 		return nil, sandbox.BadRequest("%.64q is not a cursor of this list", req.Cursor)
 	}
-	if _, err := budget.Take(ctx, min(len(s.ledgers), 2)*int(limit)*statusBytes); err != nil {
+	if _, err := budget.Take(ctx, min(len(s.ledgers()), 2)*int(limit)*statusBytes); err != nil {
 		return nil, err
 	}
 
@@ -123,7 +134,7 @@ func (s *Scheduler) List(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 		return askCell(ctx, s, after.Cell, req.Partial, ledgerclient.Patience, nodev1.LedgerClient.List, page)
 	}
 	// All cells are asked at once for their shares of the page. Those that have more are then asked for it in turn.
-	firsts := make([]func() (*nodev1.ListResponse, error), len(s.ledgers)-int(after.Cell))
+	firsts := make([]func() (*nodev1.ListResponse, error), len(s.ledgers())-int(after.Cell))
 	share := max(1, int(limit)/len(firsts))
 	for i, from := 0, after; i < len(firsts); i, from = i+1, (sandbox.ID{Cell: from.Cell + 1}) {
 		firsts[i] = sync.OnceValues(func() (*nodev1.ListResponse, error) { return list(from, share) })
@@ -161,10 +172,16 @@ func (s *Scheduler) List(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 }
 
 func (s *Scheduler) ReadFeed(ctx context.Context, req *apiv1.ReadFeedRequest) (*apiv1.ReadFeedResponse, error) {
-	return s.feed.Read(ctx, req)
+	return withAllCells(ctx, s.checkCellsOfFeed(ctx, req.CatchUp), s.feed.Read, req)
 }
 
 // ReadFeedStream implements the API.
 func (s *Scheduler) ReadFeedStream(req *apiv1.ReadFeedRequest, stream apiv1.Swarmbox_ReadFeedStreamServer) error {
-	return s.feed.Stream(stream.Context(), req, stream.Send)
+	hadAll := s.checkCellsOfFeed(stream.Context(), req.CatchUp)
+	return s.feed.Stream(stream.Context(), req, func(page *apiv1.ReadFeedResponse) error {
+		if err := hadAll(); err != nil {
+			return err
+		}
+		return stream.Send(page)
+	})
 }

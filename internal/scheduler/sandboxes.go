@@ -38,8 +38,8 @@ const (
 
 func (s *Scheduler) parseID(text string) (sandbox.ID, error) {
 	id, err := sandbox.ParseID(text)
-	if err == nil && int(id.Cell) >= len(s.ledgers) {
-		err = sandbox.NotFound("there is no sandbox %s", id)
+	if err == nil {
+		err = s.checkCellOf(id)
 	}
 	return id, err
 }
@@ -74,7 +74,7 @@ func (s *Scheduler) statuses(ctx context.Context, texts []string, patience time.
 
 // cellStatuses waits for a verdict that is near, since an answer is better than an error.
 func (s *Scheduler) cellStatuses(ctx context.Context, cell uint32, req *nodev1.StatusRequest, patience time.Duration) (*nodev1.StatusResponse, error) {
-	ask := func() (*nodev1.StatusResponse, error) { return s.ledgers[cell].Statuses(ctx, req, patience) }
+	ask := func() (*nodev1.StatusResponse, error) { return s.ledgers()[cell].Statuses(ctx, req, patience) }
 	resp, err := ask()
 	if !resp.GetVerdictNear() {
 		return resp, err
@@ -96,7 +96,7 @@ func (s *Scheduler) GetBatch(ctx context.Context, req *apiv1.GetBatchRequest) (*
 	if _, err := budget.Take(ctx, len(req.Ids)*statusBytes); err != nil {
 		return nil, err
 	}
-	answers := &apiv1.Answers{Cells: uint32(len(s.ledgers)), WorkersSilent: len(req.Ids) == 0 && s.placer.silence.lasts(time.Now())}
+	answers := &apiv1.Answers{Cells: uint32(s.directory.FirstCells()), WorkersSilent: len(req.Ids) == 0 && s.placer.silence.lasts(time.Now())}
 	if len(req.Ids) == 0 {
 		answers.Missing = s.absentCells()
 	}

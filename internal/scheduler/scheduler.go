@@ -47,6 +47,8 @@ const (
 // Config is what a scheduler needs.
 type Config struct {
 	Ledgers topology.Ledgers
+	// AddedCells is how many of those come after the first map's.
+	AddedCells int
 	// ViewDelay holds every digest back, to show how placement does with a stale view.
 	ViewDelay time.Duration
 	// PermitNetwork is what a create's allow_network may name.
@@ -59,7 +61,8 @@ type Config struct {
 type Scheduler struct {
 	apiv1.UnimplementedSwarmboxServer
 	cfg       Config
-	ledgers   ledgerclient.Cells
+	directory *ledgerclient.Directory
+	known     knownCells
 	peers     *rpc.Peers
 	view      *placement.View
 	claimant  *claim.Claimant
@@ -68,8 +71,6 @@ type Scheduler struct {
 	snapshots snapshotCache
 	execPeers *rpc.Peers
 	placer    *placer
-	// clusterMap comes with the digests.
-	clusterMap *topology.Newest
 	// watchErrors has, by cell, why its digests last stopped.
 	watchErrors sync.Map
 	keysKept    sync.Map // by cell
@@ -91,20 +92,22 @@ type Scheduler struct {
 // New returns a scheduler whose view stays empty until Run.
 func New(cfg Config) *Scheduler {
 	s := &Scheduler{
-		cfg:     cfg,
-		ledgers: ledgerclient.New(cfg.Network, cfg.Ledgers),
-		peers:   rpc.NewPeers(cfg.Network),
-		unfit:   make(chan error, 1),
-		pauses:  pauses.Watch{Least: timing.CreateWithin, CatchUp: backlogReadWithin},
-		clocks:  cellClocks{cells: map[uint32]*cellClock{}},
+		cfg:       cfg,
+		directory: ledgerclient.NewDirectory(cfg.Network, topology.NewNewest(cfg.Ledgers, cfg.AddedCells)),
+		known:     knownCells{added: make(chan struct{}, 1)},
+		peers:     rpc.NewPeers(cfg.Network),
+		unfit:     make(chan error, 1),
+		pauses:    pauses.Watch{Least: timing.CreateWithin, CatchUp: backlogReadWithin},
+		clocks:    cellClocks{cells: map[uint32]*cellClock{}},
 	}
-	s.startedAt, s.clusterMap = time.Now(), topology.NewNewest(cfg.Ledgers)
+	s.startedAt = time.Now()
+	s.known.ledgers.Store(new(s.directory.Cells()))
 	s.execPeers = rpc.NewListeningPeers(cfg.Network)
-	s.view = placement.NewView(len(cfg.Ledgers), rand.New(rand.NewPCG(rand.Uint64(), 0)), s.dialWorker)
+	s.view = placement.NewView(len(s.ledgers()), rand.New(rand.NewPCG(rand.Uint64(), 0)), s.dialWorker)
 	s.placer = &placer{Scheduler: s}
-	s.placer.core = dispatch.New(s.placer, s.view, len(cfg.Ledgers))
-	s.claimant = claim.NewClaimant(s.ledgers, s.peers)
-	s.feed = feed.New(s.ledgers, s.peers, s.view.Collectors, s.isAbsent)
+	s.placer.core = dispatch.New(s.placer, s.view, len(s.ledgers()))
+	s.claimant = claim.NewClaimant(s.directory, s.peers)
+	s.feed = feed.New(s.ledgers(), s.peers, s.view.Collectors, s.isAbsent)
 	s.sharing.gate = shares.NewGate(rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	s.images = s.newImageCache()
 	return s
@@ -112,7 +115,7 @@ func New(cfg Config) *Scheduler {
 
 // Run keeps the view up to date until ctx ends, or the cluster's map is one that this version cannot follow.
 func (s *Scheduler) Run(ctx context.Context) error {
-	defer s.ledgers.Close()
+	defer s.directory.Close()
 	defer s.peers.Close()
 	defer s.execPeers.Close()
 	defer s.view.Close()
@@ -128,19 +131,29 @@ func (s *Scheduler) Run(ctx context.Context) error {
 			return nil
 		}
 	})
-	for cell := range uint32(len(s.ledgers)) {
-		group.Go(func() error { s.followKeysKept(ctx, cell); return nil })
-		held := make(chan heldDigest, maxHeldDigests)
-		group.Go(func() error { defer close(held); s.watch(ctx, cell, held); return nil })
-		group.Go(func() error {
-			for d := range held {
-				ctxtime.Sleep(ctx, time.Until(d.due))
-				s.view.Update(time.Now(), cell, d.digest, d.first)
-			}
-			return nil
-		})
+	for followed := 0; ; {
+		for ; followed < len(s.ledgers()); followed++ {
+			s.follow(ctx, group, uint32(followed))
+		}
+		select {
+		case <-s.known.added:
+		case <-ctx.Done():
+			return group.Wait()
+		}
 	}
-	return group.Wait()
+}
+
+func (s *Scheduler) follow(ctx context.Context, group *errgroup.Group, cell uint32) {
+	group.Go(func() error { s.followKeysKept(ctx, cell); return nil })
+	held := make(chan heldDigest, maxHeldDigests)
+	group.Go(func() error { defer close(held); s.watch(ctx, cell, held); return nil })
+	group.Go(func() error {
+		for d := range held {
+			ctxtime.Sleep(ctx, time.Until(d.due))
+			s.view.Update(time.Now(), cell, d.digest, d.first)
+		}
+		return nil
+	})
 }
 
 func (s *Scheduler) refuse(why error) {
@@ -172,7 +185,7 @@ func (s *Scheduler) watch(ctx context.Context, cell uint32, held chan<- heldDige
 	seldom := rate.Sometimes{Interval: time.Minute}
 	for {
 		s.findReplica(ctx, cell)
-		for _, replica := range s.ledgers[cell].ByPreference() {
+		for _, replica := range s.ledgers()[cell].ByPreference() {
 			err := apiv1.ErrorOf(s.watchReplica(ctx, cell, replica, held))
 			if ctx.Err() == nil {
 				s.watchErrors.Store(cell, err.Message)
@@ -189,7 +202,7 @@ func (s *Scheduler) watch(ctx context.Context, cell uint32, held chan<- heldDige
 func (s *Scheduler) findReplica(ctx context.Context, cell uint32) {
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
-	_, _ = ledgerclient.Insist(ctx, s.ledgers[cell], readPatience/8, nodev1.LedgerClient.Status, &nodev1.StatusRequest{})
+	_, _ = ledgerclient.Insist(ctx, s.ledgers()[cell], readPatience/8, nodev1.LedgerClient.Status, &nodev1.StatusRequest{})
 }
 
 func (s *Scheduler) watchReplica(ctx context.Context, cell uint32, replica nodev1.LedgerClient, held chan<- heldDigest) error {
@@ -206,8 +219,7 @@ func (s *Scheduler) watchReplica(ctx context.Context, cell uint32, replica nodev
 		if err != nil {
 			return err
 		}
-		if err := s.hearMap(ctx, cell, digest.Map); err != nil {
-			s.refuse(err)
+		if err := s.hearMap(digest.Map); err != nil {
 			return err
 		}
 		silence.Reset(placement.SilentAfter)
@@ -219,7 +231,7 @@ func (s *Scheduler) watchReplica(ctx context.Context, cell uint32, replica nodev
 
 // byCell sorts indexes by their cell, leaving out those below zero, and does each cell's side by side.
 func (s *Scheduler) byCell(cells []int, do func(cell uint32, indexes []int)) {
-	groups := make([][]int, len(s.ledgers))
+	groups := make([][]int, s.directory.CellCount())
 	for i, cell := range cells {
 		if cell >= 0 {
 			groups[cell] = append(groups[cell], i)

@@ -58,7 +58,7 @@ func (w *stallingWorker) Place(_ *nodev1.PlaceRequest, stream nodev1.Worker_Plac
 
 func TestASchedulerThatIsAskedSaysWhetherAWorkerResponds(t *testing.T) {
 	s := New(Config{Ledgers: topology.Ledgers{{rpctest.Dead}}})
-	defer s.ledgers.Close()
+	defer s.ledgers().Close()
 	defer s.view.Close()
 	responded := func() bool {
 		answers, _ := s.GetBatch(t.Context(), &apiv1.GetBatchRequest{AskWorker: true})

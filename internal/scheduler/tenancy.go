@@ -84,12 +84,12 @@ func (s *Scheduler) changeTenants(ctx context.Context, edit func(*nodev1.Cluster
 	}
 	changing, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	changed, err := s.ledgers.ChangeMap(changing, 0, edit)
+	changed, err := s.ledgers().ChangeMap(changing, 0, edit)
 	for apiv1.ErrorOf(err).GetCode() == apiv1.Error_conflict {
 		if !ctxtime.Sleep(changing, rand.N(rewatchWait)) {
 			return nil, sandbox.Unavailable("the cluster's map keeps changing: %v", err)
 		}
-		changed, err = s.ledgers.ChangeMap(changing, 0, edit)
+		changed, err = s.ledgers().ChangeMap(changing, 0, edit)
 	}
 	if err == nil {
 		ctxtime.Sleep(ctx, mapArrivesWithin)

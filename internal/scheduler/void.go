@@ -33,7 +33,7 @@ func (s *Scheduler) void(ctx context.Context, creates []*dispatch.Create) {
 	homes := make([]int, len(creates))
 	for i, c := range creates {
 		c.Spec.RegistryAuth = nil // no worker may see it
-		homes[i] = int(c.Key.Home(s.placer.core.Homes()))
+		homes[i] = int(c.Key.Home(s.directory.Homes()))
 	}
 	s.byCell(homes, func(home uint32, indexes []int) {
 		var left []*dispatch.Create

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -55,7 +57,7 @@ func StaleError(version uint64, current *nodev1.ClusterMap) error {
 	return fmt.Errorf("the change is for version %d of the cluster's map, which is at version %d; nothing was changed", version, current.Version)
 }
 
-// CheckChange says whether every node that follows one map could follow the next.
+// CheckChange says whether an operator may replace one map by the next.
 func (l Ledgers) CheckChange(m, next *nodev1.ClusterMap) error {
 	sameID := func(a, b *nodev1.ClusterMap_Cell) bool { return a.Id == b.Id }
 	switch {
@@ -65,6 +67,12 @@ func (l Ledgers) CheckChange(m, next *nodev1.ClusterMap) error {
 		return errors.New("a cluster's feature level cannot be lowered")
 	case len(next.Cells) < len(m.Cells) || !slices.EqualFunc(m.Cells, next.Cells[:len(m.Cells)], sameID):
 		return errors.New("a cell cannot leave the map, or change its number or its ID")
+	case !slices.Equal(next.Homes, m.Homes) || !proto.Equal(next.Move, m.Move):
+		return errors.New("only ledgers move keys: add or drain a cell")
+	case !slices.ContainsFunc(next.Cells, func(c *nodev1.ClusterMap_Cell) bool { return !c.Draining }):
+		return errors.New("the last cell that takes keys cannot be drained")
+	case len(next.Cells) > len(next.Homes):
+		return fmt.Errorf("the cluster may have %d cells, which is one for each range of keys", len(next.Homes))
 	}
 	if _, err := Parse(LedgersOf(next).String()); err != nil {
 		return err

@@ -13,7 +13,9 @@ import (
 
 const (
 	// FeatureLevel is the highest that this version can serve. At level 1, cells and keys' homes never change.
-	FeatureLevel = 1
+	FeatureLevel = ReshapedLevel
+	// ReshapedLevel is that of a cluster in which a cell has been added or drained.
+	ReshapedLevel = 2
 	// MinRanges is rounded up to a multiple of the cells, so that a key's first home is its hash modulo the cells.
 	MinRanges = 4096
 )
@@ -66,12 +68,17 @@ func CheckLevel(level uint32) error {
 	return nil
 }
 
-// CheckMap says whether a node with this list can serve the cluster that a map describes. No map is no obstacle.
+// CheckMap says whether a node with this list of the first cells can serve the cluster that a map describes. No map is no obstacle.
 func (l Ledgers) CheckMap(m *nodev1.ClusterMap) error {
 	if err := CheckLevel(m.GetFeatureLevel()); err != nil || m == nil {
 		return err
 	}
-	if len(m.Cells) != len(l) || !slices.Equal(m.Homes, FirstHomes(len(l)).Homes) {
+	first := FirstHomes(len(l)).Homes
+	fits := len(m.Cells) == len(l) && slices.Equal(m.Homes, first)
+	if m.FeatureLevel >= ReshapedLevel {
+		fits = len(m.Cells) >= len(l) && len(m.Homes) == len(first) && int(slices.Max(m.Homes)) < len(m.Cells)
+	}
+	if !fits {
 		return fmt.Errorf("version %d of the cluster's map, which has %d cells, does not place keys as this node's --ledgers does", m.Version, len(m.Cells))
 	}
 	return nil

@@ -10,7 +10,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/process/goruntime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/timing"
-	"github.com/swarmbox/swarmbox/internal/topology"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -20,18 +19,13 @@ func (w *worker) Place(req *nodev1.PlaceRequest, stream nodev1.Worker_PlaceServe
 	ctx := stream.Context()
 	boxes := make([]*box, len(req.Specs))
 	var home uint32
-	homes := topology.FirstHomes(len(w.cfg.Ledgers))
 	for i, spec := range req.Specs {
 		boxes[i] = newBox(spec)
 		w.templates.YieldTo(spec)
 		if len(spec.Command) == 0 && !spec.Idle && !req.Void { // the runtimes count on this much of what schedulers check
 			return sandbox.BadRequest("command must name a program")
 		}
-		cell := boxes[i].key.Home(homes)
-		if i > 0 && cell != home || req.Panel != nil && req.Panel.Cell != cell {
-			return sandbox.BadRequest("the keys do not share a home cell: do all nodes have the same list of ledgers?")
-		}
-		home = cell
+		home = w.claimant.Home(boxes[i].key, req.Panel)
 	}
 	if err := ctx.Err(); err != nil {
 		return err // it waited too long, perhaps while this process was paused

@@ -4,12 +4,15 @@ import (
 	"context"
 
 	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/topology"
 )
 
 // The answer to a publish has only the map's version, so that no renewal waits behind a large map.
 func (w *worker) hearMapVersion(version uint64) {
 	if version > w.clusterMap.Map().GetVersion() {
 		env.Wake(w.mapIsOld)
+	} else if topology.IsDrained(w.clusterMap.Map(), uint32(w.cfg.Cell)) {
+		w.cellDrained.Do(w.beginDrain)
 	}
 }
 

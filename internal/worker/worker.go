@@ -59,6 +59,8 @@ type Config struct {
 	Cell      int
 	Dir       string
 	Capacity  sandbox.Resources
+	// AddedCells is how many of Ledgers come after the first map's.
+	AddedCells int
 	// SpoolBytes bounds unshipped results, together with the most that live sandboxes could return.
 	SpoolBytes int64
 	// ScratchMiB bounds the sum of live sandboxes' requests for disk. By default each is reserved on the disk. ImageCacheBytes bounds the images on disk.
@@ -95,8 +97,9 @@ type worker struct {
 	pauses    pauses.Watch
 	seatWatch atomic.Pointer[seatWatch] // nil unless it is a witness
 
-	clusterMap *topology.Newest
-	mapIsOld   chan struct{}
+	clusterMap  *topology.Newest
+	mapIsOld    chan struct{}
+	cellDrained sync.Once
 
 	collectors atomic.Pointer[[]string]
 	news       chan struct{} // asks for a publish
@@ -120,7 +123,7 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.SpoolBytes = cmp.Or(cfg.SpoolBytes, cfg.Capacity.Slots*sandbox.DefaultResultBytes+backlogBytes)
 	w := &worker{cfg: cfg, secret: []byte(cryptorand.Text()), execs: execs.NewStore(), news: make(chan struct{}, 1)}
 	w.collectors.Store(new([]string))
-	w.clusterMap, w.mapIsOld = topology.NewNewest(cfg.Ledgers), make(chan struct{}, 1)
+	w.clusterMap, w.mapIsOld = topology.NewNewest(cfg.Ledgers, cfg.AddedCells), make(chan struct{}, 1)
 	var err error
 	w.disk, err = openDisk(cfg)
 	if err != nil {
@@ -161,7 +164,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("removing a watermark that is out of date: %w", err)
 	}
 
-	ledgers, peers := ledgerclient.New(cfg.Network, cfg.Ledgers), rpc.NewPeers(cfg.Network)
+	ledgers, peers := ledgerclient.NewDirectory(cfg.Network, w.clusterMap), rpc.NewPeers(cfg.Network)
 	defer ledgers.Close()
 	defer peers.Close()
 	bulk := rpc.NewPeers(cfg.Network.ForResults()) // so that no claim waits behind an image
@@ -171,11 +174,11 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("opening the cache of images: %w", err)
 	}
 	defer w.images.Close()
-	bulkLedgers := ledgerclient.New(cfg.Network, cfg.Ledgers)
+	bulkLedgers := ledgerclient.NewDirectory(cfg.Network, w.clusterMap)
 	defer bulkLedgers.Close()
-	w.bulkLedger = bulkLedgers[cfg.Cell]
-	w.ledger, w.claimant = ledgers[cfg.Cell], claim.NewClaimant(ledgers, peers)
-	witnessLedgers := ledgerclient.New(cfg.Network, cfg.Ledgers)
+	w.bulkLedger = bulkLedgers.Cell(uint32(cfg.Cell))
+	w.ledger, w.claimant = ledgers.Cell(uint32(cfg.Cell)), claim.NewClaimant(ledgers, peers)
+	witnessLedgers := ledgerclient.NewDirectory(cfg.Network, w.clusterMap)
 	defer witnessLedgers.Close()
 	w.keeper = claim.NewKeeper(keys, w.claimant, witnessLedgers, uint32(cfg.Cell), cfg.Logger, w.tell)
 	w.keeper.BeforeRelay = w.letVotesGoFirst

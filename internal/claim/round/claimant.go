@@ -25,7 +25,11 @@ type World interface {
 
 // A Claimant finds the winners of keys. Workers claim with it, and schedulers look up.
 type Claimant struct {
+	// Map may be set, before the claimant is used, to give the newest map that its node has heard, or nil.
+	Map func() *nodev1.ClusterMap
+
 	world         World
+	firstCells    int
 	cells         []*cell
 	relays, votes retry.Latency
 	throttle      retry.Throttle
@@ -41,6 +45,7 @@ type cell struct {
 	relay      int           // the seat to ask first
 	scout      *request      // the request that hedged last; only one at a time may
 	requests   int           // the number that are undecided
+	soughtAt   time.Time     // when a request last asked for a panel that covers its key
 	// votedAt is when a witness last voted on one of those requests, or else when the first of them began.
 	votedAt time.Time
 	// seatSilent is set when a round gives up waiting for a vote, and cleared when a round gets every vote in time.
@@ -48,21 +53,32 @@ type cell struct {
 	seatSilent bool
 }
 
-// NewClaimant returns a claimant that knows no panels yet.
-func NewClaimant(world World, cells int) *Claimant {
-	c := &Claimant{world: world, throttle: retry.Throttle{Reserve: retry.LoneReserve}}
-	for number := range uint32(cells) {
-		c.cells = append(c.cells, &cell{Claimant: c, number: number})
+// NewClaimant returns a claimant that knows no panels yet, in a cluster that was founded with so many cells.
+func NewClaimant(world World, firstCells int) *Claimant {
+	return &Claimant{
+		world: world, firstCells: firstCells, throttle: retry.Throttle{Reserve: retry.LoneReserve},
+		Map: func() *nodev1.ClusterMap { return nil },
 	}
-	return c
+}
+
+// Knows reports whether the claimant has heard that there is such a cell.
+func (c *Claimant) Knows(cell uint32) bool {
+	return int(cell) < max(c.firstCells, len(c.Map().GetCells()))
+}
+
+func (c *Claimant) cellOf(number uint32) *cell {
+	for len(c.cells) <= int(number) {
+		c.cells = append(c.cells, &cell{Claimant: c, number: uint32(len(c.cells))})
+	}
+	return c.cells[number]
 }
 
 // Learn takes a panel from any node. If it is of another life, the ledger is asked which is the present one.
 func (c *Claimant) Learn(panel *nodev1.Panel) {
-	if panel == nil || int(panel.Cell) >= len(c.cells) {
+	if panel == nil || !c.Knows(panel.Cell) {
 		return
 	}
-	if known := c.cells[panel.Cell]; known.panel != nil && known.panel.Life != panel.Life {
+	if known := c.cellOf(panel.Cell); known.panel != nil && known.panel.Life != panel.Life {
 		known.refresh()
 	} else {
 		c.LearnFromLedger(panel)
@@ -71,17 +87,18 @@ func (c *Claimant) Learn(panel *nodev1.Panel) {
 
 // LearnFromLedger takes a panel from its own cell's ledger.
 func (c *Claimant) LearnFromLedger(panel *nodev1.Panel) {
-	if int(panel.GetCell()) < len(c.cells) && Replaces(panel, c.Panel(panel.GetCell())) {
+	if c.Knows(panel.GetCell()) && Replaces(panel, c.Panel(panel.GetCell())) {
 		c.cells[panel.Cell].panel, c.cells[panel.Cell].relay = panel, 0
 	}
 }
 
 // Panel returns the latest panel of a cell that the claimant has heard of, or nil.
-func (c *Claimant) Panel(home uint32) *nodev1.Panel { return c.cells[home].panel }
+func (c *Claimant) Panel(home uint32) *nodev1.Panel { return c.cellOf(home).panel }
 
 // Stuck reports whether claims are waiting on a cell none of whose witnesses will vote.
 func (c *Claimant) Stuck(home uint32) bool {
-	return c.cells[home].requests > 0 && c.world.Now().Sub(c.cells[home].votedAt) > timing.CreateWithin
+	cell := c.cellOf(home)
+	return cell.requests > 0 && c.world.Now().Sub(cell.votedAt) > timing.CreateWithin
 }
 
 // refresh asks the ledger for the present panel.

@@ -63,7 +63,7 @@ func (r *Relay) Take(req *nodev1.RelayRequest, reply func(*nodev1.RelayResponse)
 // seatedIn reports whether this witness is on the panel. A witness is only ever seated in its own cell, so this also keeps
 // other cells' claims out of a batch.
 func (r *Relay) seatedIn(panel *nodev1.Panel) bool {
-	return Seated(panel, r.boot) && int(panel.Cell) < len(r.cells)
+	return Seated(panel, r.boot) && r.Knows(panel.Cell)
 }
 
 func (r *Relay) send() {
@@ -73,7 +73,6 @@ func (r *Relay) send() {
 	batch := r.batch
 	r.batch, r.claims, r.stop = nil, 0, nil
 	r.crowded, r.nextAt = len(batch) > 1, r.world.Now().Add(batchEvery*time.Duration(max(1, r.rounds)))
-	r.rounds++
 
 	type place struct {
 		*caller
@@ -81,12 +80,21 @@ func (r *Relay) send() {
 	}
 	var places []place
 	var claims []*nodev1.Binding
+	panel := r.Panel(batch[0].req.Panel.Cell)
 	for _, p := range batch {
 		for i, claim := range p.req.Claims {
-			places, claims = append(places, place{p, i}), append(claims, claim)
+			if r.covers(panel, claim) { // or else its caller has another panel, and the key is moving
+				places, claims = append(places, place{p, i}), append(claims, claim)
+			}
 		}
 	}
-	panel := r.Panel(batch[0].req.Panel.Cell)
+	if len(claims) == 0 {
+		for _, p := range batch {
+			r.answer(p, false)
+		}
+		return
+	}
+	r.rounds++
 	r.putHeldFirst(panel, claims)
 
 	var stopStragglers func()

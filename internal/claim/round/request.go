@@ -28,11 +28,13 @@ type request struct {
 	unheard bool
 	rotated bool   // it has left a relay that answered
 	stop    func() // the timer for the next try
+	// sentOn has, by index, the way to give up each claim that has followed its key to another cell.
+	sentOn map[int]func()
 }
 
 // Resolve finds the winner of each claim's key, and calls decided with it, once and as soon as it
 // can. A claim with no ID is a look-up, whose winner has no ID if the key is not bound. If the
-// caller gives up, the fate of the undecided claims is unknown.
+// caller gives up, the fate of the undecided claims is unknown. A claim whose key has left home follows it.
 func (c *Claimant) Resolve(home uint32, claims []*nodev1.Binding, decided func(i int, winner *nodev1.Binding)) (giveUp func()) {
 	var stops []func()
 	for first := 0; first < len(claims); first += maxRequestClaims {
@@ -47,7 +49,7 @@ func (c *Claimant) Resolve(home uint32, claims []*nodev1.Binding, decided func(i
 }
 
 func (c *Claimant) request(home uint32, claims []*nodev1.Binding, decided func(int, *nodev1.Binding)) (giveUp func()) {
-	r := &request{cell: c.cells[home], claims: claims, beganAt: c.world.Now(), stop: func() {}}
+	r := &request{cell: c.cellOf(home), claims: claims, beganAt: c.world.Now(), stop: func() {}}
 	if r.requests == 0 {
 		r.votedAt = r.beganAt
 	}
@@ -58,6 +60,9 @@ func (c *Claimant) request(home uint32, claims []*nodev1.Binding, decided func(i
 			finished, r.left = true, 0
 			r.requests--
 			r.stop()
+			for _, giveUp := range r.sentOn {
+				giveUp()
+			}
 		}
 	}
 	r.tally = newTally(len(claims), func(i int, winner *nodev1.Binding) {
@@ -92,7 +97,11 @@ func (r *request) begin() {
 // try asks one seat about the undecided claims. The argument more is how many further seats may be tried after it.
 func (r *request) try(panel *nodev1.Panel, seat, more int) {
 	r.tries++
-	try, open, sentAt := r.tries, r.open(), r.world.Now()
+	try, open, sentAt := r.tries, r.openIn(panel), r.world.Now()
+	if len(open) == 0 {
+		r.awaitMove()
+		return
+	}
 	claims := make([]*nodev1.Binding, len(open))
 	for j, i := range open {
 		claims[j] = r.claims[i]

@@ -259,7 +259,7 @@ func (w *Witness) rewrite(epoch uint32) (err error) {
 	w.mu.Lock()
 	start, held := w.log.Rotate(), w.held
 	w.mu.Unlock()
-	w.walk(held, func(chunk []*nodev1.Binding) { w.append(chunk, 0) }, func([]*nodev1.Binding) bool {
+	w.walk(held, nil, func(chunk []*nodev1.Binding) { w.append(chunk, 0) }, func([]*nodev1.Binding) bool {
 		err = w.log.Sync() // a little at a time, since votes wait for the same disk
 		return err == nil
 	})

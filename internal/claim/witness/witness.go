@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// chunkKeys is how much of a map is handled at a time, between votes.
-	chunkKeys = 2048
+	// chunkKeys is how much of a map is handled at a time, between votes, and passedKeys how much is passed over.
+	chunkKeys, passedKeys = 2048, 32 << 10
 	// deafAfter is how long a witness votes without hearing from its ledger. The ledger relies on
 	// this when it gives up on a map.
 	deafAfter = time.Minute
@@ -253,16 +253,16 @@ func (w *Witness) Copy(req *nodev1.CopyRequest) iter.Seq[*nodev1.CopyChunk] {
 		header.WholeOfBoot = w.watermark.wholeOfBoot
 		w.mu.Unlock()
 		if yield(header) && header.Stamp >= req.Base {
-			w.walk(held, func([]*nodev1.Binding) {}, func(chunk []*nodev1.Binding) bool {
+			w.walk(held, req.Only, func([]*nodev1.Binding) {}, func(chunk []*nodev1.Binding) bool {
 				return yield(&nodev1.CopyChunk{Bindings: chunk})
 			})
 		}
 	}
 }
 
-// walk goes through the keys of a map that must stay bound, letting votes in between. Each chunk goes to locked
+// walk goes through the keys of a map that must stay bound, and are in only if that is set, letting votes in between. Each chunk goes to locked
 // while it is still current, and then to unlocked, which returns whether to go on.
-func (w *Witness) walk(held map[sandbox.Key]entry, locked func([]*nodev1.Binding), unlocked func([]*nodev1.Binding) bool) bool {
+func (w *Witness) walk(held map[sandbox.Key]entry, only *nodev1.KeyShare, locked func([]*nodev1.Binding), unlocked func([]*nodev1.Binding) bool) bool {
 	var chunk []*nodev1.Binding
 	flush := func() bool {
 		// Sorted, so that a simulation replays exactly.
@@ -274,15 +274,18 @@ func (w *Witness) walk(held map[sandbox.Key]entry, locked func([]*nodev1.Binding
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	passed := 0
 	for key, e := range held {
-		if !w.audits.mayFree(e.expiry) {
+		if only != nil && !only.Has(key[:]) {
+			passed++
+		} else if !w.audits.mayFree(e.expiry) {
 			chunk = append(chunk, e.binding(key))
 		}
-		if len(chunk) == chunkKeys {
+		if len(chunk) == chunkKeys || passed == passedKeys {
 			if !flush() {
 				return false
 			}
-			chunk = nil
+			chunk, passed = nil, 0
 		}
 	}
 	return flush()

@@ -23,8 +23,8 @@ import (
 type Cluster struct {
 	Config
 	// Nodes are the ledgers, collectors, workers and schedulers, in that order.
-	Nodes   []*Node
-	Ledgers topology.Ledgers
+	Nodes                 []*Node
+	Ledgers, SpareLedgers topology.Ledgers
 	// ProxyAddress is kept free for the program that runs the cluster to serve on.
 	ProxyAddress string
 
@@ -75,10 +75,10 @@ func New(config Config) (_ *Cluster, err error) {
 // Start starts every node that is down, waits until the cluster is ready, and writes cluster.json.
 // If a node exits meanwhile, the error has the end of its log.
 func (c *Cluster) Start(ctx context.Context) error {
-	if err := StartAll(ctx, c.Nodes); err != nil {
+	if err := StartAll(ctx, c.firstNodes()); err != nil {
 		return err
 	}
-	wait := func(ctx context.Context) error { return c.waitFor(ctx, c.Nodes) }
+	wait := func(ctx context.Context) error { return c.waitFor(ctx, c.firstNodes()) }
 	if c.layout.New {
 		wait = c.foundAndWait
 	}

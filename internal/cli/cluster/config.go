@@ -74,6 +74,8 @@ type Config struct {
 	// ReplacedRetention is the retention that the cluster has now, if the plan is to change it.
 	ReplacedRetention time.Duration
 	Plan
+	// SpareCells are laid out after the plan's, and Start leaves them out. Whoever starts and adds one cannot use Dir again.
+	SpareCells int
 	// Binary is the swarmbox that every node runs.
 	Binary string
 	// Dir holds the layout, and every node's disk and log.

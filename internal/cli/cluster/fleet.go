@@ -28,8 +28,8 @@ type Fleet struct {
 	Binary string
 	Role   Role
 	// Count does not apply to ledgers: they are the replicas in Ledgers whose host is this one.
-	Count   int
-	Ledgers topology.Ledgers
+	Count                 int
+	Ledgers, AddedLedgers topology.Ledgers
 	// Dir is shared by the machine's roles, each of which keeps to Dir/ROLE.
 	Dir string
 	// AdvertiseHost is how other machines reach this one. ListenHost and Machine default to it.
@@ -40,6 +40,8 @@ type Fleet struct {
 	BasePort, MetricsBasePort int
 	// Node i is in cell (CellOffset + i) mod the number of cells.
 	CellOffset int
+	// InCells, if set, takes the place of the cells of Ledgers in that. So no node changes its cell when one is added.
+	InCells []int
 	// Flags are added to every node's command, with {name}, {index} and {cell} filled in.
 	Flags []string
 	// Terminated is closed to stop the fleet without loss; see Run.
@@ -68,6 +70,9 @@ func (f Fleet) nodes(dir string) ([]*Node, error) {
 		if f.MetricsBasePort != 0 {
 			n.Command = append(n.Command, "--metrics-listen", net.JoinHostPort(f.ListenHost, strconv.Itoa(f.MetricsBasePort+i)))
 		}
+		if len(f.AddedLedgers) > 0 {
+			n.Command = append(n.Command, "--added-ledgers", f.AddedLedgers.String())
+		}
 		fill := strings.NewReplacer("{name}", n.Name, "{index}", strconv.Itoa(i), "{cell}", strconv.Itoa(n.Cell))
 		for _, flag := range f.Flags {
 			n.Command = append(n.Command, fill.Replace(flag))
@@ -85,6 +90,8 @@ func (f Fleet) check() error {
 		return errors.New("the ledgers' addresses and this machine's host must both be given")
 	case strings.ContainsAny(f.Machine, "/ "):
 		return fmt.Errorf("the machine's name %q cannot have a slash or a space", f.Machine)
+	case len(f.InCells) > 0 && (slices.Min(f.InCells) < 0 || slices.Max(f.InCells) >= len(f.Ledgers)+len(f.AddedLedgers)):
+		return fmt.Errorf("the cells %v are not all in --ledgers and --added-ledgers", f.InCells)
 	case f.Role != Ledger && f.Count < 1:
 		return errors.New("the count must be at least 1")
 	case min(f.CellOffset, f.BasePort, f.MetricsBasePort) < 0 || max(f.BasePort, f.MetricsBasePort)+f.Count-1 > highestPort:
@@ -94,7 +101,7 @@ func (f Fleet) check() error {
 }
 
 func (f Fleet) replicas(dir string) (nodes []*Node) {
-	for cell, replicas := range f.Ledgers {
+	for cell, replicas := range slices.Concat(f.Ledgers, f.AddedLedgers) {
 		for replica, address := range replicas {
 			if host, port, _ := net.SplitHostPort(address); host == f.AdvertiseHost {
 				n := f.node(dir, fmt.Sprintf("ledger-%d-%d", cell, replica), cell, len(nodes), port)
@@ -108,6 +115,9 @@ func (f Fleet) replicas(dir string) (nodes []*Node) {
 
 func (f Fleet) numbered(dir string, i int) *Node {
 	name, cell := fmt.Sprintf("%s-%s-%d", f.Machine, f.Role, i), (f.CellOffset+i)%len(f.Ledgers)
+	if len(f.InCells) > 0 {
+		cell = f.InCells[(f.CellOffset+i)%len(f.InCells)]
+	}
 	switch f.Role {
 	case Worker:
 		name = fmt.Sprintf("%s-%d", f.Machine, i) // the form that a machine's certificate covers

@@ -12,14 +12,23 @@ import (
 )
 
 // DialLedgers returns clients for an operator's command. credentialsDir is empty if the cluster's nodes have none.
-func DialLedgers(ledgers topology.Ledgers, credentialsDir string) (_ ledgerclient.Cells, err error) {
+func DialLedgers(ledgers topology.Ledgers, credentialsDir string) (ledgerclient.Cells, error) {
+	directory, err := DialDirectory(ledgers, credentialsDir)
+	if err != nil {
+		return nil, err
+	}
+	return directory.Cells(), nil
+}
+
+// DialDirectory is DialLedgers for a command that goes on to the cells that have been added.
+func DialDirectory(ledgers topology.Ledgers, credentialsDir string) (_ *ledgerclient.Directory, err error) {
 	network := rpc.Network{Cluster: ledgers.Fingerprint()}
 	if credentialsDir != "" {
 		if network.Node, err = credentials.Load(credentialsDir); err != nil {
 			return nil, err
 		}
 	}
-	return ledgerclient.New(network, ledgers), nil
+	return ledgerclient.NewDirectory(network, topology.NewNewest(ledgers, 0)), nil
 }
 
 // Init is ledgerclient.Cells.Init for the cluster with these ledgers.
@@ -35,14 +44,10 @@ func Init(ctx context.Context, ledgers topology.Ledgers, credentialsDir string, 
 // foundAndWait waits for a cluster that has never been ready, and founds it meanwhile. No later start does, so a
 // cluster whose disks have gone missing is never taken for a new one.
 func (c *Cluster) foundAndWait(ctx context.Context) error {
-	credentialsDir := ""
-	if c.TLS {
-		credentialsDir = CredentialsIn(c.Dir).RoleDir(credentials.Ledger)
-	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	go func() { _, _, _ = Init(ctx, c.Ledgers, credentialsDir, func(error) {}) }() // the ledgers say why, if it does not succeed
-	if err := c.waitFor(ctx, c.Nodes); err != nil {
+	go func() { _, _, _ = Init(ctx, c.Ledgers, c.ledgerCredentials(), func(error) {}) }() // the ledgers say why, if it does not succeed
+	if err := c.waitFor(ctx, c.firstNodes()); err != nil {
 		return err
 	}
 	c.layout.New = false

@@ -15,9 +15,10 @@ var localhost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
 // layOut names the nodes, and gives each an address and a command.
 func (c *Cluster) layOut(saved layout) error {
-	c.add(Ledger, c.Cells*c.replicas(), func(i int) int { return i / c.replicas() })
-	c.add(Collector, c.Cells*collectorsPerCell, func(i int) int { return i / collectorsPerCell })
-	c.add(Worker, c.WorkerCount(), func(i int) int { return i % c.Cells })
+	cells := c.Cells + c.SpareCells
+	c.add(Ledger, cells*c.replicas(), func(i int) int { return i / c.replicas() })
+	c.add(Collector, cells*collectorsPerCell, func(i int) int { return i / collectorsPerCell })
+	c.add(Worker, c.WorkerCount()*cells/c.Cells, c.cellOfWorker)
 	c.add(Scheduler, c.Schedulers, func(int) int { return 0 })
 
 	// The proxy's is the address that `up` prints. In a directory of 0.4.0 that was the first scheduler's, which now moves.
@@ -27,7 +28,7 @@ func (c *Cluster) layOut(saved layout) error {
 	}
 	c.ProxyAddress = proxy.String()
 	addresses := map[string]netip.AddrPort{"proxy": proxy}
-	c.Ledgers = make(topology.Ledgers, c.Cells)
+	c.Ledgers = make(topology.Ledgers, cells)
 	ledgerHost := privateLoopback()
 	for _, n := range c.Nodes {
 		address, err := c.place(n, saved.Addresses[n.Name], ledgerHost)
@@ -39,6 +40,7 @@ func (c *Cluster) layOut(saved layout) error {
 			c.Ledgers[n.Cell] = append(c.Ledgers[n.Cell], n.Address)
 		}
 	}
+	c.Ledgers, c.SpareLedgers = c.Ledgers[:c.Cells], c.Ledgers[c.Cells:]
 	for _, n := range c.Nodes {
 		n.Command = append(n.command(c.Binary, n.Address, c.Ledgers), c.planFlags(n)...)
 		n.Command = append(n.Command, c.Flags[n.Role]...)
@@ -125,6 +127,7 @@ func (c *Cluster) planFlags(n *Node) (flags []string) {
 			flags = append(flags, name, fmt.Sprint(value))
 		}
 	}
+	add(c.IsSpare(n), "--added-ledgers", c.SpareLedgers)
 	add(c.Zones > 0, "--zone", c.ZoneOf(n))
 	switch n.Role {
 	case Scheduler:
@@ -159,6 +162,7 @@ func (c *Cluster) planFlags(n *Node) (flags []string) {
 
 // KindOf returns the kind of the worker with this index.
 func (p Plan) KindOf(index int) Workers {
+	index %= max(1, p.WorkerCount()) // those of spare cells are like the first
 	for _, kind := range p.Workers {
 		index -= kind.Count
 		if index < 0 {

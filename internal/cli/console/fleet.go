@@ -37,6 +37,8 @@ func health(cell *apiv1.Fleet_Cell) string {
 	switch {
 	case !cell.Reachable:
 		return "unreachable"
+	case cell.Retiring && cell.KeyShare == 0 && cell.Workers == 0:
+		return "drained"
 	case cell.Workers == 0:
 		return "no workers"
 	case len(cell.Collectors) == 0:
@@ -45,6 +47,8 @@ func health(cell *apiv1.Fleet_Cell) string {
 		return "witnesses catching up"
 	case cell.KeyTrouble != "":
 		return "witnesses cannot write"
+	case cell.Retiring:
+		return "draining"
 	}
 	return "ok"
 }

@@ -41,7 +41,7 @@ const (
 
 // Fleet is how the collectors are reached.
 type Fleet struct {
-	Cells      int
+	Cells      func() int
 	Collectors func(cell uint32) []string
 	Dial       func(cell uint32, address string) nodev1.CollectorClient
 }
@@ -325,7 +325,7 @@ func (c *Cache) choose(all []*nodev1.Peer, image string) []*nodev1.Peer {
 }
 
 func (c *Cache) collectors() (all []*nodev1.Peer) {
-	for cell := range uint32(c.fleet.Cells) {
+	for cell := range uint32(c.fleet.Cells()) {
 		for _, address := range c.fleet.Collectors(cell) {
 			all = append(all, &nodev1.Peer{Cell: cell, Address: address})
 		}

@@ -21,7 +21,7 @@ func liveBytes() int64 {
 // The cache is outside the budget for calls.
 func TestPasswordsAreNotKept(t *testing.T) {
 	const names, passwordBytes = 1000, 16 << 10
-	cache, before := New(Fleet{}), liveBytes()
+	cache, before := New(Fleet{Cells: func() int { return 0 }}), liveBytes()
 	for i := range names {
 		_, err := cache.Prepare(t.Context(), &apiv1.PrepareImageRequest{Image: "image", RegistryAuth: &apiv1.RegistryAuth{Password: fmt.Sprint(i, strings.Repeat("x", passwordBytes))}})
 		require.ErrorContains(t, err, "no collector")

@@ -53,7 +53,7 @@ func (s *script) say(answer *nodev1.PrepareImageResponse) {
 
 func (s *script) cache() *Cache {
 	return New(Fleet{
-		Cells:      7,
+		Cells:      func() int { return 7 },
 		Collectors: func(uint32) []string { return []string{"a", "b"} },
 		Dial:       func(uint32, string) nodev1.CollectorClient { return s },
 	})

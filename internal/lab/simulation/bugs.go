@@ -34,6 +34,7 @@ const (
 	SameLife     Bug = "an accepted loss begins no new life"
 	EndlessClaim Bug = "a candidate is never given up"
 	FreedAtOnce  Bug = "a key is freed as soon as its sandbox has expired"
+	NoImport     Bug = "keys move without their sandboxes"
 	HastyKill    Bug = "killing a run does not wait for the workers"
 )
 
@@ -68,6 +69,9 @@ func (p *process) plantInResponse(request, response any) {
 	switch resp := response.(type) {
 	case *nodev1.CopyChunk:
 		if req, ok := request.(*nodev1.BindingsRequest); ok && !req.Published && p.Plant == NoOverlay {
+			resp.Bindings = nil
+		}
+		if req, ok := request.(*nodev1.CopyRequest); ok && req.Only != nil && p.Plant == NoImport {
 			resp.Bindings = nil
 		}
 		resp.Live = resp.Live || p.Plant == OneDisk

@@ -47,6 +47,9 @@ func (w *world) addClient() {
 		}
 		p.Go(c.readStatuses)
 		p.Go(c.killRuns)
+		if w.Reshapes {
+			p.Go(c.reshape)
+		}
 		for ; !w.healed; p.sleep(p.between(0, 2*meanCreateGap)) {
 			p.Go(c.createOrLookUp)
 		}
@@ -141,9 +144,9 @@ func (c *client) read(boxes []*box) {
 
 // query calls a cell's ledger, starting at any replica. It returns nil if no answer comes in time.
 func query[Req any, Resp *R, R any](p *process, cell uint32, method ledgerclient.Method[Req, Resp], req Req) Resp {
-	p.ledgers[cell].Follow(pick(p.world, p.ledgerAddresses[cell]))
+	p.ledgers.Cell(cell).Follow(pick(p.world, p.ledgerAddresses[cell]))
 	ctx, cancel := p.env.WithTimeout(forever, ledgerTimeout)
 	defer cancel()
-	resp, _ := ledgerclient.Insist(ctx, p.ledgers[cell], ledgerPatience, method, req)
+	resp, _ := ledgerclient.Insist(ctx, p.ledgers.Cell(cell), ledgerPatience, method, req)
 	return resp
 }

@@ -37,12 +37,12 @@ type pendingShip struct {
 func (c *cell) runCollector(p *process) {
 	collector := &collector{process: p, cell: c}
 	p.serves = collector
-	for _, replica := range p.ledgers[c.number].ByPreference() {
+	for _, replica := range p.ledgers.Cell(c.number).ByPreference() {
 		p.Go(func() { collector.announce(replica) })
 	}
 	if c.number == 0 && !c.founded {
 		p.Go(func() { // as an operator would, until it has succeeded once
-			_, _, err := p.ledgers.Init(forever, func(error) {})
+			_, _, err := p.ledgers.Cells().Init(forever, func(error) {})
 			c.founded = err == nil
 		})
 	}

@@ -84,7 +84,7 @@ func (w *world) addCell() *cell {
 }
 
 func (c *cell) config() state.Config {
-	return state.Config{Cell: int(c.number), Cells: len(c.cells), Retention: c.retention, ResultRetention: c.resultRetention}
+	return state.Config{Cell: int(c.number), Cells: len(c.cells) - c.addedCells, Retention: c.retention, ResultRetention: c.resultRetention}
 }
 
 // disturbed reports whether a fault can still explain a read that fails.
@@ -144,7 +144,7 @@ func (c *cell) runReplica(p *process, self int) {
 	c.startedAt[self] = c.now
 	r := &replica{process: p, cell: c, log: &raftLog{process: p, cell: c, self: self}}
 	r.service, r.admit = ledger.Simulate(forever, ledger.Config{
-		Ledgers: c.ledgerAddresses, Cell: int(c.number), Replica: self,
+		Ledgers: c.ledgerAddresses, AddedCells: c.addedCells, Cell: int(c.number), Replica: self,
 		Retention: c.retention, ResultRetention: c.resultRetention, Network: p.node, Logger: p.logger(),
 	}, func(m raftlog.Machine) ledger.Log {
 		r.machine = m

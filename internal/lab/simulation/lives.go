@@ -7,7 +7,6 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/topology"
 	"github.com/swarmbox/swarmbox/internal/wal/waltest"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -159,7 +158,7 @@ func (c *cell) forgetUnknownKeys(panel *nodev1.Panel) {
 	}
 	for _, b := range c.truth.minted {
 		held := holders[b.id] >= max(1, len(panel.EarlierMaps))
-		if b.key.Home(topology.FirstHomes(len(c.cells))) == c.number && !held && !c.published(b) {
+		if c.mayHold(b.key) && !held && !c.published(b) {
 			c.truth.forgottenKeys[b.key] = true
 		}
 	}

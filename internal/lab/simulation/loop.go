@@ -13,6 +13,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/lab/simulation/timeline"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	"github.com/swarmbox/swarmbox/internal/wal/waltest"
 )
 
@@ -45,10 +46,10 @@ type machine struct {
 
 func (w *world) addMachine(name string, main func(*process)) *machine {
 	m := &machine{
-		world: w, name: name, address: name, main: main, disk: waltest.NewDisk(w.random.Uint64()),
+		world: w, name: name, address: name + ":1", main: main, disk: waltest.NewDisk(w.random.Uint64()),
 		zero: time.Unix(w.random.Int64N(1e9), 0), speed: 1 + maxDrift*(2*w.random.Float64()-1),
 	}
-	w.machines, w.network.addresses[name] = append(w.machines, m), m
+	w.machines, w.network.addresses[m.address] = append(w.machines, m), m
 	return m
 }
 
@@ -63,7 +64,7 @@ func (m *machine) start() {
 	if m.process == nil {
 		p := &process{machine: m}
 		p.node = rpc.Network{Simulator: p}
-		p.env, p.ledgers = p.node.Env(), ledgerclient.New(p.node, m.ledgerAddresses)
+		p.env, p.ledgers = p.node.Env(), ledgerclient.NewDirectory(p.node, topology.NewNewest(m.ledgerAddresses, m.addedCells))
 		m.process = p
 		p.Go(func() { m.main(p) })
 	}
@@ -76,7 +77,7 @@ type process struct {
 	*machine
 	node    rpc.Network
 	env     env.Env
-	ledgers ledgerclient.Cells
+	ledgers *ledgerclient.Directory
 	// serves is what calls to it reach, once it is listening.
 	serves  any
 	waiting []*task

@@ -7,7 +7,6 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/claim/round"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -202,7 +201,7 @@ func (c *cell) panelChanged(old, panel *nodev1.Panel) {
 	}
 	c.note("maps given up on", "cell %d", c.number)
 	for _, b := range c.truth.minted {
-		if b.key.Home(topology.FirstHomes(len(c.cells))) == c.number && !c.published(b) {
+		if c.mayHold(b.key) && !c.published(b) {
 			b.keyLost = true
 		}
 	}
@@ -338,6 +337,9 @@ func (w *world) uncompared() string {
 }
 
 func (w *world) unrecovered() string {
+	if w.reshaping {
+		return "keys are still moving"
+	}
 	for _, h := range w.hosts {
 		if worker := h.worker(); worker == nil || worker.current == nil || worker.draining || worker.stopping {
 			return h.name + " is not serving"

@@ -52,7 +52,7 @@ func (c *client) cancelRun(in *cell, run string, nonce uint64) bool {
 	}
 	ctx, cancel := c.env.WithTimeout(forever, timeout)
 	defer cancel()
-	_, err := ledgerclient.Call(ctx, c.ledgers[in.number], nodev1.LedgerClient.CancelRun, req)
+	_, err := ledgerclient.Call(ctx, c.ledgers.Cell(in.number), nodev1.LedgerClient.CancelRun, req)
 	return err == nil || c.Plant == HastyKill && in.latest.CancelNumber(req) != 0
 }
 

@@ -31,12 +31,18 @@ func (workerAddress) Drop() {}
 // addScheduler gives it a view that is up to so stale, when all is well.
 func (p *process) addScheduler(staleness time.Duration) *scheduler {
 	s := &scheduler{process: p, claimant: p.newClaimant()}
-	view := placement.NewView(len(p.cells), p.random, func(_ uint32, _ uint64, _, address string) placement.Conn { return workerAddress(address) })
-	s.placer = dispatch.New(s, view, len(p.cells))
+	view := placement.NewView(p.ledgers.FirstCells(), p.random, func(_ uint32, _ uint64, _, address string) placement.Conn { return workerAddress(address) })
+	s.placer = dispatch.New(s, view, p.ledgers.FirstCells())
 	for _, c := range p.cells {
 		p.Go(func() {
 			for ; ; p.sleep(p.between(0, staleness)) {
 				if digest := query(p, c.number, firstDigest, &nodev1.WatchRequest{}); digest != nil {
+					must(p.ledgers.Hear(digest.Map))
+					view.Grow(len(digest.Map.GetCells()))
+					s.placer.Follow(digest.Map)
+					if int(c.number) >= len(digest.Map.GetCells()) && int(c.number) >= p.ledgers.FirstCells() {
+						continue // it was rebuilt, and a scheduler that had no map would not be watching it
+					}
 					s.claimant.LearnFromLedger(digest.Panel)
 					view.Update(p.clock(), c.number, digest, true)
 				}

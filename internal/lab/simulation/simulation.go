@@ -46,6 +46,8 @@ type Config struct {
 	OldDisks bool
 	// LedgerDisksStall adds stalls of ledgers' disks to the faults, and OnlyLedgerDisksStall makes every fault one.
 	LedgerDisksStall, OnlyLedgerDisksStall bool
+	// Reshapes adds a cell, and drains and resumes cells, among the faults.
+	Reshapes bool
 	// Plant, if set, breaks one rule.
 	Plant Bug
 	// Trace, if set, gets the story of the run.
@@ -73,6 +75,8 @@ type world struct {
 	machines        []*machine
 	ledgerAddresses topology.Ledgers
 	cells           []*cell
+	addedCells      int  // the last of those, which are not in the first map
+	reshaping       bool // an operator's command is under way
 	hosts           []*host
 	client          *client
 	truth           truth
@@ -90,7 +94,10 @@ func Run(cfg Config) Outcome {
 		w.faultsFor, w.resultRetention = longRun, w.between(10*time.Second, 90*time.Second)
 	}
 	w.network = newNetwork()
-	for range 1 + w.random.IntN(2) {
+	if cfg.Reshapes {
+		w.addedCells = 1
+	}
+	for range 1 + w.random.IntN(2) + w.addedCells {
 		c := w.addCell()
 		hosts := 1 + w.random.IntN(5)
 		if cfg.OldDisks {

@@ -107,6 +107,14 @@ func TestPromisesHoldWhenLedgersDisksStallAmongOtherFaults(t *testing.T) {
 	holds(t, Config{LedgerDisksStall: true}, max(1, *seeds/10), "extended", "fenced")
 }
 
+func TestPromisesHoldWhileKeysMove(t *testing.T) {
+	holds(t, Config{Reshapes: true}, max(1, *seeds/10), "cell added", "cell drained", "cell resumed", "key used again", "handed over")
+}
+
+func TestPromisesOutliveACellsLivesWhileKeysMove(t *testing.T) {
+	holds(t, Config{Reshapes: true, Losses: true}, max(1, *seeds/15), "cell added", "cell drained", "rebuilt", "loss accepted")
+}
+
 // holds runs so many seeds, which between them must get as far as certain things.
 func holds(t *testing.T, cfg Config, n uint64, reached ...string) {
 	t.Parallel()
@@ -147,7 +155,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 func TestPlantedBugsAreFound(t *testing.T) {
 	t.Parallel()
 	for promise, bugs := range map[string][]Bug{
-		"P3:":   {NoSeal, NoOverlay, NoEpochCheck, Majority, OneDisk, NoVoteSync, EarlyExpiry, NoHandOver},
+		"P3:":   {NoSeal, NoOverlay, NoEpochCheck, Majority, OneDisk, NoVoteSync, EarlyExpiry, NoHandOver, NoImport},
 		"once:": {EndlessClaim, FreedAtOnce},
 		"P9:":   {LateFence},
 		"P10:":  {NoAdoption, NoSpoolSync, AckTooSoon, EagerSweep, SilentSkip, AnyAddress, AckIgnored},
@@ -158,7 +166,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			t.Run(string(bug), func(t *testing.T) {
 				t.Parallel()
 				found := false
-				runSeeds(Config{Plant: bug, Stranded: bug == EndlessClaim, BrieflyStranded: bug == FreedAtOnce, OldDisks: bug == OneDisk || bug == NoVoteSync, WitnessesCutOff: bug == NoSeal, Long: bug == SilentSkip, Losses: slices.Contains([]Bug{AnyAddress, AckIgnored, SameLife}, bug)}, 0, 1000, (cap(cores)+3)/4, func(seed uint64, o Outcome) bool {
+				runSeeds(Config{Plant: bug, Reshapes: bug == NoImport, Stranded: bug == EndlessClaim, BrieflyStranded: bug == FreedAtOnce, OldDisks: bug == OneDisk || bug == NoVoteSync, WitnessesCutOff: bug == NoSeal, Long: bug == SilentSkip, Losses: slices.Contains([]Bug{AnyAddress, AckIgnored, SameLife}, bug)}, 0, 1000, (cap(cores)+3)/4, func(seed uint64, o Outcome) bool {
 					if !found && strings.HasPrefix(o.Broken, promise) {
 						found = true
 						t.Logf("seed %d breaks %s", seed, o.Broken)

@@ -14,7 +14,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/timing"
-	"github.com/swarmbox/swarmbox/internal/topology"
 	"github.com/swarmbox/swarmbox/internal/wal"
 	"github.com/swarmbox/swarmbox/internal/wal/waltest"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
@@ -111,7 +110,7 @@ func (inc *incarnation) enclosed() bool { return inc.worker.alive() && inc.worke
 
 func (h *host) runWorker(p *process) {
 	peers := rpc.NewPeers(p.node)
-	w := &worker{process: p, host: h, ledger: p.ledgers[h.cell.number], claimant: claim.NewClaimant(p.ledgers, peers)}
+	w := &worker{process: p, host: h, ledger: p.ledgers.Cell(h.cell.number), claimant: claim.NewClaimant(p.ledgers, peers)}
 	w.info = &nodev1.WorkerInfo{Name: h.name, Host: h.name, Address: h.address, Boot: p.random.Uint64(), Capacity: capacity.Proto()}
 	w.desk = admission.New(admission.Config{
 		Cell: h.cell.number, Kind: sandbox.Kind{Capacity: capacity}, SpoolBytes: 1, Host: admission.Host{Starts: new(admission.Starts), Cores: 1, Boot: p.clock()},
@@ -174,6 +173,7 @@ func (w *worker) join() *incarnation {
 		cancel()
 		if err == nil {
 			w.host.previous, w.life = joined.Incarnation, joined.Panel.Life
+			must(w.ledgers.Hear(joined.Map))
 			w.keeper.Hear(joined.Panel)
 			w.spool.Joined(joined.Incarnation)
 			inc := &incarnation{worker: w, number: joined.Incarnation, life: w.life, lease: lease.New(w.name, joined), heardAt: w.now}
@@ -222,6 +222,7 @@ func (w *worker) hear(inc *incarnation, resp *nodev1.PublishResponse) bool {
 	w.ledger.Follow(resp.Leader)
 	w.cancelRuns(inc, resp.CancelledRuns)
 	w.keeper.Hear(resp.Panel)
+	w.hearMapVersion(resp.MapVersion)
 	w.moveFence(inc, before)
 	return true
 }
@@ -371,7 +372,7 @@ func (w *worker) place(home uint32, req *nodev1.PlaceRequest, age time.Duration)
 
 // resolve returns the winner of a claim's key, or nil if ctx ends first.
 func (w *world) resolve(ctx context.Context, claimant *claim.Claimant, b *nodev1.Binding) (winner *nodev1.Binding) {
-	home := w.cells[sandbox.KeyFrom(b.Key).Home(topology.FirstHomes(len(w.cells)))]
+	home := w.cells[claimant.Home(sandbox.KeyFrom(b.Key), nil)]
 	_ = claimant.Resolve(ctx, home.number, []*nodev1.Binding{b}, func(_ int, found *nodev1.Binding) {
 		winner = found
 		w.note(home.pathOf(b.Key), "%s finds %s", sandbox.IDOf(b.Id), sandbox.IDOf(winner.Id))

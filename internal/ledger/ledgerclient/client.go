@@ -38,12 +38,17 @@ type Cells []*Cell
 func New(network rpc.Network, ledgers topology.Ledgers) Cells {
 	cells := make(Cells, len(ledgers))
 	for i, addresses := range ledgers {
-		cells[i] = &Cell{network: network, env: network.Env(), number: uint32(i), addresses: addresses, conns: make([]rpc.Conn, len(addresses))}
-		cells[i].throttle.Reserve = retry.LoneReserve * float64(len(addresses))
-		cells[i].statuses = newStatusQueue(cells[i])
-		cells[i].preferred.Store(int32(network.Env().Uint64() % uint64(len(addresses))))
+		cells[i] = newCell(network, i, addresses)
 	}
 	return cells
+}
+
+func newCell(network rpc.Network, number int, addresses []string) *Cell {
+	c := &Cell{network: network, env: network.Env(), number: uint32(number), addresses: addresses, conns: make([]rpc.Conn, len(addresses))}
+	c.throttle.Reserve = retry.LoneReserve * float64(len(addresses))
+	c.statuses = newStatusQueue(c)
+	c.preferred.Store(int32(network.Env().Uint64() % uint64(len(addresses))))
+	return c
 }
 
 // Close closes every connection.

@@ -21,6 +21,7 @@ func (s *State) setMap(m *nodev1.ClusterMap) {
 	last := s.head.Map
 	if s.IsIn(m) && len(m.Homes) > 0 && (last == nil || m.Id == last.Id && m.Version > last.Version) {
 		s.head.Map, s.head.AwaitsMap = m, false
+		s.followShare()
 	}
 }
 
@@ -35,6 +36,12 @@ func (s *State) changeMap(next *nodev1.ClusterMap) {
 // MayHaveLostMaps reports whether a repair may have taken versions of the map from this cell that others still have.
 func (s *State) MayHaveLostMaps() bool {
 	return s.FollowsALoss() && s.head.Map.GetChangedInLife() != s.Life()
+}
+
+// owesMap reports whether the notes lack the map, or will soon. Any ledger can make the first again.
+func (s *State) owesMap() bool {
+	version := s.head.Map.GetVersion()
+	return version > 1 && (version != s.head.NotedMapVersion || s.age(s.head.MapNotedMs) > s.ResultRetention()/renewalsPerRetention)
 }
 
 // homes places keys, whether or not there is a map yet.

@@ -14,7 +14,7 @@ import (
 // not yet published.
 func (s *State) lastLifeMayDecide() bool {
 	r := s.head.Recovery
-	if r == nil || !s.awaitsFirstPanel() || s.age(r.BeganMs) >= deafWitnessGrace {
+	if r == nil || !s.AwaitsFirstPanel() || s.age(r.BeganMs) >= deafWitnessGrace {
 		return false
 	}
 	return !r.WitnessesBack || s.age(r.WitnessesBackMs) < lastLifeEndsWithin

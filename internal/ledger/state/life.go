@@ -43,8 +43,8 @@ func (s *State) beginLife(life, generation uint64) {
 // SawLifeBegin reports whether the present life began while this replica was running, and so is not from an old disk.
 func (s *State) SawLifeBegin() bool { return s.sawLifeBegin }
 
-// awaitsFirstPanel reports whether no witness has been seated in this life. No key is decided until one is.
-func (s *State) awaitsFirstPanel() bool { return s.head.Panel.Epoch == 1 }
+// AwaitsFirstPanel reports whether no witness has been seated in this life. No key is decided until one is.
+func (s *State) AwaitsFirstPanel() bool { return s.head.Panel.Epoch == 1 }
 
 // Life names the cell's present life, and is zero before it is founded.
 func (s *State) Life() uint64 { return s.head.Panel.Life }

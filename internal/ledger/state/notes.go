@@ -67,7 +67,7 @@ func (s *State) NotesDue() bool {
 			return true
 		}
 	}
-	return s.owesPanel() || s.head.DroppedUnnoted
+	return s.owesMap() || s.owesPanel() || s.head.DroppedUnnoted
 }
 
 // DueNotes returns as many of the notes that the store lacks as fit in one object. The incarnations that were noted longest ago
@@ -89,6 +89,9 @@ func (s *State) DueNotes() *nodev1.Notes {
 		notes.Incarnations = append(notes.Incarnations, s.noteOf(inc, &room))
 	}
 	slices.SortFunc(notes.Incarnations, func(a, b *nodev1.Notes_Incarnation) int { return cmp.Compare(a.Number, b.Number) })
+	if s.owesMap() {
+		notes.Map = s.head.Map
+	}
 	if len(notes.Incarnations) > 0 || s.owesPanel() || s.head.DroppedUnnoted {
 		notes.Panel, notes.RetentionMs, notes.LatestDropped = s.panelToNote(), s.Retention().Milliseconds(), s.head.LatestDropped
 	}
@@ -222,6 +225,9 @@ func (inc *incarnation) unexpiredExits() (exited *nodev1.SeqSet) {
 
 // noted is called once some notes are in the store. The state may have moved on since they were read.
 func (s *State) noted(notes *nodev1.Notes) {
+	if m := notes.GetMap(); m != nil {
+		s.head.NotedMapVersion, s.head.MapNotedMs = m.Version, s.steadyMs()
+	}
 	if notes.GetPanel() != nil {
 		s.head.NotedPanel = notes.Panel
 	}
@@ -265,6 +271,7 @@ func validSets(inc *ledgerv1.Incarnation) bool {
 // readNotes takes those of an earlier life, in any order.
 func (s *State) readNotes(notes *nodev1.Notes) {
 	s.readPanel(notes.GetPanel())
+	s.setMap(notes.GetMap())
 	for _, segment := range notes.GetLatestDropped() {
 		s.noteDropped(segment)
 	}

@@ -27,7 +27,7 @@ func (s *State) nextEpoch(edit func(*nodev1.Panel)) {
 	if panel.Fast {
 		s.head.SlowSinceMs = s.steadyMs()
 	}
-	panel.Epoch, panel.Fast, panel.Closing = panel.Epoch+1, false, false
+	panel.Epoch, panel.Fast, panel.Closing, panel.Share = panel.Epoch+1, false, false, s.share()
 	for _, source := range panel.Sources {
 		source.Written = max(source.Written, s.lastWritten(source))
 	}
@@ -80,8 +80,9 @@ func (s *State) hearWitness(inc *incarnation) {
 	case !panel.Closing && s.settledSeats() == len(panel.Seats):
 		s.head.Panel = &nodev1.Panel{
 			Cell: panel.Cell, Life: panel.Life, Epoch: panel.Epoch, Term: panel.Term, Seats: panel.Seats,
-			Base: panel.Epoch, Sources: panel.Seats, Fast: true,
+			Base: panel.Epoch, Sources: panel.Seats, Fast: true, Share: panel.Share,
 		}
+		s.forgetImported()
 	}
 }
 
@@ -168,7 +169,7 @@ func (s *State) abandonBase(base uint32) {
 // they had all settled may have been overlaid since, with a winner that has then been forgotten.
 // One from two terms ago may have expired and been dropped.
 func (s *State) current(req *nodev1.DecideRequest) bool {
-	return req.Life == s.Life() && !s.awaitsFirstPanel() &&
+	return req.Life == s.Life() && !s.AwaitsFirstPanel() &&
 		req.Epoch == s.head.Panel.Epoch && req.Fast == s.head.Panel.Fast && req.Term+1 >= s.head.Panel.Term
 }
 
@@ -177,7 +178,8 @@ func (s *State) decide(req *nodev1.DecideRequest) {
 		return
 	}
 	for _, b := range req.Candidates {
-		if key := sandbox.KeyFrom(b.Key); b.Id != nil && s.logged[key] == nil {
+		if key := sandbox.KeyFrom(b.Key); b.Id != nil && s.logged[key] == nil && !s.hasLeft(key) {
+			b.Imported = false // no claimant may have a winner forgotten
 			s.logged[key] = b
 		}
 	}

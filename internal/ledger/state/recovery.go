@@ -94,7 +94,7 @@ func (s *State) hearOfLastLife(inc *incarnation, req *nodev1.JoinRequest) {
 	s.hearSuspects(req)
 	s.hearDirectory(req)
 	inc.HasEarlierMap = req.HasMap && s.head.Panel.Inherits()
-	if s.awaitsFirstPanel() && len(req.LastPanel.GetSeats()) > 0 && req.LastPanel.Life != s.Life() {
+	if s.AwaitsFirstPanel() && len(req.LastPanel.GetSeats()) > 0 && req.LastPanel.Life != s.Life() {
 		inc.LastPanel = req.LastPanel
 	}
 }
@@ -126,7 +126,7 @@ func (s *State) advanceRecovery() {
 	if s.head.Panel.Inherits() {
 		s.listEarlierMaps()
 	}
-	if s.awaitsFirstPanel() {
+	if s.AwaitsFirstPanel() {
 		s.followLastWitnesses()
 	}
 	if (!r.Over || len(r.InDoubt) > 0) && (r.Indexed || r.RecentRead) && !s.lastLifeMayRun() {

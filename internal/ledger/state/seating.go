@@ -46,7 +46,7 @@ func (s *State) panelChore(now time.Time, random uint64) *ledgerv1.Command {
 		changed = changed || !seated(panel.Seats, inc)
 	}
 	switch {
-	case len(chosen) == 0 || closing && len(panel.Seats) == 0 && !s.awaitsFirstPanel():
+	case len(chosen) == 0 || closing && len(panel.Seats) == 0 && !s.AwaitsFirstPanel():
 		return nil
 	case changed:
 		return &ledgerv1.Command{Reseat: reseat}

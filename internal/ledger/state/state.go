@@ -141,6 +141,8 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.setMap(c.Map)
 		case c.ChangeMap != nil:
 			s.changeMap(c.ChangeMap)
+		case c.ImportKeys != nil:
+			s.importKeys(c.ImportKeys)
 		case c.Retain != nil:
 			s.retain(c.Retain)
 		case c.ReplicaZone != nil:

@@ -55,7 +55,7 @@ func (s *State) mayHaveReadLost(inc *incarnation, r *record) bool {
 		return false
 	}
 	late := s.head.Segments[r.segment-s.head.SegmentsDropped-1].Name.GetFolder() == s.head.Folder
-	witnessesMayCome := s.awaitsFirstPanel() && s.lastLifeMayRun()
+	witnessesMayCome := s.AwaitsFirstPanel() && s.lastLifeMayRun()
 	// A worker that is suspected is the one that does not hear of it.
 	othersWouldKnow := slices.ContainsFunc(s.head.Recovery.WitnessesHeard, func(name string) bool { return name != inc.Worker.Name })
 	return late && (s.wasSuspect(inc) || witnessesMayCome || !othersWouldKnow)

@@ -95,13 +95,13 @@ func (s *State) List(req *nodev1.ListRequest, w *Walk, now time.Time) (found []*
 	return found
 }
 
-// PublishedBindings returns the bindings of one home cell's keys that the walk's next step finds.
+// PublishedBindings returns the bindings of one home cell's keys, and of those that are leaving it, that the walk's next step finds.
 func (s *State) PublishedBindings(home uint32, w *Walk) (bindings []*nodev1.Binding) {
 	homes := s.homes()
 	bound := func(inc *incarnation, r *record) bool {
 		// An earlier life's sandbox may have expired long before its record did, and its key have been used again.
 		justExpired := r.expired && !inc.Earlier && s.keyKeptFor(r) > 0
-		return (!r.expired || justExpired) && r.key.Home(homes) == home
+		return (!r.expired || justExpired) && concerns(homes, home, r.key)
 	}
 	for inc, r := range s.walk(w, bound) {
 		binding := &nodev1.Binding{

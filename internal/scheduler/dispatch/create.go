@@ -87,6 +87,7 @@ type Placer struct {
 	view     *placement.View
 	homes    *nodev1.ClusterMap
 	lanes    []*lane
+	moving   []*Create // oldest first; their keys are between cells
 	load     load
 	workers  retry.Latency // the time to a worker's first response to an offer
 	throttle retry.Throttle
@@ -107,10 +108,22 @@ func New(world World, view *placement.View, cells int) *Placer {
 // Place queues the creates of one call. Each is answered when it is decided. The caller must GiveUp on any that take too long, because a
 // worker or the witnesses may stay silent.
 func (p *Placer) Place(creates []*Create) {
+	now := p.world.Now()
+	for _, c := range creates {
+		c.cameAt = now
+	}
+	p.place(creates)
+}
+
+func (p *Placer) place(creates []*Create) {
 	now, arrivals := p.world.Now(), 0
 	var doubtful []*Create
 	for _, c := range creates {
-		c.lane, c.cameAt = p.lanes[c.Key.Home(p.homes)], now
+		if p.homes.IsMoving(c.Key[:]) {
+			p.awaitMove(c)
+			continue
+		}
+		c.lane = p.lanes[c.Key.Home(p.homes)]
 		c.lane.queue = append(c.lane.queue, c)
 		if c.lane.out == 0 {
 			c.lane.decidedAt = now
@@ -260,6 +273,3 @@ func (l *lane) lookUp() {
 		l.advance()
 	})
 }
-
-// Homes is the map by which it places keys.
-func (p *Placer) Homes() *nodev1.ClusterMap { return p.homes }

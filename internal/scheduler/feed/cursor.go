@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -34,9 +37,18 @@ type shard struct {
 type cursor struct {
 	scope  string  // what the checksum ties it to
 	shards []shard // one for each of its cells, and then the gaps
+	added  int     // how many of those cells the cluster was not founded with
 }
 
-// shardsOf gives a partition whole cells while there are enough, and else part of one.
+// addedMark comes between a cursor and its count of added cells, unless that is zero.
+const addedMark = "."
+
+func (c cursor) with(shards []shard) cursor {
+	c.shards = shards
+	return c
+}
+
+// shardsOf gives a partition some of the first cells: whole ones while there are enough, and else part of one.
 func shardsOf(partition, partitions, cells uint32) []shard {
 	if partitions > cells {
 		cell := partition % cells
@@ -49,7 +61,9 @@ func shardsOf(partition, partitions, cells uint32) []shard {
 	return shards
 }
 
-func parseCursor(req *apiv1.ReadFeedRequest, cells int) (cursor, error) {
+// parseCursor takes one that was given out when the cluster had these added cells, or fewer. Each partition has a part of every
+// added cell, so a new one changes nothing of what a partition had.
+func parseCursor(req *apiv1.ReadFeedRequest, cells, added int) (cursor, error) {
 	partitions := max(req.Partitions, 1)
 	if partitions > MaxPartitions || req.Partition >= partitions {
 		return cursor{}, sandbox.BadRequest("partition must be less than partitions, which must be at most %d", MaxPartitions)
@@ -58,11 +72,21 @@ func parseCursor(req *apiv1.ReadFeedRequest, cells int) (cursor, error) {
 		scope:  fmt.Sprintf("%s/%d/%d/%d", req.Run, req.Partition, partitions, cells),
 		shards: shardsOf(req.Partition, partitions, uint32(cells)),
 	}
+	addCells := func(upTo int, unreadSinceMs int64) {
+		for ; c.added < upTo; c.added++ {
+			next := shard{cell: uint32(cells + c.added), part: req.Partition, parts: partitions, unreadSinceMs: unreadSinceMs}
+			c.shards = slices.Insert(c.shards, len(c.shards)-c.gaps(), next)
+		}
+	}
 	if req.Cursor == "" {
+		addCells(added, 0)
 		return c, nil
 	}
 	// Anything that does not parse fails the comparison below.
-	b, _ := base64.RawURLEncoding.DecodeString(req.Cursor)
+	text, count, _ := strings.Cut(req.Cursor, addedMark)
+	b, _ := base64.RawURLEncoding.DecodeString(text)
+	had, _ := strconv.Atoi(count)
+	addCells(min(had, len(b)/originBytes, topology.MinRanges), 0)
 	for i := range c.shards {
 		position, n := binary.Uvarint(b)
 		b = b[max(n, 0):]
@@ -87,6 +111,10 @@ func parseCursor(req *apiv1.ReadFeedRequest, cells int) (cursor, error) {
 	if c.String() != req.Cursor {
 		return cursor{}, sandbox.BadRequest("the cursor is not one that partition %d of %d of run %q gave out", req.Partition, partitions, req.Run)
 	}
+	if c.added > added {
+		return cursor{}, sandbox.Unavailable("the cursor has a cell that this scheduler has yet to hear of")
+	}
+	addCells(added, 1) // it is older than these cells, so it has missed whatever has expired there
 	return c, nil
 }
 
@@ -110,7 +138,11 @@ func (c cursor) String() string {
 		}
 	}
 	sum := crc32.Update(crc32.ChecksumIEEE([]byte(c.scope)), crc32.IEEETable, b)
-	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, sum))
+	text := base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, sum+uint32(c.added)))
+	if c.added > 0 {
+		text += addedMark + strconv.Itoa(c.added)
+	}
+	return text
 }
 
 func (c cursor) gaps() (n int) {
@@ -124,7 +156,7 @@ func (c cursor) gaps() (n int) {
 
 // restarted returns the cursor that reads one cell from its start.
 func (c cursor) restarted(cell uint32) cursor {
-	next := cursor{scope: c.scope}
+	next := c.with(nil)
 	for _, l := range c.shards {
 		if l.cell != cell {
 			next.shards = append(next.shards, l)

@@ -33,12 +33,12 @@ func TestPartitionsCoverEveryCellExactlyOnce(t *testing.T) {
 func TestCursorWorksOnlyWhereItWasGiven(t *testing.T) {
 	const cells = 4
 	good := &apiv1.ReadFeedRequest{Run: "run", Partition: 1, Partitions: 2}
-	c, err := parseCursor(good, cells)
+	c, err := parseCursor(good, cells, 0)
 	require.NoError(t, err)
 	c.shards[0].position, c.shards[1].position = 1<<64-1, 300
 	good.Cursor = c.String()
 	require.Equal(t, good.Cursor, url.QueryEscape(good.Cursor))
-	parsed, err := parseCursor(good, cells)
+	parsed, err := parseCursor(good, cells, 0)
 	require.NoError(t, err)
 	require.Equal(t, c, parsed)
 
@@ -53,17 +53,17 @@ func TestCursorWorksOnlyWhereItWasGiven(t *testing.T) {
 	} {
 		bad := good.CloneVT()
 		spoil(bad)
-		_, err := parseCursor(bad, cells)
+		_, err := parseCursor(bad, cells, 0)
 		require.Equal(t, apiv1.Error_bad_request, apiv1.ErrorOf(err).GetCode(), i)
 	}
 }
 
 func FuzzParseCursor(f *testing.F) {
-	first, _ := parseCursor(&apiv1.ReadFeedRequest{}, 3)
+	first, _ := parseCursor(&apiv1.ReadFeedRequest{}, 3, 0)
 	f.Add(first.String(), uint32(0), uint32(0), uint8(2))
 	f.Add("________________", uint32(7), uint32(9), uint8(0))
 	f.Fuzz(func(t *testing.T, text string, partition, partitions uint32, cells uint8) {
-		c, err := parseCursor(&apiv1.ReadFeedRequest{Cursor: text, Partition: partition, Partitions: partitions}, 1+int(cells))
+		c, err := parseCursor(&apiv1.ReadFeedRequest{Cursor: text, Partition: partition, Partitions: partitions}, 1+int(cells), 0)
 		if err != nil {
 			require.Equal(t, apiv1.Error_bad_request, apiv1.ErrorOf(err).Code)
 			return
@@ -71,4 +71,21 @@ func FuzzParseCursor(f *testing.F) {
 		require.NotEmpty(t, c.shards)
 		require.Contains(t, []string{"", c.String()}, text)
 	})
+}
+
+func TestACursorKeepsItsPlaceWhenCellsAreAdded(t *testing.T) {
+	req := &apiv1.ReadFeedRequest{Run: "r", Partition: 1, Partitions: 3}
+	var had []shard
+	for added := range 3 {
+		c, err := parseCursor(req, 2, added)
+		require.NoError(t, err)
+		if added > 0 {
+			require.Equal(t, append(had, shard{cell: uint32(1 + added), part: 1, parts: 3, unreadSinceMs: 1}), c.shards)
+		}
+		last := &c.shards[len(c.shards)-1]
+		last.origin, last.position, last.unreadSinceMs = 7, 100, 0
+		had, req.Cursor = c.shards, c.String()
+	}
+	_, err := parseCursor(req, 2, 1)
+	require.True(t, apiv1.ErrorOf(err).Retryable, "a scheduler that is behind must not call it a bad one")
 }

@@ -125,7 +125,7 @@ func (r *Reader) noteDamage(ctx context.Context, cell uint32, damage *nodev1.Dam
 		defer close(done)
 		ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
 		defer cancel()
-		_, _ = ledgerclient.Call(ctx, r.cells[cell], nodev1.LedgerClient.NoteDamage, damage) // the next read reports it again
+		_, _ = ledgerclient.Call(ctx, r.ledgers()[cell], nodev1.LedgerClient.NoteDamage, damage) // the next read reports it again
 	}()
 	select {
 	case <-done:

@@ -29,7 +29,8 @@ const (
 
 // A Reader is safe for concurrent use.
 type Reader struct {
-	cells       ledgerclient.Cells
+	cells       atomic.Pointer[cellSet]
+	firstCells  int
 	peers       *rpc.Peers
 	collectors  func(cell uint32) []string
 	isAbsent    func(cell uint32) bool
@@ -37,10 +38,16 @@ type Reader struct {
 	couriers    couriers
 	smallPages  *rate.Limiter
 	emptyPages  *rate.Limiter
-	health      []health
 	reads       atomic.Int32 // of shards, under way
 	longStreams *semaphore.Weighted
 	seldom      rate.Sometimes
+}
+
+// A cellSet is replaced when a cell is added.
+type cellSet struct {
+	ledgers  ledgerclient.Cells
+	health   []*health
+	replaced chan struct{}
 }
 
 // health keeps a cell that is down from slowing every page.
@@ -50,16 +57,31 @@ type health struct {
 	took    atomic.Int64 // how long the last read took that found something
 }
 
-// New returns a Reader. The functions give the addresses of a cell's live collectors, and whether its ledger is out of reach.
+// New returns a Reader of the cells that the cluster was founded with. The functions give the addresses of a cell's live collectors, and whether its ledger is out of reach.
 func New(cells ledgerclient.Cells, peers *rpc.Peers, collectors func(cell uint32) []string, isAbsent func(cell uint32) bool) *Reader {
-	return &Reader{
-		cells: cells, peers: peers, collectors: collectors, isAbsent: isAbsent, seldom: rate.Sometimes{Interval: 10 * time.Second},
-		tails:      tails{ledgers: cells, cells: make([]tail, len(cells)), watches: map[string]*watch{}},
+	r := &Reader{
+		firstCells: len(cells), peers: peers, collectors: collectors, isAbsent: isAbsent, seldom: rate.Sometimes{Interval: 10 * time.Second},
+		tails:      tails{watches: map[string]*watch{}},
 		smallPages: rate.NewLimiter(smallPagesPerS, smallPagesPerS/2), emptyPages: rate.NewLimiter(smallPagesPerS, smallPagesPerS/2),
-		couriers: couriers{waiting: map[rpc.Target][]*recallRequest{}},
-		health:   make([]health, len(cells)), longStreams: semaphore.NewWeighted(maxLongStreams),
+		couriers:    couriers{waiting: map[rpc.Target][]*recallRequest{}},
+		longStreams: semaphore.NewWeighted(maxLongStreams),
 	}
+	r.cells.Store(&cellSet{replaced: make(chan struct{})})
+	r.Grow(cells)
+	return r
 }
+
+// Grow takes a longer list of cells, and ends the waits of pages that lack the new ones. It is called by one goroutine at a time.
+func (r *Reader) Grow(cells ledgerclient.Cells) {
+	next := &cellSet{cells, slices.Clone(r.cells.Load().health), make(chan struct{})}
+	for len(next.health) < len(cells) {
+		next.health = append(next.health, new(health))
+	}
+	r.tails.grow(cells)
+	close(r.cells.Swap(next).replaced)
+}
+
+func (r *Reader) ledgers() ledgerclient.Cells { return r.cells.Load().ledgers }
 
 // Read returns the next page of a feed. A page is empty only if every cell said it has no more, or is named as missing.
 func (r *Reader) Read(ctx context.Context, req *apiv1.ReadFeedRequest) (*apiv1.ReadFeedResponse, error) {
@@ -73,7 +95,8 @@ func (r *Reader) read(ctx context.Context, req *apiv1.ReadFeedRequest, loans *lo
 	if !(req.WaitS >= 0 && req.WaitS <= maxWait.Seconds()) { // also true of NaN
 		return nil, sandbox.BadRequest("wait_s must be between 0 and %.0f", maxWait.Seconds())
 	}
-	at, err := parseCursor(req, len(r.cells))
+	cells := r.cells.Load()
+	at, err := parseCursor(req, r.firstCells, len(cells.ledgers)-r.firstCells)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +110,8 @@ func (r *Reader) read(ctx context.Context, req *apiv1.ReadFeedRequest, loans *lo
 		shareBytes: pageBytes / (n - gaps), room: semaphore.NewWeighted(pageBytes), favoured: rand.N(n),
 		reports: make(chan report, 2*n), loans: loans, at: at, began: time.Now(), sights: make([]sight, n), shards: make([]shardState, n),
 	}
-	p.from = cursor{at.scope, slices.Clone(at.shards)}
+	p.from = at.with(slices.Clone(at.shards))
+	p.cellAdded = cells.replaced
 	p.roomForGaps.Store(int32(maxGaps - gaps))
 	wait := sandbox.Seconds(req.WaitS)
 	if req.CatchUp {

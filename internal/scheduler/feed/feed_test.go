@@ -325,7 +325,7 @@ func TestHungCellNeitherBlocksOthersNorLooksEmpty(t *testing.T) {
 	ids, code := drain(t, r, req)
 	require.Equal(t, []string{visible}, ids)
 	require.Equal(t, apiv1.Error_unavailable, code)
-	require.True(t, r.health[0].suspect.Load())
+	require.True(t, r.cells.Load().health[0].suspect.Load())
 
 	cells[0].hung.Store(false)
 	ids, code = drain(t, r, req)
@@ -463,7 +463,7 @@ func TestAReaderThatKeepsUpMovesOnInEveryCellAndCostsTheLedgersNothing(t *testin
 	require.Eventually(t, func() bool { // once both tails are under way
 		before = asked()
 		read()
-		at, _ := parseCursor(req, len(cells))
+		at, _ := parseCursor(req, len(cells), 0)
 		return at.shards[1].position == 1 && asked() == before
 	}, time.Minute, time.Millisecond)
 	for range 30 {
@@ -509,7 +509,7 @@ func TestACursorFromTheFutureIsRefusedBeforeTheFeedReachesIt(t *testing.T) {
 	resp, err := r.Read(t.Context(), req) // which starts the tail
 	require.NoError(t, err)
 	req.Cursor = resp.Cursor
-	at, err := parseCursor(req, 1)
+	at, err := parseCursor(req, 1, 0)
 	require.NoError(t, err)
 	at.shards[0].position++
 	req.Cursor, req.WaitS = at.String(), 60

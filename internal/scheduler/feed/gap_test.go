@@ -40,7 +40,7 @@ func TestAFeedGoesOnPastAFailingEntryAndComesBackForIt(t *testing.T) {
 		require.Equal(t, []string{failing}, got)
 		require.Zero(t, code)
 		require.Empty(t, c.damage)
-		at, err := parseCursor(req, len(cells))
+		at, err := parseCursor(req, len(cells), 0)
 		require.NoError(t, err)
 		require.Zero(t, at.gaps())
 	}

@@ -50,11 +50,12 @@ type page struct {
 	roomForGaps    atomic.Int32
 
 	// Only gather's goroutine uses these.
-	from, at cursor // as it was given, and as far as the page has got
-	began    time.Time
-	watch    *watch // nil for a page that does not wait
-	sights   []sight
-	shards   []shardState
+	from, at  cursor // as it was given, and as far as the page has got
+	began     time.Time
+	cellAdded <-chan struct{}
+	watch     *watch // nil for a page that does not wait
+	sights    []sight
+	shards    []shardState
 	// deferring says that some shard is waiting for a poll, and deferredAt when that began.
 	deferring  bool
 	deferredAt time.Time
@@ -140,6 +141,8 @@ func (p *page) gather(ctx context.Context, wait time.Duration) (*apiv1.ReadFeedR
 			}
 		case <-timeUp:
 			over = true
+		case <-p.cellAdded:
+			over, p.cellAdded = true, nil
 		case <-news:
 		case <-retry:
 		case <-retryGaps:
@@ -227,7 +230,7 @@ func (p *page) healthOf(l shard) *health {
 	if l.isGap() {
 		return new(health)
 	}
-	return &p.reader.health[l.cell]
+	return p.reader.cells.Load().health[l.cell]
 }
 
 // listRecent returns a shard's entries among those that its tail has, or nil if it has none.
@@ -277,7 +280,7 @@ func (p *page) finish(resp *apiv1.ReadFeedResponse) (*apiv1.ReadFeedResponse, er
 	}
 	for i, l := range p.shards {
 		if at := p.at.shards[i]; l.missing && !at.isGap() {
-			resp.Missing = resp.Missing.With(at.cell, len(p.reader.cells))
+			resp.Missing = resp.Missing.With(at.cell, len(p.reader.ledgers()))
 		}
 	}
 	someAnswered := len(resp.Missing.GetCells()) < len(p.shards)-p.at.gaps()
@@ -307,7 +310,7 @@ func (p *page) cursor() string {
 			l.unreadSinceMs = p.began.UnixMilli()
 		}
 	}
-	return cursor{p.at.scope, slices.Concat(p.at.shards, p.newGaps)}.String()
+	return p.at.with(slices.Concat(p.at.shards, p.newGaps)).String()
 }
 
 // patience is how long to wait for the slowest awaited cell. With a fixed limit, a cell that always took longer would be
@@ -316,7 +319,7 @@ func (p *page) patience() time.Duration {
 	patience := cellPatience
 	for i, l := range p.shards {
 		if l.awaited {
-			patience = max(patience, 2*time.Duration(p.reader.health[p.at.shards[i].cell].took.Load()))
+			patience = max(patience, 2*time.Duration(p.reader.cells.Load().health[p.at.shards[i].cell].took.Load()))
 		}
 	}
 	return patience // a read that stands still ends by itself

@@ -142,7 +142,7 @@ func (p *page) ask(ctx context.Context, got *report) (*nodev1.FeedResponse, erro
 	l := got.shard
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
-	listing, err := ledgerclient.Call(ctx, p.reader.cells[l.cell], nodev1.LedgerClient.Feed, p.request(l))
+	listing, err := ledgerclient.Call(ctx, p.reader.ledgers()[l.cell], nodev1.LedgerClient.Feed, p.request(l))
 	got.ledgerFailed, got.foreign = apiv1.ErrorOf(err).GetRetryable(), listing.GetForeign()
 	switch {
 	case err != nil:

@@ -31,9 +31,8 @@ const (
 // keeps up adds no calls to the ledgers. Nor does a new one in the cells where its run has no entries, since a poll also asks
 // where each new run ends.
 type tails struct {
-	ledgers ledgerclient.Cells
-
 	mu      sync.Mutex
+	ledgers ledgerclient.Cells
 	cells   []tail
 	watches map[string]*watch
 }
@@ -66,6 +65,16 @@ type recent struct {
 	heardAt  []time.Time
 }
 
+func (t *tails) grow(ledgers ledgerclient.Cells) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	added := len(ledgers) - len(t.cells)
+	t.ledgers, t.cells = ledgers, append(t.cells, make([]tail, added)...)
+	for _, w := range t.watches {
+		w.cells = append(w.cells, make([]recent, added)...)
+	}
+}
+
 // watch starts to follow a run in the cells of some shards, until the function is called.
 func (t *tails) watch(run string, shards []shard) (*watch, func()) {
 	t.mu.Lock()
@@ -81,7 +90,7 @@ func (t *tails) watch(run string, shards []shard) (*watch, func()) {
 			r.wanted, r.after = true, cell.head
 			if !cell.polling {
 				cell.polling = true
-				go t.follow(l.cell)
+				go t.follow(t.ledgers, l.cell)
 			}
 		}
 	}
@@ -131,13 +140,13 @@ func (t *tails) gaveOut(cell uint32, position uint64) {
 }
 
 // follow polls a cell for as long as any run is watched there.
-func (t *tails) follow(cell uint32) {
-	pause := min(max(time.Duration(len(t.cells))*time.Second/busyPollsPerS, minBusyPause), maxBusyPause)
+func (t *tails) follow(ledgers ledgerclient.Cells, cell uint32) {
+	pause := min(max(time.Duration(len(ledgers))*time.Second/busyPollsPerS, minBusyPause), maxBusyPause)
 	for req := t.request(cell); req != nil; req = t.request(cell) {
 		slices.Sort(req.Runs)
 		began, wait := time.Now(), time.Duration(req.WaitMs)*time.Millisecond
 		ctx, cancel := context.WithTimeout(context.Background(), wait+ledgerTimeout)
-		resp, err := ledgerclient.Hedge(ctx, t.ledgers[cell], wait+ledgerclient.Patience, nodev1.LedgerClient.Tail, req)
+		resp, err := ledgerclient.Hedge(ctx, ledgers[cell], wait+ledgerclient.Patience, nodev1.LedgerClient.Tail, req)
 		cancel()
 		if err != nil {
 			time.Sleep(retryAfter)

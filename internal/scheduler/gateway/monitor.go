@@ -99,6 +99,7 @@ var (
 		perCell("deciding_keys", "0 if it has no witnesses, or its ledger knows that they can decide no keys.", gauge, func(c cell) int {
 			return oneIf(c.KeyTrouble == "" && len(c.Witnesses) > 0)
 		}),
+		perCell("key_share", "The fraction of all keys that it is home to.", gauge, func(c cell) float64 { return c.KeyShare }),
 		perCell("zone_risk", "1 if the loss of one zone would stop it.", gauge, func(c cell) int { return oneIf(c.ZoneRisk != "") }),
 		perCell("least_lease_seconds", "The least that a worker has lately had left of its lease at a renewal.", gauge, func(c cell) float64 { return c.LeastLeaseS }),
 		perCell("result_backlog_age_seconds", "How long the oldest result of a live worker has waited to be stored.", gauge, func(c cell) float64 { return c.BacklogAgeS }),

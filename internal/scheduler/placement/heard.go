@@ -1,6 +1,9 @@
 package placement
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Heard is what a cell's latest digest said of the cell itself.
 type Heard struct {
@@ -12,8 +15,15 @@ type Heard struct {
 
 // LastHeard returns that of one cell.
 func (v *View) LastHeard(number uint32) Heard {
-	c := v.cells[number]
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	c := v.cells[number]
 	return Heard{c.heardAt, c.life, c.digest.GetSteadyMs(), c.digest.GetKeepsKillsFor()}
+}
+
+// HearsAny reports whether some cell is not silent.
+func (v *View) HearsAny(now time.Time) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.ContainsFunc(v.cells, func(c *cell) bool { return !c.silent(now) })
 }

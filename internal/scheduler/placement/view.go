@@ -27,10 +27,10 @@ const digestLag = 200 * time.Millisecond
 
 // A View is safe for concurrent use.
 type View struct {
-	dial  Dial
-	cells []*cell
+	dial Dial
 
-	mu     sync.Mutex // guards the cells too
+	mu     sync.Mutex
+	cells  []*cell
 	random *rand.Rand
 	heard  int                // cells that have a digest
 	kinds  map[string][]*kind // by certificate: those that it has seen, or that a ledger remembered
@@ -65,17 +65,24 @@ type cell struct {
 func NewView(cells int, random *rand.Rand, dial Dial) *View {
 	v := &View{dial: dial, random: random, guesses: retry.Throttle{Reserve: retry.SharedReserve}}
 	v.kinds, v.hosts = map[string][]*kind{}, map[hostName]*host{}
-	for number := range uint32(cells) {
-		v.cells = append(v.cells, &cell{view: v, number: number})
-	}
+	v.Grow(cells)
 	return v
+}
+
+// Grow gives the view at least so many cells.
+func (v *View) Grow(cells int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for number := len(v.cells); number < cells; number++ {
+		v.cells = append(v.cells, &cell{view: v, number: uint32(number)})
+	}
 }
 
 // Update takes a cell's next digest. The first of a stream replaces the list of workers.
 func (v *View) Update(now time.Time, number uint32, digest *nodev1.Digest, first bool) {
-	c := v.cells[number]
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	c := v.cells[number]
 	if digest.Panel != nil && digest.Panel.Life != c.life {
 		c.life = digest.Panel.Life
 		for len(c.pool) > 0 {
@@ -180,25 +187,25 @@ func (v *View) current(now time.Time) bool {
 
 // HasSeen reports whether the view has all the workers that had joined a cell when its ledger gave this answer.
 func (v *View) HasSeen(cell uint32, joins *nodev1.StatusResponse) bool {
-	c := v.cells[cell]
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	c := v.cells[cell]
 	return c.life == joins.Life && c.digest.GetNextIncarnation() >= joins.NextIncarnation
 }
 
 // Collectors returns the addresses of a cell's collectors.
 func (v *View) Collectors(cell uint32) []string {
-	c := v.cells[cell]
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	c := v.cells[cell]
 	return c.digest.GetCollectors()
 }
 
 // Owner returns the name and address of a sandbox's worker, or nothing if its incarnation is not in view.
 func (v *View) Owner(id sandbox.ID) (name, address string) {
-	c := v.cells[id.Cell]
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	c := v.cells[id.Cell]
 	if w := c.owner(id); w != nil {
 		return w.name, w.address
 	}
@@ -207,9 +214,9 @@ func (v *View) Owner(id sandbox.ID) (name, address string) {
 
 // Describe returns what the view has of one cell, and of its workers if they are wanted.
 func (v *View) Describe(now time.Time, number uint32, withWorkers bool, seats []*nodev1.Seat) (*apiv1.Fleet_Cell, []*apiv1.Fleet_Worker) {
-	c := v.cells[number]
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	c := v.cells[number]
 	var workers []*apiv1.Fleet_Worker
 	var capacity, free sandbox.Resources
 	for _, w := range c.workers {

@@ -4928,7 +4928,10 @@ type Missing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cells []uint32               `protobuf:"varint,1,rep,packed,name=cells,proto3" json:"cells,omitempty"`
 	// How many the cluster has.
-	Of            uint32 `protobuf:"varint,2,opt,name=of,proto3" json:"of,omitempty"`
+	Of uint32 `protobuf:"varint,2,opt,name=of,proto3" json:"of,omitempty"`
+	// Set in the answer to an empty GetBatch, once a key's home is no longer its hash modulo `of`. The byte at its hash
+	// modulo this length is then 1 if its home is missing.
+	Homes         []byte `protobuf:"bytes,820,opt,name=homes,proto3,oneof" json:"homes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4975,6 +4978,13 @@ func (x *Missing) GetOf() uint32 {
 		return x.Of
 	}
 	return 0
+}
+
+func (x *Missing) GetHomes() []byte {
+	if x != nil {
+		return x.Homes
+	}
+	return nil
 }
 
 type ListRunsRequest struct {
@@ -6904,6 +6914,10 @@ type Fleet_Cell struct {
 	LeastLeaseS float64 `protobuf:"fixed64,641,opt,name=least_lease_s,json=leastLeaseS,proto3" json:"least_lease_s,omitempty"`
 	// How long the oldest result of a live worker has waited to be stored.
 	BacklogAgeS float64 `protobuf:"fixed64,642,opt,name=backlog_age_s,json=backlogAgeS,proto3" json:"backlog_age_s,omitempty"`
+	// The fraction of all keys that it is home to.
+	KeyShare float64 `protobuf:"fixed64,820,opt,name=key_share,json=keyShare,proto3" json:"key_share,omitempty"`
+	// It is being drained, or has been: its keys move to the other cells, and then its workers exit.
+	Retiring bool `protobuf:"varint,821,opt,name=retiring,proto3" json:"retiring,omitempty"`
 	// How many of its workers are draining.
 	Draining      uint32 `protobuf:"varint,643,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -7064,6 +7078,20 @@ func (x *Fleet_Cell) GetBacklogAgeS() float64 {
 		return x.BacklogAgeS
 	}
 	return 0
+}
+
+func (x *Fleet_Cell) GetKeyShare() float64 {
+	if x != nil {
+		return x.KeyShare
+	}
+	return 0
+}
+
+func (x *Fleet_Cell) GetRetiring() bool {
+	if x != nil {
+		return x.Retiring
+	}
+	return false
 }
 
 func (x *Fleet_Cell) GetDraining() uint32 {
@@ -7561,10 +7589,12 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\arunning\x18\x01 \x01(\x04R\arunning\x12\x16\n" +
 	"\x06exited\x18\x02 \x01(\x04R\x06exited\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\x04R\x04lost\x12\x16\n" +
-	"\x06stored\x18\x04 \x01(\x04R\x06stored\"/\n" +
+	"\x06stored\x18\x04 \x01(\x04R\x06stored\"U\n" +
 	"\aMissing\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\rR\x05cells\x12\x0e\n" +
-	"\x02of\x18\x02 \x01(\rR\x02of\"\x92\x01\n" +
+	"\x02of\x18\x02 \x01(\rR\x02of\x12\x1a\n" +
+	"\x05homes\x18\xb4\x06 \x01(\fH\x00R\x05homes\x88\x01\x01B\b\n" +
+	"\x06_homes\"\x92\x01\n" +
 	"\x0fListRunsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -7686,7 +7716,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"0\n" +
 	"\x0fGetFleetRequest\x12\x1d\n" +
 	"\n" +
-	"cells_only\x18\x01 \x01(\bR\tcellsOnly\"\xba\b\n" +
+	"cells_only\x18\x01 \x01(\bR\tcellsOnly\"\xf5\b\n" +
 	"\x05Fleet\x12-\n" +
 	"\x05cells\x18\x01 \x03(\v2\x17.swarmbox.v1.Fleet.CellR\x05cells\x123\n" +
 	"\aworkers\x18\x02 \x03(\v2\x19.swarmbox.v1.Fleet.WorkerR\aworkers\x1a\xde\x02\n" +
@@ -7702,7 +7732,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x03pid\x18\t \x01(\rR\x03pid\x12\x13\n" +
 	"\x04zone\x18\x80\x05 \x01(\tR\x04zone\x124\n" +
 	"\bshort_of\x18\xd8\x04 \x01(\x0e2\x13.swarmbox.v1.SupplyH\x00R\ashortOf\x88\x01\x01B\v\n" +
-	"\t_short_of\x1a\xeb\x04\n" +
+	"\t_short_of\x1a\xa6\x05\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x18\n" +
@@ -7725,7 +7755,9 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"keyTrouble\x12\x1c\n" +
 	"\tzone_risk\x18\x80\x05 \x01(\tR\bzoneRisk\x12#\n" +
 	"\rleast_lease_s\x18\x81\x05 \x01(\x01R\vleastLeaseS\x12#\n" +
-	"\rbacklog_age_s\x18\x82\x05 \x01(\x01R\vbacklogAgeS\x12\x1b\n" +
+	"\rbacklog_age_s\x18\x82\x05 \x01(\x01R\vbacklogAgeS\x12\x1c\n" +
+	"\tkey_share\x18\xb4\x06 \x01(\x01R\bkeyShare\x12\x1b\n" +
+	"\bretiring\x18\xb5\x06 \x01(\bR\bretiring\x12\x1b\n" +
 	"\bdraining\x18\x83\x05 \x01(\rR\bdraining\"&\n" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\"*\n" +
@@ -8129,6 +8161,7 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[34].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[43].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[48].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[57].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[59].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[60].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[62].OneofWrappers = []any{}

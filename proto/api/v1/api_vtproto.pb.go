@@ -1706,6 +1706,11 @@ func (m *Missing) CloneVT() *Missing {
 		copy(tmpContainer, rhs)
 		r.Cells = tmpContainer
 	}
+	if rhs := m.Homes; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Homes = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2201,6 +2206,8 @@ func (m *Fleet_Cell) CloneVT() *Fleet_Cell {
 	r.ZoneRisk = m.ZoneRisk
 	r.LeastLeaseS = m.LeastLeaseS
 	r.BacklogAgeS = m.BacklogAgeS
+	r.KeyShare = m.KeyShare
+	r.Retiring = m.Retiring
 	r.Draining = m.Draining
 	if rhs := m.Ledgers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -6884,6 +6891,15 @@ func (m *Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Homes != nil {
+		i -= len(m.Homes)
+		copy(dAtA[i:], m.Homes)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Homes)))
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.Of != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Of))
 		i--
@@ -8288,6 +8304,26 @@ func (m *Fleet_Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Retiring {
+		i--
+		if m.Retiring {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.KeyShare != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.KeyShare))))
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.Draining != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Draining))
@@ -10435,6 +10471,10 @@ func (m *Missing) SizeVT() (n int) {
 	if m.Of != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Of))
 	}
+	if m.Homes != nil {
+		l = len(m.Homes)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11030,6 +11070,12 @@ func (m *Fleet_Cell) SizeVT() (n int) {
 	}
 	if m.Draining != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Draining))
+	}
+	if m.KeyShare != 0 {
+		n += 10
+	}
+	if m.Retiring {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -23726,6 +23772,40 @@ func (m *Missing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 820:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Homes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Homes = append(m.Homes[:0], dAtA[iNdEx:postIndex]...)
+			if m.Homes == nil {
+				m.Homes = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27520,6 +27600,37 @@ func (m *Fleet_Cell) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 820:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyShare", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.KeyShare = float64(math.Float64frombits(v))
+		case 821:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retiring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Retiring = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -40842,6 +40953,37 @@ func (m *Missing) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 820:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Homes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Homes = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -44788,6 +44930,37 @@ func (m *Fleet_Cell) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 820:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyShare", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.KeyShare = float64(math.Float64frombits(v))
+		case 821:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retiring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Retiring = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

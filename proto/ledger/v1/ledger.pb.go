@@ -111,6 +111,7 @@ type Command struct {
 	Map *v1.ClusterMap `protobuf:"bytes,441,opt,name=map,proto3" json:"map,omitempty"`
 	// Counts only if it was made from the cell's map.
 	ChangeMap   *v1.ClusterMap `protobuf:"bytes,820,opt,name=change_map,json=changeMap,proto3" json:"change_map,omitempty"`
+	ImportKeys  *ImportKeys    `protobuf:"bytes,821,opt,name=import_keys,json=importKeys,proto3" json:"import_keys,omitempty"`
 	Retain      *Retain        `protobuf:"bytes,51,opt,name=retain,proto3" json:"retain,omitempty"`
 	ReplicaZone *ReplicaZone   `protobuf:"bytes,640,opt,name=replica_zone,json=replicaZone,proto3" json:"replica_zone,omitempty"`
 	KeepKills   *v1.KeptKills  `protobuf:"bytes,641,opt,name=keep_kills,json=keepKills,proto3" json:"keep_kills,omitempty"`
@@ -216,6 +217,13 @@ func (x *Command) GetMap() *v1.ClusterMap {
 func (x *Command) GetChangeMap() *v1.ClusterMap {
 	if x != nil {
 		return x.ChangeMap
+	}
+	return nil
+}
+
+func (x *Command) GetImportKeys() *ImportKeys {
+	if x != nil {
+		return x.ImportKeys
 	}
 	return nil
 }
@@ -518,6 +526,67 @@ func (x *Founding) GetAwaitsMap() bool {
 	return false
 }
 
+// ImportKeys logs the sandboxes of some keys that are moving here. It counts only in one life, and while that move lasts.
+type ImportKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
+	Life          uint64                 `protobuf:"fixed64,2,opt,name=life,proto3" json:"life,omitempty"`
+	Bindings      []*v1.Binding          `protobuf:"bytes,3,rep,name=bindings,proto3" json:"bindings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportKeys) Reset() {
+	*x = ImportKeys{}
+	mi := &file_ledger_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportKeys) ProtoMessage() {}
+
+func (x *ImportKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportKeys.ProtoReflect.Descriptor instead.
+func (*ImportKeys) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ImportKeys) GetMove() uint64 {
+	if x != nil {
+		return x.Move
+	}
+	return 0
+}
+
+func (x *ImportKeys) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *ImportKeys) GetBindings() []*v1.Binding {
+	if x != nil {
+		return x.Bindings
+	}
+	return nil
+}
+
 // AcceptRollback follows a life that was rolled back with a new one.
 type AcceptRollback struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -531,7 +600,7 @@ type AcceptRollback struct {
 
 func (x *AcceptRollback) Reset() {
 	*x = AcceptRollback{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[3]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +612,7 @@ func (x *AcceptRollback) String() string {
 func (*AcceptRollback) ProtoMessage() {}
 
 func (x *AcceptRollback) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[3]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +625,7 @@ func (x *AcceptRollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRollback.ProtoReflect.Descriptor instead.
 func (*AcceptRollback) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AcceptRollback) GetLife() uint64 {
@@ -590,7 +659,7 @@ type ReplicaZone struct {
 
 func (x *ReplicaZone) Reset() {
 	*x = ReplicaZone{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +671,7 @@ func (x *ReplicaZone) String() string {
 func (*ReplicaZone) ProtoMessage() {}
 
 func (x *ReplicaZone) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +684,7 @@ func (x *ReplicaZone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaZone.ProtoReflect.Descriptor instead.
 func (*ReplicaZone) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaZone) GetReplica() uint32 {
@@ -643,7 +712,7 @@ type Retentions struct {
 
 func (x *Retentions) Reset() {
 	*x = Retentions{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +724,7 @@ func (x *Retentions) String() string {
 func (*Retentions) ProtoMessage() {}
 
 func (x *Retentions) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +737,7 @@ func (x *Retentions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retentions.ProtoReflect.Descriptor instead.
 func (*Retentions) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Retentions) GetSandboxMs() int64 {
@@ -698,7 +767,7 @@ type Retain struct {
 
 func (x *Retain) Reset() {
 	*x = Retain{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +779,7 @@ func (x *Retain) String() string {
 func (*Retain) ProtoMessage() {}
 
 func (x *Retain) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +792,7 @@ func (x *Retain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retain.ProtoReflect.Descriptor instead.
 func (*Retain) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Retain) GetReplica() uint32 {
@@ -762,7 +831,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +843,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +856,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Publish) GetRequest() *v1.PublishRequest {
@@ -829,7 +898,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +910,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +923,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Verdict) GetIncarnation() uint32 {
@@ -889,7 +958,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +970,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +983,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Silence) GetIncarnation() uint32 {
@@ -970,7 +1039,7 @@ type Unasked struct {
 
 func (x *Unasked) Reset() {
 	*x = Unasked{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1051,7 @@ func (x *Unasked) String() string {
 func (*Unasked) ProtoMessage() {}
 
 func (x *Unasked) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1064,7 @@ func (x *Unasked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unasked.ProtoReflect.Descriptor instead.
 func (*Unasked) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unasked) GetReplica() uint32 {
@@ -1024,7 +1093,7 @@ type Reseat struct {
 
 func (x *Reseat) Reset() {
 	*x = Reseat{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1105,7 @@ func (x *Reseat) String() string {
 func (*Reseat) ProtoMessage() {}
 
 func (x *Reseat) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1118,7 @@ func (x *Reseat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reseat.ProtoReflect.Descriptor instead.
 func (*Reseat) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reseat) GetEpoch() uint32 {
@@ -1083,7 +1152,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1164,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1177,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Expire) GetUpgraded() bool {
@@ -1132,7 +1201,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1213,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1226,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Checkpoint) GetHeader() *Header {
@@ -1200,6 +1269,9 @@ type Header struct {
 	Map   *v1.ClusterMap         `protobuf:"bytes,440,opt,name=map,proto3" json:"map,omitempty"`
 	// As in its founding, until it has a map.
 	AwaitsMap bool `protobuf:"varint,441,opt,name=awaits_map,json=awaitsMap,proto3" json:"awaits_map,omitempty"`
+	// The latest version that the store's notes have, and when they got it.
+	NotedMapVersion uint64 `protobuf:"varint,820,opt,name=noted_map_version,json=notedMapVersion,proto3" json:"noted_map_version,omitempty"`
+	MapNotedMs      int64  `protobuf:"varint,821,opt,name=map_noted_ms,json=mapNotedMs,proto3" json:"map_noted_ms,omitempty"`
 	// By replica, as each last said.
 	ReplicaZones []string `protobuf:"bytes,640,rep,name=replica_zones,json=replicaZones,proto3" json:"replica_zones,omitempty"`
 	// Oldest first.
@@ -1289,7 +1361,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1373,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1386,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Header) GetMap() *v1.ClusterMap {
@@ -1329,6 +1401,20 @@ func (x *Header) GetAwaitsMap() bool {
 		return x.AwaitsMap
 	}
 	return false
+}
+
+func (x *Header) GetNotedMapVersion() uint64 {
+	if x != nil {
+		return x.NotedMapVersion
+	}
+	return 0
+}
+
+func (x *Header) GetMapNotedMs() int64 {
+	if x != nil {
+		return x.MapNotedMs
+	}
+	return 0
 }
 
 func (x *Header) GetReplicaZones() []string {
@@ -1731,7 +1817,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1829,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1842,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Recovery) GetSuspects() []uint32 {
@@ -1876,7 +1962,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1974,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1987,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Expiry) GetAtMs() int64 {
@@ -1929,7 +2015,7 @@ type FirstEntry struct {
 
 func (x *FirstEntry) Reset() {
 	*x = FirstEntry{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2027,7 @@ func (x *FirstEntry) String() string {
 func (*FirstEntry) ProtoMessage() {}
 
 func (x *FirstEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2040,7 @@ func (x *FirstEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstEntry.ProtoReflect.Descriptor instead.
 func (*FirstEntry) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FirstEntry) GetBoot() uint64 {
@@ -1984,7 +2070,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2082,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2095,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Era) GetName() uint32 {
@@ -2038,7 +2124,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2136,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2149,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Mark) GetAtMs() int64 {
@@ -2099,7 +2185,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2197,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2210,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Cancel) GetRequest() *v1.CancelRunRequest {
@@ -2164,7 +2250,7 @@ type RunPause struct {
 
 func (x *RunPause) Reset() {
 	*x = RunPause{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2262,7 @@ func (x *RunPause) String() string {
 func (*RunPause) ProtoMessage() {}
 
 func (x *RunPause) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2275,7 @@ func (x *RunPause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunPause.ProtoReflect.Descriptor instead.
 func (*RunPause) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RunPause) GetRun() string {
@@ -2239,7 +2325,7 @@ type StoredSegment struct {
 
 func (x *StoredSegment) Reset() {
 	*x = StoredSegment{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2337,7 @@ func (x *StoredSegment) String() string {
 func (*StoredSegment) ProtoMessage() {}
 
 func (x *StoredSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2350,7 @@ func (x *StoredSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSegment.ProtoReflect.Descriptor instead.
 func (*StoredSegment) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoredSegment) GetName() *v1.Segment {
@@ -2361,7 +2447,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2459,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2472,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Incarnation) GetWorker() *v1.WorkerInfo {
@@ -2672,7 +2758,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2770,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2783,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Arrival) GetNumber() uint64 {
@@ -2723,7 +2809,7 @@ type Labels struct {
 
 func (x *Labels) Reset() {
 	*x = Labels{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2821,7 @@ func (x *Labels) String() string {
 func (*Labels) ProtoMessage() {}
 
 func (x *Labels) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2834,7 @@ func (x *Labels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Labels.ProtoReflect.Descriptor instead.
 func (*Labels) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Labels) GetLabels() map[string]string {
@@ -2774,7 +2860,7 @@ type IncarnationCheckpoint struct {
 
 func (x *IncarnationCheckpoint) Reset() {
 	*x = IncarnationCheckpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2872,7 @@ func (x *IncarnationCheckpoint) String() string {
 func (*IncarnationCheckpoint) ProtoMessage() {}
 
 func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2885,7 @@ func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationCheckpoint.ProtoReflect.Descriptor instead.
 func (*IncarnationCheckpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IncarnationCheckpoint) GetIncarnation() *Incarnation {
@@ -2848,7 +2934,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2946,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2959,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Adoption) GetSeq() uint64 {
@@ -2911,7 +2997,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3009,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3022,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Run) GetNumber() uint32 {
@@ -3005,7 +3091,7 @@ type RunPause_Call struct {
 
 func (x *RunPause_Call) Reset() {
 	*x = RunPause_Call{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3103,7 @@ func (x *RunPause_Call) String() string {
 func (*RunPause_Call) ProtoMessage() {}
 
 func (x *RunPause_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3116,7 @@ func (x *RunPause_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunPause_Call.ProtoReflect.Descriptor instead.
 func (*RunPause_Call) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21, 0}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *RunPause_Call) GetNonce() uint64 {
@@ -3056,14 +3142,16 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\xa5\r\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\xe7\r\n" +
 	"\aCommand\x12\x19\n" +
 	"\avouches\x18\x8c\x01 \x01(\bR\avouches\x12\x19\n" +
 	"\aretires\x18\xc0\x02 \x01(\bR\aretires\x128\n" +
 	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x12/\n" +
 	"\x03map\x18\xb9\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12<\n" +
 	"\n" +
-	"change_map\x18\xb4\x06 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\tchangeMap\x122\n" +
+	"change_map\x18\xb4\x06 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\tchangeMap\x12@\n" +
+	"\vimport_keys\x18\xb5\x06 \x01(\v2\x1e.swarmbox.ledger.v1.ImportKeysR\n" +
+	"importKeys\x122\n" +
 	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12C\n" +
 	"\freplica_zone\x18\x80\x05 \x01(\v2\x1f.swarmbox.ledger.v1.ReplicaZoneR\vreplicaZone\x12;\n" +
 	"\n" +
@@ -3111,7 +3199,12 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06retain\x18\x05 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12\x16\n" +
 	"\x06secret\x18\x06 \x01(\fR\x06secret\x12\x1e\n" +
 	"\n" +
-	"awaits_map\x18\xb8\x03 \x01(\bR\tawaitsMap\"^\n" +
+	"awaits_map\x18\xb8\x03 \x01(\bR\tawaitsMap\"k\n" +
+	"\n" +
+	"ImportKeys\x12\x12\n" +
+	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x12\n" +
+	"\x04life\x18\x02 \x01(\x06R\x04life\x125\n" +
+	"\bbindings\x18\x03 \x03(\v2\x19.swarmbox.node.v1.BindingR\bbindings\"^\n" +
 	"\x0eAcceptRollback\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x1b\n" +
 	"\tnext_life\x18\x02 \x01(\x06R\bnextLife\x12\x1b\n" +
@@ -3160,11 +3253,14 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\x97\x12\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xe7\x12\n" +
 	"\x06Header\x12/\n" +
 	"\x03map\x18\xb8\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x1e\n" +
 	"\n" +
-	"awaits_map\x18\xb9\x03 \x01(\bR\tawaitsMap\x12$\n" +
+	"awaits_map\x18\xb9\x03 \x01(\bR\tawaitsMap\x12+\n" +
+	"\x11noted_map_version\x18\xb4\x06 \x01(\x04R\x0fnotedMapVersion\x12!\n" +
+	"\fmap_noted_ms\x18\xb5\x06 \x01(\x03R\n" +
+	"mapNotedMs\x12$\n" +
 	"\rreplica_zones\x18\x80\x05 \x03(\tR\freplicaZones\x12:\n" +
 	"\n" +
 	"kept_kills\x18\x81\x05 \x03(\v2\x1a.swarmbox.node.v1.KeptKillR\tkeptKills\x12&\n" +
@@ -3372,143 +3468,146 @@ func file_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_v1_ledger_proto_rawDescData
 }
 
-var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Batch)(nil),                  // 0: swarmbox.ledger.v1.Batch
 	(*Command)(nil),                // 1: swarmbox.ledger.v1.Command
 	(*Founding)(nil),               // 2: swarmbox.ledger.v1.Founding
-	(*AcceptRollback)(nil),         // 3: swarmbox.ledger.v1.AcceptRollback
-	(*ReplicaZone)(nil),            // 4: swarmbox.ledger.v1.ReplicaZone
-	(*Retentions)(nil),             // 5: swarmbox.ledger.v1.Retentions
-	(*Retain)(nil),                 // 6: swarmbox.ledger.v1.Retain
-	(*Publish)(nil),                // 7: swarmbox.ledger.v1.Publish
-	(*Verdict)(nil),                // 8: swarmbox.ledger.v1.Verdict
-	(*Silence)(nil),                // 9: swarmbox.ledger.v1.Silence
-	(*Unasked)(nil),                // 10: swarmbox.ledger.v1.Unasked
-	(*Reseat)(nil),                 // 11: swarmbox.ledger.v1.Reseat
-	(*Expire)(nil),                 // 12: swarmbox.ledger.v1.Expire
-	(*Checkpoint)(nil),             // 13: swarmbox.ledger.v1.Checkpoint
-	(*Header)(nil),                 // 14: swarmbox.ledger.v1.Header
-	(*Recovery)(nil),               // 15: swarmbox.ledger.v1.Recovery
-	(*Expiry)(nil),                 // 16: swarmbox.ledger.v1.Expiry
-	(*FirstEntry)(nil),             // 17: swarmbox.ledger.v1.FirstEntry
-	(*Era)(nil),                    // 18: swarmbox.ledger.v1.Era
-	(*Mark)(nil),                   // 19: swarmbox.ledger.v1.Mark
-	(*Cancel)(nil),                 // 20: swarmbox.ledger.v1.Cancel
-	(*RunPause)(nil),               // 21: swarmbox.ledger.v1.RunPause
-	(*StoredSegment)(nil),          // 22: swarmbox.ledger.v1.StoredSegment
-	(*Incarnation)(nil),            // 23: swarmbox.ledger.v1.Incarnation
-	(*Arrival)(nil),                // 24: swarmbox.ledger.v1.Arrival
-	(*Labels)(nil),                 // 25: swarmbox.ledger.v1.Labels
-	(*IncarnationCheckpoint)(nil),  // 26: swarmbox.ledger.v1.IncarnationCheckpoint
-	(*Adoption)(nil),               // 27: swarmbox.ledger.v1.Adoption
-	(*Run)(nil),                    // 28: swarmbox.ledger.v1.Run
-	(*RunPause_Call)(nil),          // 29: swarmbox.ledger.v1.RunPause.Call
-	nil,                            // 30: swarmbox.ledger.v1.Labels.LabelsEntry
-	nil,                            // 31: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	(*v1.ClusterMap)(nil),          // 32: swarmbox.node.v1.ClusterMap
-	(*v1.KeptKills)(nil),           // 33: swarmbox.node.v1.KeptKills
-	(*v1.JoinRequest)(nil),         // 34: swarmbox.node.v1.JoinRequest
-	(*v1.DecideRequest)(nil),       // 35: swarmbox.node.v1.DecideRequest
-	(*v1.AdoptRequest)(nil),        // 36: swarmbox.node.v1.AdoptRequest
-	(*v1.CommitRequest)(nil),       // 37: swarmbox.node.v1.CommitRequest
-	(*v1.CancelRunRequest)(nil),    // 38: swarmbox.node.v1.CancelRunRequest
-	(*v1.SetRunPausedRequest)(nil), // 39: swarmbox.node.v1.SetRunPausedRequest
-	(*v1.Binding)(nil),             // 40: swarmbox.node.v1.Binding
-	(*v1.IndexFile)(nil),           // 41: swarmbox.node.v1.IndexFile
-	(*v1.Damage)(nil),              // 42: swarmbox.node.v1.Damage
-	(*v1.ReindexRequest)(nil),      // 43: swarmbox.node.v1.ReindexRequest
-	(*v1.PublishRequest)(nil),      // 44: swarmbox.node.v1.PublishRequest
-	(*v1.Seat)(nil),                // 45: swarmbox.node.v1.Seat
-	(*v1.KeptKill)(nil),            // 46: swarmbox.node.v1.KeptKill
-	(*v11.Counts)(nil),             // 47: swarmbox.v1.Counts
-	(*v1.Panel)(nil),               // 48: swarmbox.node.v1.Panel
-	(*v1.PausedRuns)(nil),          // 49: swarmbox.node.v1.PausedRuns
-	(*v1.Segment)(nil),             // 50: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),          // 51: swarmbox.node.v1.WorkerInfo
-	(*v1.SeqSet)(nil),              // 52: swarmbox.node.v1.SeqSet
+	(*ImportKeys)(nil),             // 3: swarmbox.ledger.v1.ImportKeys
+	(*AcceptRollback)(nil),         // 4: swarmbox.ledger.v1.AcceptRollback
+	(*ReplicaZone)(nil),            // 5: swarmbox.ledger.v1.ReplicaZone
+	(*Retentions)(nil),             // 6: swarmbox.ledger.v1.Retentions
+	(*Retain)(nil),                 // 7: swarmbox.ledger.v1.Retain
+	(*Publish)(nil),                // 8: swarmbox.ledger.v1.Publish
+	(*Verdict)(nil),                // 9: swarmbox.ledger.v1.Verdict
+	(*Silence)(nil),                // 10: swarmbox.ledger.v1.Silence
+	(*Unasked)(nil),                // 11: swarmbox.ledger.v1.Unasked
+	(*Reseat)(nil),                 // 12: swarmbox.ledger.v1.Reseat
+	(*Expire)(nil),                 // 13: swarmbox.ledger.v1.Expire
+	(*Checkpoint)(nil),             // 14: swarmbox.ledger.v1.Checkpoint
+	(*Header)(nil),                 // 15: swarmbox.ledger.v1.Header
+	(*Recovery)(nil),               // 16: swarmbox.ledger.v1.Recovery
+	(*Expiry)(nil),                 // 17: swarmbox.ledger.v1.Expiry
+	(*FirstEntry)(nil),             // 18: swarmbox.ledger.v1.FirstEntry
+	(*Era)(nil),                    // 19: swarmbox.ledger.v1.Era
+	(*Mark)(nil),                   // 20: swarmbox.ledger.v1.Mark
+	(*Cancel)(nil),                 // 21: swarmbox.ledger.v1.Cancel
+	(*RunPause)(nil),               // 22: swarmbox.ledger.v1.RunPause
+	(*StoredSegment)(nil),          // 23: swarmbox.ledger.v1.StoredSegment
+	(*Incarnation)(nil),            // 24: swarmbox.ledger.v1.Incarnation
+	(*Arrival)(nil),                // 25: swarmbox.ledger.v1.Arrival
+	(*Labels)(nil),                 // 26: swarmbox.ledger.v1.Labels
+	(*IncarnationCheckpoint)(nil),  // 27: swarmbox.ledger.v1.IncarnationCheckpoint
+	(*Adoption)(nil),               // 28: swarmbox.ledger.v1.Adoption
+	(*Run)(nil),                    // 29: swarmbox.ledger.v1.Run
+	(*RunPause_Call)(nil),          // 30: swarmbox.ledger.v1.RunPause.Call
+	nil,                            // 31: swarmbox.ledger.v1.Labels.LabelsEntry
+	nil,                            // 32: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	(*v1.ClusterMap)(nil),          // 33: swarmbox.node.v1.ClusterMap
+	(*v1.KeptKills)(nil),           // 34: swarmbox.node.v1.KeptKills
+	(*v1.JoinRequest)(nil),         // 35: swarmbox.node.v1.JoinRequest
+	(*v1.DecideRequest)(nil),       // 36: swarmbox.node.v1.DecideRequest
+	(*v1.AdoptRequest)(nil),        // 37: swarmbox.node.v1.AdoptRequest
+	(*v1.CommitRequest)(nil),       // 38: swarmbox.node.v1.CommitRequest
+	(*v1.CancelRunRequest)(nil),    // 39: swarmbox.node.v1.CancelRunRequest
+	(*v1.SetRunPausedRequest)(nil), // 40: swarmbox.node.v1.SetRunPausedRequest
+	(*v1.Binding)(nil),             // 41: swarmbox.node.v1.Binding
+	(*v1.IndexFile)(nil),           // 42: swarmbox.node.v1.IndexFile
+	(*v1.Damage)(nil),              // 43: swarmbox.node.v1.Damage
+	(*v1.ReindexRequest)(nil),      // 44: swarmbox.node.v1.ReindexRequest
+	(*v1.PublishRequest)(nil),      // 45: swarmbox.node.v1.PublishRequest
+	(*v1.Seat)(nil),                // 46: swarmbox.node.v1.Seat
+	(*v1.KeptKill)(nil),            // 47: swarmbox.node.v1.KeptKill
+	(*v11.Counts)(nil),             // 48: swarmbox.v1.Counts
+	(*v1.Panel)(nil),               // 49: swarmbox.node.v1.Panel
+	(*v1.PausedRuns)(nil),          // 50: swarmbox.node.v1.PausedRuns
+	(*v1.Segment)(nil),             // 51: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),          // 52: swarmbox.node.v1.WorkerInfo
+	(*v1.SeqSet)(nil),              // 53: swarmbox.node.v1.SeqSet
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
 	2,  // 1: swarmbox.ledger.v1.Command.founding:type_name -> swarmbox.ledger.v1.Founding
-	32, // 2: swarmbox.ledger.v1.Command.map:type_name -> swarmbox.node.v1.ClusterMap
-	32, // 3: swarmbox.ledger.v1.Command.change_map:type_name -> swarmbox.node.v1.ClusterMap
-	6,  // 4: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
-	4,  // 5: swarmbox.ledger.v1.Command.replica_zone:type_name -> swarmbox.ledger.v1.ReplicaZone
-	33, // 6: swarmbox.ledger.v1.Command.keep_kills:type_name -> swarmbox.node.v1.KeptKills
-	33, // 7: swarmbox.ledger.v1.Command.drop_kills:type_name -> swarmbox.node.v1.KeptKills
-	3,  // 8: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
-	34, // 9: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
-	7,  // 10: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
-	8,  // 11: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
-	11, // 12: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
-	35, // 13: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
-	36, // 14: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
-	37, // 15: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
-	38, // 16: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
-	39, // 17: swarmbox.ledger.v1.Command.set_run_paused:type_name -> swarmbox.node.v1.SetRunPausedRequest
-	40, // 18: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
-	12, // 19: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
-	41, // 20: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
-	42, // 21: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
-	9,  // 22: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
-	43, // 23: swarmbox.ledger.v1.Command.partly_reindexed:type_name -> swarmbox.node.v1.ReindexRequest
-	6,  // 24: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
-	5,  // 25: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
-	5,  // 26: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
-	44, // 27: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	10, // 28: swarmbox.ledger.v1.Silence.unasked:type_name -> swarmbox.ledger.v1.Unasked
-	45, // 29: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
-	14, // 30: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
-	26, // 31: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
-	28, // 32: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	40, // 33: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
-	32, // 34: swarmbox.ledger.v1.Header.map:type_name -> swarmbox.node.v1.ClusterMap
-	46, // 35: swarmbox.ledger.v1.Header.kept_kills:type_name -> swarmbox.node.v1.KeptKill
-	5,  // 36: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
-	17, // 37: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
-	18, // 38: swarmbox.ledger.v1.Header.eras:type_name -> swarmbox.ledger.v1.Era
-	47, // 39: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	48, // 40: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
-	48, // 41: swarmbox.ledger.v1.Header.noted_panel:type_name -> swarmbox.node.v1.Panel
-	20, // 42: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
-	21, // 43: swarmbox.ledger.v1.Header.run_pauses:type_name -> swarmbox.ledger.v1.RunPause
-	49, // 44: swarmbox.ledger.v1.Header.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
-	22, // 45: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	50, // 46: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
-	41, // 47: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	19, // 48: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	16, // 49: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
-	15, // 50: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
-	50, // 51: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
-	48, // 52: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
-	38, // 53: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	29, // 54: swarmbox.ledger.v1.RunPause.calls:type_name -> swarmbox.ledger.v1.RunPause.Call
-	50, // 55: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	51, // 56: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	44, // 57: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	24, // 58: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	52, // 59: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
-	52, // 60: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	52, // 61: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
-	52, // 62: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	52, // 63: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
-	52, // 64: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
-	52, // 65: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
-	52, // 66: swarmbox.ledger.v1.Incarnation.unstored:type_name -> swarmbox.node.v1.SeqSet
-	52, // 67: swarmbox.ledger.v1.Incarnation.losses_read:type_name -> swarmbox.node.v1.SeqSet
-	52, // 68: swarmbox.ledger.v1.Incarnation.withheld:type_name -> swarmbox.node.v1.SeqSet
-	48, // 69: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
-	30, // 70: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	23, // 71: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	31, // 72: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	27, // 73: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	47, // 74: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	33, // 2: swarmbox.ledger.v1.Command.map:type_name -> swarmbox.node.v1.ClusterMap
+	33, // 3: swarmbox.ledger.v1.Command.change_map:type_name -> swarmbox.node.v1.ClusterMap
+	3,  // 4: swarmbox.ledger.v1.Command.import_keys:type_name -> swarmbox.ledger.v1.ImportKeys
+	7,  // 5: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
+	5,  // 6: swarmbox.ledger.v1.Command.replica_zone:type_name -> swarmbox.ledger.v1.ReplicaZone
+	34, // 7: swarmbox.ledger.v1.Command.keep_kills:type_name -> swarmbox.node.v1.KeptKills
+	34, // 8: swarmbox.ledger.v1.Command.drop_kills:type_name -> swarmbox.node.v1.KeptKills
+	4,  // 9: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
+	35, // 10: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
+	8,  // 11: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
+	9,  // 12: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
+	12, // 13: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
+	36, // 14: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
+	37, // 15: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
+	38, // 16: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
+	39, // 17: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
+	40, // 18: swarmbox.ledger.v1.Command.set_run_paused:type_name -> swarmbox.node.v1.SetRunPausedRequest
+	41, // 19: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
+	13, // 20: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
+	42, // 21: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
+	43, // 22: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
+	10, // 23: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
+	44, // 24: swarmbox.ledger.v1.Command.partly_reindexed:type_name -> swarmbox.node.v1.ReindexRequest
+	7,  // 25: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
+	41, // 26: swarmbox.ledger.v1.ImportKeys.bindings:type_name -> swarmbox.node.v1.Binding
+	6,  // 27: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
+	6,  // 28: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
+	45, // 29: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	11, // 30: swarmbox.ledger.v1.Silence.unasked:type_name -> swarmbox.ledger.v1.Unasked
+	46, // 31: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	15, // 32: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
+	27, // 33: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
+	29, // 34: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
+	41, // 35: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	33, // 36: swarmbox.ledger.v1.Header.map:type_name -> swarmbox.node.v1.ClusterMap
+	47, // 37: swarmbox.ledger.v1.Header.kept_kills:type_name -> swarmbox.node.v1.KeptKill
+	6,  // 38: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
+	18, // 39: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
+	19, // 40: swarmbox.ledger.v1.Header.eras:type_name -> swarmbox.ledger.v1.Era
+	48, // 41: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	49, // 42: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	49, // 43: swarmbox.ledger.v1.Header.noted_panel:type_name -> swarmbox.node.v1.Panel
+	21, // 44: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
+	22, // 45: swarmbox.ledger.v1.Header.run_pauses:type_name -> swarmbox.ledger.v1.RunPause
+	50, // 46: swarmbox.ledger.v1.Header.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
+	23, // 47: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	51, // 48: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
+	42, // 49: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	20, // 50: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	17, // 51: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
+	16, // 52: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
+	51, // 53: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
+	49, // 54: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
+	39, // 55: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	30, // 56: swarmbox.ledger.v1.RunPause.calls:type_name -> swarmbox.ledger.v1.RunPause.Call
+	51, // 57: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	52, // 58: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	45, // 59: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	25, // 60: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	53, // 61: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
+	53, // 62: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	53, // 63: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
+	53, // 64: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	53, // 65: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
+	53, // 66: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
+	53, // 67: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
+	53, // 68: swarmbox.ledger.v1.Incarnation.unstored:type_name -> swarmbox.node.v1.SeqSet
+	53, // 69: swarmbox.ledger.v1.Incarnation.losses_read:type_name -> swarmbox.node.v1.SeqSet
+	53, // 70: swarmbox.ledger.v1.Incarnation.withheld:type_name -> swarmbox.node.v1.SeqSet
+	49, // 71: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
+	31, // 72: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	24, // 73: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	32, // 74: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	28, // 75: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	48, // 76: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
@@ -3516,15 +3615,15 @@ func file_ledger_v1_ledger_proto_init() {
 	if File_ledger_v1_ledger_proto != nil {
 		return
 	}
-	file_ledger_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
-	file_ledger_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
+	file_ledger_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{}
+	file_ledger_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_v1_ledger_proto_rawDesc), len(file_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

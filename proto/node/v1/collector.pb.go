@@ -337,6 +337,8 @@ type Notes struct {
 	RetentionMs int64 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// For each life, the last to be born of its segments that have expired. They may have been deleted.
 	LatestDropped []*Segment `protobuf:"bytes,4,rep,name=latest_dropped,json=latestDropped,proto3" json:"latest_dropped,omitempty"`
+	// Now and then, once it has changed. A rebuilt cell may have no other that knows of the cells which were added.
+	Map           *ClusterMap `protobuf:"bytes,820,opt,name=map,proto3" json:"map,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +397,13 @@ func (x *Notes) GetRetentionMs() int64 {
 func (x *Notes) GetLatestDropped() []*Segment {
 	if x != nil {
 		return x.LatestDropped
+	}
+	return nil
+}
+
+func (x *Notes) GetMap() *ClusterMap {
+	if x != nil {
+		return x.Map
 	}
 	return nil
 }
@@ -895,7 +904,7 @@ var File_node_v1_collector_proto protoreflect.FileDescriptor
 
 const file_node_v1_collector_proto_rawDesc = "" +
 	"\n" +
-	"\x17node/v1/collector.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x14node/v1/builds.proto\x1a\x14node/v1/common.proto\x1a\x14node/v1/images.proto\x1a\x17node/v1/snapshots.proto\x1a\x15node/v1/witness.proto\"\x95\x01\n" +
+	"\x17node/v1/collector.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x14node/v1/builds.proto\x1a\x14node/v1/common.proto\x1a\x14node/v1/images.proto\x1a\x11node/v1/map.proto\x1a\x17node/v1/snapshots.proto\x1a\x15node/v1/witness.proto\"\x95\x01\n" +
 	"\bShipment\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12,\n" +
 	"\x04exit\x18\x02 \x01(\v2\x18.swarmbox.node.v1.ChangeR\x04exit\x12\x16\n" +
@@ -918,12 +927,13 @@ const file_node_v1_collector_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\bR\x05index\x12\x16\n" +
 	"\x06folder\x18\x04 \x01(\x06R\x06folder\x12\x14\n" +
-	"\x05notes\x18d \x01(\bR\x05notes\"\xec\x05\n" +
+	"\x05notes\x18d \x01(\bR\x05notes\"\x9d\x06\n" +
 	"\x05Notes\x12G\n" +
 	"\fincarnations\x18\x01 \x03(\v2#.swarmbox.node.v1.Notes.IncarnationR\fincarnations\x12-\n" +
 	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12!\n" +
 	"\fretention_ms\x18\x03 \x01(\x03R\vretentionMs\x12@\n" +
-	"\x0elatest_dropped\x18\x04 \x03(\v2\x19.swarmbox.node.v1.SegmentR\rlatestDropped\x1a\x85\x04\n" +
+	"\x0elatest_dropped\x18\x04 \x03(\v2\x19.swarmbox.node.v1.SegmentR\rlatestDropped\x12/\n" +
+	"\x03map\x18\xb4\x06 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x1a\x85\x04\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x16\n" +
@@ -1012,30 +1022,31 @@ var file_node_v1_collector_proto_goTypes = []any{
 	(*Notes_Incarnation)(nil),       // 11: swarmbox.node.v1.Notes.Incarnation
 	(*Change)(nil),                  // 12: swarmbox.node.v1.Change
 	(*Panel)(nil),                   // 13: swarmbox.node.v1.Panel
-	(*FindSnapshotRequest)(nil),     // 14: swarmbox.node.v1.FindSnapshotRequest
-	(*v1.ListSnapshotsRequest)(nil), // 15: swarmbox.v1.ListSnapshotsRequest
-	(*PrepareImageRequest)(nil),     // 16: swarmbox.node.v1.PrepareImageRequest
-	(*v1.ListImagesRequest)(nil),    // 17: swarmbox.v1.ListImagesRequest
-	(*v1.RemoveImageRequest)(nil),   // 18: swarmbox.v1.RemoveImageRequest
-	(*ConvertLayerRequest)(nil),     // 19: swarmbox.node.v1.ConvertLayerRequest
-	(*FindLayerRequest)(nil),        // 20: swarmbox.node.v1.FindLayerRequest
-	(*ReadLayerRequest)(nil),        // 21: swarmbox.node.v1.ReadLayerRequest
-	(*UseImageRequest)(nil),         // 22: swarmbox.node.v1.UseImageRequest
-	(*StoreLayerRequest)(nil),       // 23: swarmbox.node.v1.StoreLayerRequest
-	(*KeepImageRequest)(nil),        // 24: swarmbox.node.v1.KeepImageRequest
-	(*BuildStepRequest)(nil),        // 25: swarmbox.node.v1.BuildStepRequest
-	(*StorePieceRequest)(nil),       // 26: swarmbox.node.v1.StorePieceRequest
-	(*FoundSnapshot)(nil),           // 27: swarmbox.node.v1.FoundSnapshot
-	(*StoredSnapshots)(nil),         // 28: swarmbox.node.v1.StoredSnapshots
-	(*PrepareImageResponse)(nil),    // 29: swarmbox.node.v1.PrepareImageResponse
-	(*v1.ListImagesResponse)(nil),   // 30: swarmbox.v1.ListImagesResponse
-	(*v1.Empty)(nil),                // 31: swarmbox.v1.Empty
-	(*ConvertLayerProgress)(nil),    // 32: swarmbox.node.v1.ConvertLayerProgress
-	(*FindLayerResponse)(nil),       // 33: swarmbox.node.v1.FindLayerResponse
-	(*ReadLayerResponse)(nil),       // 34: swarmbox.node.v1.ReadLayerResponse
-	(*UseImageResponse)(nil),        // 35: swarmbox.node.v1.UseImageResponse
-	(*KeepImageResponse)(nil),       // 36: swarmbox.node.v1.KeepImageResponse
-	(*BuildStepResponse)(nil),       // 37: swarmbox.node.v1.BuildStepResponse
+	(*ClusterMap)(nil),              // 14: swarmbox.node.v1.ClusterMap
+	(*FindSnapshotRequest)(nil),     // 15: swarmbox.node.v1.FindSnapshotRequest
+	(*v1.ListSnapshotsRequest)(nil), // 16: swarmbox.v1.ListSnapshotsRequest
+	(*PrepareImageRequest)(nil),     // 17: swarmbox.node.v1.PrepareImageRequest
+	(*v1.ListImagesRequest)(nil),    // 18: swarmbox.v1.ListImagesRequest
+	(*v1.RemoveImageRequest)(nil),   // 19: swarmbox.v1.RemoveImageRequest
+	(*ConvertLayerRequest)(nil),     // 20: swarmbox.node.v1.ConvertLayerRequest
+	(*FindLayerRequest)(nil),        // 21: swarmbox.node.v1.FindLayerRequest
+	(*ReadLayerRequest)(nil),        // 22: swarmbox.node.v1.ReadLayerRequest
+	(*UseImageRequest)(nil),         // 23: swarmbox.node.v1.UseImageRequest
+	(*StoreLayerRequest)(nil),       // 24: swarmbox.node.v1.StoreLayerRequest
+	(*KeepImageRequest)(nil),        // 25: swarmbox.node.v1.KeepImageRequest
+	(*BuildStepRequest)(nil),        // 26: swarmbox.node.v1.BuildStepRequest
+	(*StorePieceRequest)(nil),       // 27: swarmbox.node.v1.StorePieceRequest
+	(*FoundSnapshot)(nil),           // 28: swarmbox.node.v1.FoundSnapshot
+	(*StoredSnapshots)(nil),         // 29: swarmbox.node.v1.StoredSnapshots
+	(*PrepareImageResponse)(nil),    // 30: swarmbox.node.v1.PrepareImageResponse
+	(*v1.ListImagesResponse)(nil),   // 31: swarmbox.v1.ListImagesResponse
+	(*v1.Empty)(nil),                // 32: swarmbox.v1.Empty
+	(*ConvertLayerProgress)(nil),    // 33: swarmbox.node.v1.ConvertLayerProgress
+	(*FindLayerResponse)(nil),       // 34: swarmbox.node.v1.FindLayerResponse
+	(*ReadLayerResponse)(nil),       // 35: swarmbox.node.v1.ReadLayerResponse
+	(*UseImageResponse)(nil),        // 36: swarmbox.node.v1.UseImageResponse
+	(*KeepImageResponse)(nil),       // 37: swarmbox.node.v1.KeepImageResponse
+	(*BuildStepResponse)(nil),       // 38: swarmbox.node.v1.BuildStepResponse
 }
 var file_node_v1_collector_proto_depIdxs = []int32{
 	12, // 0: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
@@ -1043,51 +1054,52 @@ var file_node_v1_collector_proto_depIdxs = []int32{
 	11, // 2: swarmbox.node.v1.Notes.incarnations:type_name -> swarmbox.node.v1.Notes.Incarnation
 	13, // 3: swarmbox.node.v1.Notes.panel:type_name -> swarmbox.node.v1.Panel
 	3,  // 4: swarmbox.node.v1.Notes.latest_dropped:type_name -> swarmbox.node.v1.Segment
-	3,  // 5: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	3,  // 6: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	7,  // 7: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
-	12, // 8: swarmbox.node.v1.Notes.Incarnation.losses:type_name -> swarmbox.node.v1.Change
-	5,  // 9: swarmbox.node.v1.Notes.Incarnation.guessed:type_name -> swarmbox.node.v1.SeqSet
-	5,  // 10: swarmbox.node.v1.Notes.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	5,  // 11: swarmbox.node.v1.Notes.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
-	5,  // 12: swarmbox.node.v1.Notes.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	1,  // 13: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	7,  // 14: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	14, // 15: swarmbox.node.v1.Collector.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
-	15, // 16: swarmbox.node.v1.Collector.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
-	9,  // 17: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
-	16, // 18: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
-	17, // 19: swarmbox.node.v1.Collector.ListImages:input_type -> swarmbox.v1.ListImagesRequest
-	18, // 20: swarmbox.node.v1.Collector.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
-	19, // 21: swarmbox.node.v1.Collector.ConvertLayer:input_type -> swarmbox.node.v1.ConvertLayerRequest
-	20, // 22: swarmbox.node.v1.Collector.FindLayer:input_type -> swarmbox.node.v1.FindLayerRequest
-	21, // 23: swarmbox.node.v1.Collector.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
-	22, // 24: swarmbox.node.v1.Collector.UseImage:input_type -> swarmbox.node.v1.UseImageRequest
-	23, // 25: swarmbox.node.v1.Collector.StoreLayer:input_type -> swarmbox.node.v1.StoreLayerRequest
-	24, // 26: swarmbox.node.v1.Collector.KeepImage:input_type -> swarmbox.node.v1.KeepImageRequest
-	25, // 27: swarmbox.node.v1.Collector.BuildStep:input_type -> swarmbox.node.v1.BuildStepRequest
-	26, // 28: swarmbox.node.v1.Collector.StorePiece:input_type -> swarmbox.node.v1.StorePieceRequest
-	2,  // 29: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	8,  // 30: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	27, // 31: swarmbox.node.v1.Collector.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
-	28, // 32: swarmbox.node.v1.Collector.ListSnapshots:output_type -> swarmbox.node.v1.StoredSnapshots
-	10, // 33: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	29, // 34: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	30, // 35: swarmbox.node.v1.Collector.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	31, // 36: swarmbox.node.v1.Collector.RemoveImage:output_type -> swarmbox.v1.Empty
-	32, // 37: swarmbox.node.v1.Collector.ConvertLayer:output_type -> swarmbox.node.v1.ConvertLayerProgress
-	33, // 38: swarmbox.node.v1.Collector.FindLayer:output_type -> swarmbox.node.v1.FindLayerResponse
-	34, // 39: swarmbox.node.v1.Collector.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
-	35, // 40: swarmbox.node.v1.Collector.UseImage:output_type -> swarmbox.node.v1.UseImageResponse
-	31, // 41: swarmbox.node.v1.Collector.StoreLayer:output_type -> swarmbox.v1.Empty
-	36, // 42: swarmbox.node.v1.Collector.KeepImage:output_type -> swarmbox.node.v1.KeepImageResponse
-	37, // 43: swarmbox.node.v1.Collector.BuildStep:output_type -> swarmbox.node.v1.BuildStepResponse
-	31, // 44: swarmbox.node.v1.Collector.StorePiece:output_type -> swarmbox.v1.Empty
-	29, // [29:45] is the sub-list for method output_type
-	13, // [13:29] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 5: swarmbox.node.v1.Notes.map:type_name -> swarmbox.node.v1.ClusterMap
+	3,  // 6: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	3,  // 7: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	7,  // 8: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
+	12, // 9: swarmbox.node.v1.Notes.Incarnation.losses:type_name -> swarmbox.node.v1.Change
+	5,  // 10: swarmbox.node.v1.Notes.Incarnation.guessed:type_name -> swarmbox.node.v1.SeqSet
+	5,  // 11: swarmbox.node.v1.Notes.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	5,  // 12: swarmbox.node.v1.Notes.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
+	5,  // 13: swarmbox.node.v1.Notes.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	1,  // 14: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	7,  // 15: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	15, // 16: swarmbox.node.v1.Collector.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
+	16, // 17: swarmbox.node.v1.Collector.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
+	9,  // 18: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	17, // 19: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
+	18, // 20: swarmbox.node.v1.Collector.ListImages:input_type -> swarmbox.v1.ListImagesRequest
+	19, // 21: swarmbox.node.v1.Collector.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
+	20, // 22: swarmbox.node.v1.Collector.ConvertLayer:input_type -> swarmbox.node.v1.ConvertLayerRequest
+	21, // 23: swarmbox.node.v1.Collector.FindLayer:input_type -> swarmbox.node.v1.FindLayerRequest
+	22, // 24: swarmbox.node.v1.Collector.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
+	23, // 25: swarmbox.node.v1.Collector.UseImage:input_type -> swarmbox.node.v1.UseImageRequest
+	24, // 26: swarmbox.node.v1.Collector.StoreLayer:input_type -> swarmbox.node.v1.StoreLayerRequest
+	25, // 27: swarmbox.node.v1.Collector.KeepImage:input_type -> swarmbox.node.v1.KeepImageRequest
+	26, // 28: swarmbox.node.v1.Collector.BuildStep:input_type -> swarmbox.node.v1.BuildStepRequest
+	27, // 29: swarmbox.node.v1.Collector.StorePiece:input_type -> swarmbox.node.v1.StorePieceRequest
+	2,  // 30: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	8,  // 31: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	28, // 32: swarmbox.node.v1.Collector.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	29, // 33: swarmbox.node.v1.Collector.ListSnapshots:output_type -> swarmbox.node.v1.StoredSnapshots
+	10, // 34: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	30, // 35: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	31, // 36: swarmbox.node.v1.Collector.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	32, // 37: swarmbox.node.v1.Collector.RemoveImage:output_type -> swarmbox.v1.Empty
+	33, // 38: swarmbox.node.v1.Collector.ConvertLayer:output_type -> swarmbox.node.v1.ConvertLayerProgress
+	34, // 39: swarmbox.node.v1.Collector.FindLayer:output_type -> swarmbox.node.v1.FindLayerResponse
+	35, // 40: swarmbox.node.v1.Collector.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
+	36, // 41: swarmbox.node.v1.Collector.UseImage:output_type -> swarmbox.node.v1.UseImageResponse
+	32, // 42: swarmbox.node.v1.Collector.StoreLayer:output_type -> swarmbox.v1.Empty
+	37, // 43: swarmbox.node.v1.Collector.KeepImage:output_type -> swarmbox.node.v1.KeepImageResponse
+	38, // 44: swarmbox.node.v1.Collector.BuildStep:output_type -> swarmbox.node.v1.BuildStepResponse
+	32, // 45: swarmbox.node.v1.Collector.StorePiece:output_type -> swarmbox.v1.Empty
+	30, // [30:46] is the sub-list for method output_type
+	14, // [14:30] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_collector_proto_init() }
@@ -1098,6 +1110,7 @@ func file_node_v1_collector_proto_init() {
 	file_node_v1_builds_proto_init()
 	file_node_v1_common_proto_init()
 	file_node_v1_images_proto_init()
+	file_node_v1_map_proto_init()
 	file_node_v1_snapshots_proto_init()
 	file_node_v1_witness_proto_init()
 	type x struct{}

@@ -2719,8 +2719,11 @@ func (x *DecideResponse) GetPanel() *Panel {
 type BindingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Published sandboxes whose keys have this home cell, rather than logged winners.
-	Published     bool   `protobuf:"varint,1,opt,name=published,proto3" json:"published,omitempty"`
-	Home          uint32 `protobuf:"varint,2,opt,name=home,proto3" json:"home,omitempty"`
+	Published bool   `protobuf:"varint,1,opt,name=published,proto3" json:"published,omitempty"`
+	Home      uint32 `protobuf:"varint,2,opt,name=home,proto3" json:"home,omitempty"`
+	// With published: the ledger must have this version of the map, and know of no more cells than the caller is asking.
+	MapVersion    uint64 `protobuf:"varint,820,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	Cells         uint32 `protobuf:"varint,821,opt,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2765,6 +2768,20 @@ func (x *BindingsRequest) GetPublished() bool {
 func (x *BindingsRequest) GetHome() uint32 {
 	if x != nil {
 		return x.Home
+	}
+	return 0
+}
+
+func (x *BindingsRequest) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *BindingsRequest) GetCells() uint32 {
+	if x != nil {
+		return x.Cells
 	}
 	return 0
 }
@@ -4517,10 +4534,13 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04life\x18\x05 \x01(\x06R\x04life\"t\n" +
 	"\x0eDecideResponse\x123\n" +
 	"\awinners\x18\x01 \x03(\v2\x19.swarmbox.node.v1.BindingR\awinners\x12-\n" +
-	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\"C\n" +
+	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\"|\n" +
 	"\x0fBindingsRequest\x12\x1c\n" +
 	"\tpublished\x18\x01 \x01(\bR\tpublished\x12\x12\n" +
-	"\x04home\x18\x02 \x01(\rR\x04home\"J\n" +
+	"\x04home\x18\x02 \x01(\rR\x04home\x12 \n" +
+	"\vmap_version\x18\xb4\x06 \x01(\x04R\n" +
+	"mapVersion\x12\x15\n" +
+	"\x05cells\x18\xb5\x06 \x01(\rR\x05cells\"J\n" +
 	"\fAuditRequest\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\x12\x12\n" +
 	"\x04runs\x18F \x03(\tR\x04runs\"\xee\x01\n" +
@@ -4642,7 +4662,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
 	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
 	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
-	"\x04ends\x18\a \x03(\rR\x04ends2\x85\x14\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends2\xc7\x14\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12>\n" +
@@ -4671,7 +4691,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x05Found\x12\x1e.swarmbox.node.v1.FoundRequest\x1a\x12.swarmbox.v1.Empty\x12?\n" +
 	"\aReadMap\x12\x19.swarmbox.node.v1.MapNews\x1a\x19.swarmbox.node.v1.MapNews\x12;\n" +
 	"\aCopyMap\x12\x1c.swarmbox.node.v1.ClusterMap\x1a\x12.swarmbox.v1.Empty\x12=\n" +
-	"\tChangeMap\x12\x1c.swarmbox.node.v1.ClusterMap\x1a\x12.swarmbox.v1.Empty\x12Q\n" +
+	"\tChangeMap\x12\x1c.swarmbox.node.v1.ClusterMap\x1a\x12.swarmbox.v1.Empty\x12@\n" +
+	"\aEndMove\x12!.swarmbox.node.v1.ClusterMap.Move\x1a\x12.swarmbox.v1.Empty\x12Q\n" +
 	"\bAnnounce\x12!.swarmbox.node.v1.AnnounceRequest\x1a\".swarmbox.node.v1.AnnounceResponse\x12K\n" +
 	"\x06Commit\x12\x1f.swarmbox.node.v1.CommitRequest\x1a .swarmbox.node.v1.CommitResponse\x12E\n" +
 	"\x04Feed\x12\x1d.swarmbox.node.v1.FeedRequest\x1a\x1e.swarmbox.node.v1.FeedResponse\x12E\n" +
@@ -4767,10 +4788,11 @@ var file_node_v1_ledger_proto_goTypes = []any{
 	(*v1.ListRunsRequest)(nil),   // 66: swarmbox.v1.ListRunsRequest
 	(*FoundRequest)(nil),         // 67: swarmbox.node.v1.FoundRequest
 	(*MapNews)(nil),              // 68: swarmbox.node.v1.MapNews
-	(*Segments)(nil),             // 69: swarmbox.node.v1.Segments
-	(*v1.ListRunsResponse)(nil),  // 70: swarmbox.v1.ListRunsResponse
-	(*CopyChunk)(nil),            // 71: swarmbox.node.v1.CopyChunk
-	(*CellDescription)(nil),      // 72: swarmbox.node.v1.CellDescription
+	(*ClusterMap_Move)(nil),      // 69: swarmbox.node.v1.ClusterMap.Move
+	(*Segments)(nil),             // 70: swarmbox.node.v1.Segments
+	(*v1.ListRunsResponse)(nil),  // 71: swarmbox.v1.ListRunsResponse
+	(*CopyChunk)(nil),            // 72: swarmbox.node.v1.CopyChunk
+	(*CellDescription)(nil),      // 73: swarmbox.node.v1.CellDescription
 }
 var file_node_v1_ledger_proto_depIdxs = []int32{
 	50,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
@@ -4866,54 +4888,56 @@ var file_node_v1_ledger_proto_depIdxs = []int32{
 	68,  // 90: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
 	52,  // 91: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
 	52,  // 92: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
-	36,  // 93: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	38,  // 94: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	40,  // 95: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	41,  // 96: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	44,  // 97: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	35,  // 98: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	69,  // 99: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	34,  // 100: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	65,  // 101: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	3,   // 102: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	5,   // 103: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	65,  // 104: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
-	21,  // 105: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	10,  // 106: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	8,   // 107: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
-	13,  // 108: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	20,  // 109: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	70,  // 110: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	21,  // 111: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	65,  // 112: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	24,  // 113: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
-	25,  // 114: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
-	65,  // 115: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
-	16,  // 116: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
-	65,  // 117: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
-	15,  // 118: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
-	18,  // 119: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
-	29,  // 120: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	71,  // 121: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	32,  // 122: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	65,  // 123: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	65,  // 124: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	72,  // 125: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	65,  // 126: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	68,  // 127: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
-	65,  // 128: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
-	65,  // 129: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
-	37,  // 130: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	39,  // 131: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	43,  // 132: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	43,  // 133: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	65,  // 134: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	65,  // 135: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	69,  // 136: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	69,  // 137: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	64,  // 138: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	102, // [102:139] is the sub-list for method output_type
-	65,  // [65:102] is the sub-list for method input_type
+	69,  // 93: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
+	36,  // 94: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	38,  // 95: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	40,  // 96: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	41,  // 97: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	44,  // 98: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	35,  // 99: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	70,  // 100: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	34,  // 101: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	65,  // 102: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	3,   // 103: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	5,   // 104: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	65,  // 105: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
+	21,  // 106: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	10,  // 107: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	8,   // 108: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
+	13,  // 109: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	20,  // 110: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	71,  // 111: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	21,  // 112: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	65,  // 113: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	24,  // 114: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
+	25,  // 115: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
+	65,  // 116: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	16,  // 117: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	65,  // 118: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	15,  // 119: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
+	18,  // 120: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	29,  // 121: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	72,  // 122: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	32,  // 123: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	65,  // 124: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	65,  // 125: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	73,  // 126: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	65,  // 127: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	68,  // 128: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	65,  // 129: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
+	65,  // 130: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
+	65,  // 131: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
+	37,  // 132: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	39,  // 133: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	43,  // 134: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	43,  // 135: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	65,  // 136: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	65,  // 137: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	70,  // 138: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	70,  // 139: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	64,  // 140: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	103, // [103:141] is the sub-list for method output_type
+	65,  // [65:103] is the sub-list for method input_type
 	65,  // [65:65] is the sub-list for extension type_name
 	65,  // [65:65] is the sub-list for extension extendee
 	0,   // [0:65] is the sub-list for field type_name

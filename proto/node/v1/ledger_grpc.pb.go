@@ -50,6 +50,7 @@ const (
 	Ledger_ReadMap_FullMethodName       = "/swarmbox.node.v1.Ledger/ReadMap"
 	Ledger_CopyMap_FullMethodName       = "/swarmbox.node.v1.Ledger/CopyMap"
 	Ledger_ChangeMap_FullMethodName     = "/swarmbox.node.v1.Ledger/ChangeMap"
+	Ledger_EndMove_FullMethodName       = "/swarmbox.node.v1.Ledger/EndMove"
 	Ledger_Announce_FullMethodName      = "/swarmbox.node.v1.Ledger/Announce"
 	Ledger_Commit_FullMethodName        = "/swarmbox.node.v1.Ledger/Commit"
 	Ledger_Feed_FullMethodName          = "/swarmbox.node.v1.Ledger/Feed"
@@ -119,6 +120,8 @@ type LedgerClient interface {
 	CopyMap(ctx context.Context, in *ClusterMap, opts ...grpc.CallOption) (*v1.Empty, error)
 	// ChangeMap replaces the map by its next version, or gives conflict and changes nothing. Only cell 0 takes it.
 	ChangeMap(ctx context.Context, in *ClusterMap, opts ...grpc.CallOption) (*v1.Empty, error)
+	// EndMove tells cell 0 that the cell to which some keys are moving has logged their sandboxes.
+	EndMove(ctx context.Context, in *ClusterMap_Move, opts ...grpc.CallOption) (*v1.Empty, error)
 	// Announce is sent by each collector to each replica, every second.
 	Announce(ctx context.Context, in *AnnounceRequest, opts ...grpc.CallOption) (*AnnounceResponse, error)
 	// Commit makes a stored segment's results visible, except those already stored.
@@ -445,6 +448,16 @@ func (c *ledgerClient) ChangeMap(ctx context.Context, in *ClusterMap, opts ...gr
 	return out, nil
 }
 
+func (c *ledgerClient) EndMove(ctx context.Context, in *ClusterMap_Move, opts ...grpc.CallOption) (*v1.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Empty)
+	err := c.cc.Invoke(ctx, Ledger_EndMove_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Announce(ctx context.Context, in *AnnounceRequest, opts ...grpc.CallOption) (*AnnounceResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AnnounceResponse)
@@ -593,6 +606,8 @@ type LedgerServer interface {
 	CopyMap(context.Context, *ClusterMap) (*v1.Empty, error)
 	// ChangeMap replaces the map by its next version, or gives conflict and changes nothing. Only cell 0 takes it.
 	ChangeMap(context.Context, *ClusterMap) (*v1.Empty, error)
+	// EndMove tells cell 0 that the cell to which some keys are moving has logged their sandboxes.
+	EndMove(context.Context, *ClusterMap_Move) (*v1.Empty, error)
 	// Announce is sent by each collector to each replica, every second.
 	Announce(context.Context, *AnnounceRequest) (*AnnounceResponse, error)
 	// Commit makes a stored segment's results visible, except those already stored.
@@ -704,6 +719,9 @@ func (UnimplementedLedgerServer) CopyMap(context.Context, *ClusterMap) (*v1.Empt
 }
 func (UnimplementedLedgerServer) ChangeMap(context.Context, *ClusterMap) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeMap not implemented")
+}
+func (UnimplementedLedgerServer) EndMove(context.Context, *ClusterMap_Move) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method EndMove not implemented")
 }
 func (UnimplementedLedgerServer) Announce(context.Context, *AnnounceRequest) (*AnnounceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Announce not implemented")
@@ -1243,6 +1261,24 @@ func _Ledger_ChangeMap_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_EndMove_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClusterMap_Move)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).EndMove(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_EndMove_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).EndMove(ctx, req.(*ClusterMap_Move))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Announce_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AnnounceRequest)
 	if err := dec(in); err != nil {
@@ -1515,6 +1551,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeMap",
 			Handler:    _Ledger_ChangeMap_Handler,
+		},
+		{
+			MethodName: "EndMove",
+			Handler:    _Ledger_EndMove_Handler,
 		},
 		{
 			MethodName: "Announce",

@@ -42,7 +42,8 @@ type ClusterMap struct {
 	// A random number for each of the latest changes, newest first. A change that is sent again finds its own here.
 	Changes []uint64 `protobuf:"fixed64,820,rep,packed,name=changes,proto3" json:"changes,omitempty"`
 	// The life of cell 0 in which the latest change was made.
-	ChangedInLife uint64 `protobuf:"fixed64,821,opt,name=changed_in_life,json=changedInLife,proto3" json:"changed_in_life,omitempty"`
+	ChangedInLife uint64           `protobuf:"fixed64,821,opt,name=changed_in_life,json=changedInLife,proto3" json:"changed_in_life,omitempty"`
+	Move          *ClusterMap_Move `protobuf:"bytes,822,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +134,84 @@ func (x *ClusterMap) GetChangedInLife() uint64 {
 	return 0
 }
 
+func (x *ClusterMap) GetMove() *ClusterMap_Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+// KeyShare is a set of ranges. They are ranked by their first homes and then by number, so that a cell's make few intervals.
+type KeyShare struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The map that it was taken from, that map's number of ranges, and the number of cells in the first.
+	MapVersion uint64 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	Ranges     uint32 `protobuf:"varint,2,opt,name=ranges,proto3" json:"ranges,omitempty"`
+	FirstCells uint32 `protobuf:"varint,3,opt,name=first_cells,json=firstCells,proto3" json:"first_cells,omitempty"`
+	// The first rank of each interval, and then the first that follows it.
+	Bounds        []uint32 `protobuf:"varint,4,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyShare) Reset() {
+	*x = KeyShare{}
+	mi := &file_node_v1_map_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyShare) ProtoMessage() {}
+
+func (x *KeyShare) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_map_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyShare.ProtoReflect.Descriptor instead.
+func (*KeyShare) Descriptor() ([]byte, []int) {
+	return file_node_v1_map_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeyShare) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *KeyShare) GetRanges() uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return 0
+}
+
+func (x *KeyShare) GetFirstCells() uint32 {
+	if x != nil {
+		return x.FirstCells
+	}
+	return 0
+}
+
+func (x *KeyShare) GetBounds() []uint32 {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
 // MapNews says which version of the map a node holds.
 type MapNews struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -145,7 +224,7 @@ type MapNews struct {
 
 func (x *MapNews) Reset() {
 	*x = MapNews{}
-	mi := &file_node_v1_map_proto_msgTypes[1]
+	mi := &file_node_v1_map_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -157,7 +236,7 @@ func (x *MapNews) String() string {
 func (*MapNews) ProtoMessage() {}
 
 func (x *MapNews) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_map_proto_msgTypes[1]
+	mi := &file_node_v1_map_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -170,7 +249,7 @@ func (x *MapNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapNews.ProtoReflect.Descriptor instead.
 func (*MapNews) Descriptor() ([]byte, []int) {
-	return file_node_v1_map_proto_rawDescGZIP(), []int{1}
+	return file_node_v1_map_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MapNews) GetVersion() uint64 {
@@ -197,7 +276,7 @@ type Tenancy struct {
 
 func (x *Tenancy) Reset() {
 	*x = Tenancy{}
-	mi := &file_node_v1_map_proto_msgTypes[2]
+	mi := &file_node_v1_map_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +288,7 @@ func (x *Tenancy) String() string {
 func (*Tenancy) ProtoMessage() {}
 
 func (x *Tenancy) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_map_proto_msgTypes[2]
+	mi := &file_node_v1_map_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +301,7 @@ func (x *Tenancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenancy.ProtoReflect.Descriptor instead.
 func (*Tenancy) Descriptor() ([]byte, []int) {
-	return file_node_v1_map_proto_rawDescGZIP(), []int{2}
+	return file_node_v1_map_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Tenancy) GetTenants() []*Tenancy_Tenant {
@@ -243,14 +322,16 @@ type CellDescription struct {
 	// It has been founded, and may have taken workers. It can lack a map, if it is of 0.4.0 or was just rebuilt.
 	InUse bool `protobuf:"varint,4,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
 	// Of a cell that is not founded: what shows that one has been here before.
-	WhyNotNew     string `protobuf:"bytes,5,opt,name=why_not_new,json=whyNotNew,proto3" json:"why_not_new,omitempty"`
+	WhyNotNew string `protobuf:"bytes,5,opt,name=why_not_new,json=whyNotNew,proto3" json:"why_not_new,omitempty"`
+	// A worker has lately asked to join it.
+	HasWorker     bool `protobuf:"varint,820,opt,name=has_worker,json=hasWorker,proto3" json:"has_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellDescription) Reset() {
 	*x = CellDescription{}
-	mi := &file_node_v1_map_proto_msgTypes[3]
+	mi := &file_node_v1_map_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +343,7 @@ func (x *CellDescription) String() string {
 func (*CellDescription) ProtoMessage() {}
 
 func (x *CellDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_map_proto_msgTypes[3]
+	mi := &file_node_v1_map_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +356,7 @@ func (x *CellDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellDescription.ProtoReflect.Descriptor instead.
 func (*CellDescription) Descriptor() ([]byte, []int) {
-	return file_node_v1_map_proto_rawDescGZIP(), []int{3}
+	return file_node_v1_map_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CellDescription) GetCellId() string {
@@ -313,6 +394,13 @@ func (x *CellDescription) GetWhyNotNew() string {
 	return ""
 }
 
+func (x *CellDescription) GetHasWorker() bool {
+	if x != nil {
+		return x.HasWorker
+	}
+	return false
+}
+
 type FoundRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As it was described.
@@ -323,7 +411,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_node_v1_map_proto_msgTypes[4]
+	mi := &file_node_v1_map_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +423,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_map_proto_msgTypes[4]
+	mi := &file_node_v1_map_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +436,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_map_proto_rawDescGZIP(), []int{4}
+	return file_node_v1_map_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FoundRequest) GetFounding() uint64 {
@@ -362,14 +450,16 @@ type ClusterMap_Cell struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The addresses of its ledger's replicas.
-	Members       []string `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	Members []string `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// Its keys are to move to the other cells, and its workers are then to drain.
+	Draining      bool `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterMap_Cell) Reset() {
 	*x = ClusterMap_Cell{}
-	mi := &file_node_v1_map_proto_msgTypes[5]
+	mi := &file_node_v1_map_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +471,7 @@ func (x *ClusterMap_Cell) String() string {
 func (*ClusterMap_Cell) ProtoMessage() {}
 
 func (x *ClusterMap_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_map_proto_msgTypes[5]
+	mi := &file_node_v1_map_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,6 +501,84 @@ func (x *ClusterMap_Cell) GetMembers() []string {
 	return nil
 }
 
+func (x *ClusterMap_Cell) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+// Move is some ranges on their way to the home that the map gives them. No cell that has logged this map decides their keys.
+type ClusterMap_Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the map in which it began.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	From    uint32 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To      uint32 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	// In order.
+	Ranges        []uint32 `protobuf:"varint,4,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterMap_Move) Reset() {
+	*x = ClusterMap_Move{}
+	mi := &file_node_v1_map_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterMap_Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterMap_Move) ProtoMessage() {}
+
+func (x *ClusterMap_Move) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_map_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterMap_Move.ProtoReflect.Descriptor instead.
+func (*ClusterMap_Move) Descriptor() ([]byte, []int) {
+	return file_node_v1_map_proto_rawDescGZIP(), []int{0, 1}
+}
+
+func (x *ClusterMap_Move) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ClusterMap_Move) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ClusterMap_Move) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *ClusterMap_Move) GetRanges() []uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
 // As in the API.
 type Tenancy_Tenant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -426,7 +594,7 @@ type Tenancy_Tenant struct {
 
 func (x *Tenancy_Tenant) Reset() {
 	*x = Tenancy_Tenant{}
-	mi := &file_node_v1_map_proto_msgTypes[6]
+	mi := &file_node_v1_map_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +606,7 @@ func (x *Tenancy_Tenant) String() string {
 func (*Tenancy_Tenant) ProtoMessage() {}
 
 func (x *Tenancy_Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_map_proto_msgTypes[6]
+	mi := &file_node_v1_map_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +619,7 @@ func (x *Tenancy_Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenancy_Tenant.ProtoReflect.Descriptor instead.
 func (*Tenancy_Tenant) Descriptor() ([]byte, []int) {
-	return file_node_v1_map_proto_rawDescGZIP(), []int{2, 0}
+	return file_node_v1_map_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *Tenancy_Tenant) GetName() string {
@@ -493,7 +661,7 @@ var File_node_v1_map_proto protoreflect.FileDescriptor
 
 const file_node_v1_map_proto_rawDesc = "" +
 	"\n" +
-	"\x11node/v1/map.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\"\xd6\x02\n" +
+	"\x11node/v1/map.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\"\x88\x04\n" +
 	"\n" +
 	"ClusterMap\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -503,10 +671,24 @@ const file_node_v1_map_proto_rawDesc = "" +
 	"\x05cells\x18\x04 \x03(\v2!.swarmbox.node.v1.ClusterMap.CellR\x05cells\x12\x14\n" +
 	"\x05homes\x18\x05 \x03(\rR\x05homes\x12\x19\n" +
 	"\achanges\x18\xb4\x06 \x03(\x06R\achanges\x12'\n" +
-	"\x0fchanged_in_life\x18\xb5\x06 \x01(\x06R\rchangedInLife\x1a0\n" +
+	"\x0fchanged_in_life\x18\xb5\x06 \x01(\x06R\rchangedInLife\x126\n" +
+	"\x04move\x18\xb6\x06 \x01(\v2!.swarmbox.node.v1.ClusterMap.MoveR\x04move\x1aL\n" +
 	"\x04Cell\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\amembers\x18\x02 \x03(\tR\amembers\"S\n" +
+	"\amembers\x18\x02 \x03(\tR\amembers\x12\x1a\n" +
+	"\bdraining\x18\x03 \x01(\bR\bdraining\x1a\\\n" +
+	"\x04Move\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\rR\x02to\x12\x16\n" +
+	"\x06ranges\x18\x04 \x03(\rR\x06ranges\"|\n" +
+	"\bKeyShare\x12\x1f\n" +
+	"\vmap_version\x18\x01 \x01(\x04R\n" +
+	"mapVersion\x12\x16\n" +
+	"\x06ranges\x18\x02 \x01(\rR\x06ranges\x12\x1f\n" +
+	"\vfirst_cells\x18\x03 \x01(\rR\n" +
+	"firstCells\x12\x16\n" +
+	"\x06bounds\x18\x04 \x03(\rR\x06bounds\"S\n" +
 	"\aMapNews\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x03map\x18\x02 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\"\xf9\x01\n" +
@@ -517,13 +699,15 @@ const file_node_v1_map_proto_rawDesc = "" +
 	"\x05share\x18\x02 \x01(\rR\x05share\x12(\n" +
 	"\x03cap\x18\x03 \x01(\v2\x16.swarmbox.v1.ResourcesR\x03cap\x120\n" +
 	"\areserve\x18\x04 \x01(\v2\x16.swarmbox.v1.ResourcesR\areserve\x12!\n" +
-	"\ftoken_sha256\x18\x05 \x03(\tR\vtokenSha256\"\xad\x01\n" +
+	"\ftoken_sha256\x18\x05 \x03(\tR\vtokenSha256\"\xcd\x01\n" +
 	"\x0fCellDescription\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\tR\x06cellId\x12\x1a\n" +
 	"\bfounding\x18\x02 \x01(\x06R\bfounding\x12.\n" +
 	"\x03map\x18\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x15\n" +
 	"\x06in_use\x18\x04 \x01(\bR\x05inUse\x12\x1e\n" +
-	"\vwhy_not_new\x18\x05 \x01(\tR\twhyNotNew\"*\n" +
+	"\vwhy_not_new\x18\x05 \x01(\tR\twhyNotNew\x12\x1e\n" +
+	"\n" +
+	"has_worker\x18\xb4\x06 \x01(\bR\thasWorker\"*\n" +
 	"\fFoundRequest\x12\x1a\n" +
 	"\bfounding\x18\x01 \x01(\x06R\bfoundingB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
 
@@ -539,30 +723,33 @@ func file_node_v1_map_proto_rawDescGZIP() []byte {
 	return file_node_v1_map_proto_rawDescData
 }
 
-var file_node_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_node_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_node_v1_map_proto_goTypes = []any{
 	(*ClusterMap)(nil),      // 0: swarmbox.node.v1.ClusterMap
-	(*MapNews)(nil),         // 1: swarmbox.node.v1.MapNews
-	(*Tenancy)(nil),         // 2: swarmbox.node.v1.Tenancy
-	(*CellDescription)(nil), // 3: swarmbox.node.v1.CellDescription
-	(*FoundRequest)(nil),    // 4: swarmbox.node.v1.FoundRequest
-	(*ClusterMap_Cell)(nil), // 5: swarmbox.node.v1.ClusterMap.Cell
-	(*Tenancy_Tenant)(nil),  // 6: swarmbox.node.v1.Tenancy.Tenant
-	(*v1.Resources)(nil),    // 7: swarmbox.v1.Resources
+	(*KeyShare)(nil),        // 1: swarmbox.node.v1.KeyShare
+	(*MapNews)(nil),         // 2: swarmbox.node.v1.MapNews
+	(*Tenancy)(nil),         // 3: swarmbox.node.v1.Tenancy
+	(*CellDescription)(nil), // 4: swarmbox.node.v1.CellDescription
+	(*FoundRequest)(nil),    // 5: swarmbox.node.v1.FoundRequest
+	(*ClusterMap_Cell)(nil), // 6: swarmbox.node.v1.ClusterMap.Cell
+	(*ClusterMap_Move)(nil), // 7: swarmbox.node.v1.ClusterMap.Move
+	(*Tenancy_Tenant)(nil),  // 8: swarmbox.node.v1.Tenancy.Tenant
+	(*v1.Resources)(nil),    // 9: swarmbox.v1.Resources
 }
 var file_node_v1_map_proto_depIdxs = []int32{
-	2, // 0: swarmbox.node.v1.ClusterMap.tenancy:type_name -> swarmbox.node.v1.Tenancy
-	5, // 1: swarmbox.node.v1.ClusterMap.cells:type_name -> swarmbox.node.v1.ClusterMap.Cell
-	0, // 2: swarmbox.node.v1.MapNews.map:type_name -> swarmbox.node.v1.ClusterMap
-	6, // 3: swarmbox.node.v1.Tenancy.tenants:type_name -> swarmbox.node.v1.Tenancy.Tenant
-	0, // 4: swarmbox.node.v1.CellDescription.map:type_name -> swarmbox.node.v1.ClusterMap
-	7, // 5: swarmbox.node.v1.Tenancy.Tenant.cap:type_name -> swarmbox.v1.Resources
-	7, // 6: swarmbox.node.v1.Tenancy.Tenant.reserve:type_name -> swarmbox.v1.Resources
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 0: swarmbox.node.v1.ClusterMap.tenancy:type_name -> swarmbox.node.v1.Tenancy
+	6, // 1: swarmbox.node.v1.ClusterMap.cells:type_name -> swarmbox.node.v1.ClusterMap.Cell
+	7, // 2: swarmbox.node.v1.ClusterMap.move:type_name -> swarmbox.node.v1.ClusterMap.Move
+	0, // 3: swarmbox.node.v1.MapNews.map:type_name -> swarmbox.node.v1.ClusterMap
+	8, // 4: swarmbox.node.v1.Tenancy.tenants:type_name -> swarmbox.node.v1.Tenancy.Tenant
+	0, // 5: swarmbox.node.v1.CellDescription.map:type_name -> swarmbox.node.v1.ClusterMap
+	9, // 6: swarmbox.node.v1.Tenancy.Tenant.cap:type_name -> swarmbox.v1.Resources
+	9, // 7: swarmbox.node.v1.Tenancy.Tenant.reserve:type_name -> swarmbox.v1.Resources
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_map_proto_init() }
@@ -576,7 +763,7 @@ func file_node_v1_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_map_proto_rawDesc), len(file_node_v1_map_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -91,7 +91,9 @@ type Binding struct {
 	// Its sandbox may have expired since the witness last asked, so only its ledger can tell.
 	Doubtful bool `protobuf:"varint,80,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// Proves to a ledger that the ID's own worker gave it to this key and run.
-	Seal          uint64 `protobuf:"fixed64,100,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal uint64 `protobuf:"fixed64,100,opt,name=seal,proto3" json:"seal,omitempty"`
+	// In a ledger: it came from the key's last home, and is logged only until every witness holds it.
+	Imported      bool `protobuf:"varint,820,opt,name=imported,proto3" json:"imported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,13 @@ func (x *Binding) GetSeal() uint64 {
 	return 0
 }
 
+func (x *Binding) GetImported() bool {
+	if x != nil {
+		return x.Imported
+	}
+	return false
+}
+
 // Seat is one run of one worker process.
 type Seat struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -288,7 +297,9 @@ type Panel struct {
 	// Counts up as time passes, whatever the epoch. A ballot is good in its own term and the next.
 	Term uint32 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
 	// The live workers that have a map of an earlier life. A life's first witnesses merge those.
-	EarlierMaps   []*Seat `protobuf:"bytes,60,rep,name=earlier_maps,json=earlierMaps,proto3" json:"earlier_maps,omitempty"`
+	EarlierMaps []*Seat `protobuf:"bytes,60,rep,name=earlier_maps,json=earlierMaps,proto3" json:"earlier_maps,omitempty"`
+	// The only keys that may be put to this panel. If it is not set, they are those that the first map gave the cell.
+	Share         *KeyShare `protobuf:"bytes,11,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +407,13 @@ func (x *Panel) GetTerm() uint32 {
 func (x *Panel) GetEarlierMaps() []*Seat {
 	if x != nil {
 		return x.EarlierMaps
+	}
+	return nil
+}
+
+func (x *Panel) GetShare() *KeyShare {
+	if x != nil {
+		return x.Share
 	}
 	return nil
 }
@@ -740,7 +758,9 @@ type CopyRequest struct {
 	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Base  uint32                 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`
 	// A witness in any other life yields nothing.
-	Life          uint64 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
+	Life uint64 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
+	// Only these keys, if set.
+	Only          *KeyShare `protobuf:"bytes,820,opt,name=only,proto3" json:"only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -794,6 +814,13 @@ func (x *CopyRequest) GetLife() uint64 {
 		return x.Life
 	}
 	return 0
+}
+
+func (x *CopyRequest) GetOnly() *KeyShare {
+	if x != nil {
+		return x.Only
+	}
+	return nil
 }
 
 // CopyChunk is part of a witness's map. It is also the record of a witness's log on disk.
@@ -899,7 +926,7 @@ var File_node_v1_witness_proto protoreflect.FileDescriptor
 
 const file_node_v1_witness_proto_rawDesc = "" +
 	"\n" +
-	"\x15node/v1/witness.proto\x12\x10swarmbox.node.v1\x1a\x14node/v1/common.proto\"\x90\x02\n" +
+	"\x15node/v1/witness.proto\x12\x10swarmbox.node.v1\x1a\x14node/v1/common.proto\x1a\x11node/v1/map.proto\"\xad\x02\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12$\n" +
 	"\x02id\x18\x02 \x01(\v2\x14.swarmbox.node.v1.IDR\x02id\x12\x1b\n" +
@@ -910,12 +937,13 @@ const file_node_v1_witness_proto_rawDesc = "" +
 	"\aexpired\x18\a \x01(\bR\aexpired\x12(\n" +
 	"\x10may_have_expired\x18< \x01(\bR\x0emayHaveExpired\x12\x1a\n" +
 	"\bdoubtful\x18P \x01(\bR\bdoubtful\x12\x12\n" +
-	"\x04seal\x18d \x01(\x06R\x04seal\"c\n" +
+	"\x04seal\x18d \x01(\x06R\x04seal\x12\x1b\n" +
+	"\bimported\x18\xb4\x06 \x01(\bR\bimported\"c\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04boot\x18\x03 \x01(\x06R\x04boot\x12\x19\n" +
-	"\awritten\x18\xa0\x01 \x01(\x03R\awritten\"\xd0\x02\n" +
+	"\awritten\x18\xa0\x01 \x01(\x03R\awritten\"\x82\x03\n" +
 	"\x05Panel\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12,\n" +
@@ -928,7 +956,8 @@ const file_node_v1_witness_proto_rawDesc = "" +
 	"\x04life\x18\t \x01(\x06R\x04life\x12\x12\n" +
 	"\x04term\x18\n" +
 	" \x01(\rR\x04term\x129\n" +
-	"\fearlier_maps\x18< \x03(\v2\x16.swarmbox.node.v1.SeatR\vearlierMaps\"\x84\x01\n" +
+	"\fearlier_maps\x18< \x03(\v2\x16.swarmbox.node.v1.SeatR\vearlierMaps\x120\n" +
+	"\x05share\x18\v \x01(\v2\x1a.swarmbox.node.v1.KeyShareR\x05share\"\x84\x01\n" +
 	"\fRelayRequest\x12-\n" +
 	"\x05panel\x18\x01 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x121\n" +
@@ -955,11 +984,12 @@ const file_node_v1_witness_proto_rawDesc = "" +
 	"\bStanding\x12\f\n" +
 	"\bABSTAINS\x10\x00\x12\t\n" +
 	"\x05VOTES\x10\x01\x12\x12\n" +
-	"\x0ePUBLISHED_ONLY\x10\x02\"K\n" +
+	"\x0ePUBLISHED_ONLY\x10\x02\"|\n" +
 	"\vCopyRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\rR\x04base\x12\x12\n" +
-	"\x04life\x18\x03 \x01(\x06R\x04life\"\xd4\x01\n" +
+	"\x04life\x18\x03 \x01(\x06R\x04life\x12/\n" +
+	"\x04only\x18\xb4\x06 \x01(\v2\x1a.swarmbox.node.v1.KeyShareR\x04only\"\xd4\x01\n" +
 	"\tCopyChunk\x125\n" +
 	"\bbindings\x18\x01 \x03(\v2\x19.swarmbox.node.v1.BindingR\bbindings\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\rR\x05stamp\x12\x12\n" +
@@ -1000,33 +1030,36 @@ var file_node_v1_witness_proto_goTypes = []any{
 	(*CopyRequest)(nil),         // 9: swarmbox.node.v1.CopyRequest
 	(*CopyChunk)(nil),           // 10: swarmbox.node.v1.CopyChunk
 	(*ID)(nil),                  // 11: swarmbox.node.v1.ID
+	(*KeyShare)(nil),            // 12: swarmbox.node.v1.KeyShare
 }
 var file_node_v1_witness_proto_depIdxs = []int32{
 	11, // 0: swarmbox.node.v1.Binding.id:type_name -> swarmbox.node.v1.ID
 	2,  // 1: swarmbox.node.v1.Panel.seats:type_name -> swarmbox.node.v1.Seat
 	2,  // 2: swarmbox.node.v1.Panel.sources:type_name -> swarmbox.node.v1.Seat
 	2,  // 3: swarmbox.node.v1.Panel.earlier_maps:type_name -> swarmbox.node.v1.Seat
-	3,  // 4: swarmbox.node.v1.RelayRequest.panel:type_name -> swarmbox.node.v1.Panel
-	1,  // 5: swarmbox.node.v1.RelayRequest.claims:type_name -> swarmbox.node.v1.Binding
-	1,  // 6: swarmbox.node.v1.Outcome.other:type_name -> swarmbox.node.v1.Binding
-	5,  // 7: swarmbox.node.v1.RelayResponse.outcomes:type_name -> swarmbox.node.v1.Outcome
-	3,  // 8: swarmbox.node.v1.RelayResponse.panel:type_name -> swarmbox.node.v1.Panel
-	1,  // 9: swarmbox.node.v1.ClaimRequest.claims:type_name -> swarmbox.node.v1.Binding
-	0,  // 10: swarmbox.node.v1.ClaimResponse.standing:type_name -> swarmbox.node.v1.ClaimResponse.Standing
-	1,  // 11: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
-	3,  // 12: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
-	1,  // 13: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
-	4,  // 14: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
-	7,  // 15: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	9,  // 16: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	6,  // 17: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
-	8,  // 18: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	10, // 19: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	17, // [17:20] is the sub-list for method output_type
-	14, // [14:17] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 4: swarmbox.node.v1.Panel.share:type_name -> swarmbox.node.v1.KeyShare
+	3,  // 5: swarmbox.node.v1.RelayRequest.panel:type_name -> swarmbox.node.v1.Panel
+	1,  // 6: swarmbox.node.v1.RelayRequest.claims:type_name -> swarmbox.node.v1.Binding
+	1,  // 7: swarmbox.node.v1.Outcome.other:type_name -> swarmbox.node.v1.Binding
+	5,  // 8: swarmbox.node.v1.RelayResponse.outcomes:type_name -> swarmbox.node.v1.Outcome
+	3,  // 9: swarmbox.node.v1.RelayResponse.panel:type_name -> swarmbox.node.v1.Panel
+	1,  // 10: swarmbox.node.v1.ClaimRequest.claims:type_name -> swarmbox.node.v1.Binding
+	0,  // 11: swarmbox.node.v1.ClaimResponse.standing:type_name -> swarmbox.node.v1.ClaimResponse.Standing
+	1,  // 12: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
+	3,  // 13: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
+	12, // 14: swarmbox.node.v1.CopyRequest.only:type_name -> swarmbox.node.v1.KeyShare
+	1,  // 15: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
+	4,  // 16: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
+	7,  // 17: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	9,  // 18: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	6,  // 19: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	8,  // 20: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	10, // 21: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_witness_proto_init() }
@@ -1035,6 +1068,7 @@ func file_node_v1_witness_proto_init() {
 		return
 	}
 	file_node_v1_common_proto_init()
+	file_node_v1_map_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

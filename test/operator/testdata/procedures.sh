@@ -9,7 +9,7 @@ cp -r "$root/deploy" "$root/docs/operations.md" .
 export SWARMBOX_RETRY_FOR=2m # the tests share a busy machine
 export GORACE=atexit_sleep_ms=0
 control="c1 c2 c3 c4 c5"
-for host in $control m1 m2 m3; do new_machine $host; done
+for host in $control c6 c7 c8 m1 m2 m3 m4; do new_machine $host; done
 
 # block prints a block, with an operator's own values put in by a script of sed's.
 block() {
@@ -93,6 +93,21 @@ has_new_map() { eval "$(block 6 's|deploy/systemd|c1/etc/swarmbox|')" | grep "fo
 eventually has_new_map
 eventually grep -q "are ignored.* result_retention=48h" c1/lib/swarmbox/ledger/logs/ledger-0-0.log
 on c3 "sed -i /REPLACE/d /etc/swarmbox/ledger.env"
+
+step "Add a cell, and drain one"
+sed -i 's/:600/:610/g' deploy/systemd/cluster.env
+eval "$(block 1 s/m1,m2/m4/)"
+eval "$(block 2 's/c1 c2 c3 c4 c5/c6 c7 c8/; s/m1 m2/m4/')"
+on "c6 c7 c8" "$(block 3 "s|s3://.*|$WORK/moved-store|")"
+on "c6 c7 c8 m4" "$(block 11)"
+on "c6 c7 c8" "$(block 4 's/ swarmbox@scheduler//')"
+on m4 "$(block 5)"
+eval "$(block 12)"
+all_is_kept
+eval "$(block 13)"
+is_drained() { bin/swarmbox status | grep -E "^1 +drained"; }
+eventually is_drained
+all_is_kept
 
 step "Rebuild the cells, and accept the loss"
 on "$control" "systemctl stop swarmbox@ledger" # all of them first, or an emptied replica copies the log of one that still runs

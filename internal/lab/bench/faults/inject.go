@@ -104,6 +104,8 @@ func (r *Rig) arm(ctx context.Context, f workload.Fault, victims []*target) (do 
 	switch f.Do {
 	case workload.ClockJump:
 		return nil, errors.New("the nodes share this machine's wall clock, which no namespace covers; step it from outside, on a machine of their own")
+	case workload.AddCell, workload.DrainCell:
+		return func() (undo, error) { return r.reshape(ctx, f, victims) }, nil
 	case workload.SwapAddresses:
 		return func() (undo, error) { return r.swapAddresses(victims) }, nil
 	case workload.Impostor:

@@ -52,6 +52,7 @@ func NewRig(config cluster.Config, weed string, w *workload.Workload) (_ *Rig, e
 		config.Store = ownPrefix(config.Store)
 	}
 	config.Metrics = config.Metrics || w.Does(workload.Restart) // that port says whether a node is ready
+	config.SpareCells = countAddedCells(r.faults)
 	var hostErr error
 	if r.network != nil {
 		config.Prepare = r.enterHost
@@ -86,6 +87,9 @@ func (r *Rig) listTargets() {
 		}
 		if n.Role == cluster.Ledger || n.Role == cluster.Worker {
 			t.dir = n.Dir
+		}
+		if r.IsSpare(n) {
+			t.kills = 1 // until its cell is added
 		}
 		r.targets = append(r.targets, t)
 	}
@@ -125,7 +129,7 @@ func (r *Rig) HasDisk(name string) bool {
 // Crashed lists the nodes that are down though no fault holds them down.
 func (r *Rig) Crashed() (crashed []*cluster.Node) {
 	for _, t := range r.targets {
-		if node, ok := t.process.(*cluster.Node); ok && t.crashed() {
+		if node, ok := t.process.(*cluster.Node); ok && t.crashed() && !(t.mayDrain.Load() && node.Wait() == nil) {
 			crashed = append(crashed, node)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/swarmbox/swarmbox/internal/lab/bench/faults/disk"
 )
@@ -41,6 +42,7 @@ type target struct {
 	// Faults may overlap, so a target comes back only when the last one that holds it ends.
 	mu            sync.Mutex
 	kills, pauses int
+	mayDrain      atomic.Bool // and so exit with code 0
 }
 
 // kill takes the target down, and then lets damage, if any, work on its files.

@@ -15,6 +15,9 @@ import (
 // victims returns whom the workload's ith fault hits.
 func (r *Rig) victims(ctx context.Context, i int) ([]*target, error) {
 	f := r.faults[i]
+	if f.Reshapes() {
+		return r.reshaped(i)
+	}
 	candidates := r.candidates(f)
 	if f.Among != "" {
 		onDuty, err := r.onDuty(ctx)

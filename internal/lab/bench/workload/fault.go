@@ -84,6 +84,9 @@ const (
 	RollBack      = "roll_back"
 	AcceptKeyLoss = "accept_key_loss"
 
+	// AddCell starts one more cell like the others, and adds it. DrainCell drains the one that Cell names. Neither has a role or an end.
+	AddCell, DrainCell = "add_cell", "drain_cell"
+
 	// ClockJump steps the wall clock by Amount s.
 	ClockJump = "clock_jump"
 )
@@ -110,13 +113,16 @@ var (
 	networkFaults = []string{Partition, PartitionOneWay, PartitionInbound, Split, Delay, Loss}
 	allFaults     = append([]string{Kill, Pause, Starve, Restart, PowerLoss, WipeDisk, OldDisk, SlowDisk, FullDisk,
 		TornSpool, CorruptSpool, DamageSegments, RestoreSegments, LoseIndex, EmptyStore, SwapAddresses, Impostor, TakeOver,
-		Rebuild, AcceptLoss, RollBack, AcceptKeyLoss, ClockJump}, networkFaults...)
+		Rebuild, AcceptLoss, RollBack, AcceptKeyLoss, AddCell, DrainCell, ClockJump}, networkFaults...)
 	allRoles   = []string{Worker, Scheduler, State, Store, Collector, All}
 	roleOfDuty = map[string]string{Witnesses: Worker, NonWitnesses: Worker, Leaders: State, Followers: State}
 )
 
 // OnNetwork says whether the fault acts on packets.
 func (f Fault) OnNetwork() bool { return slices.Contains(networkFaults, f.Do) }
+
+// Reshapes says whether the fault moves keys between cells.
+func (f Fault) Reshapes() bool { return f.Do == AddCell || f.Do == DrainCell }
 
 // IsFault says whether do is something that a fault does.
 func IsFault(do string) bool { return slices.Contains(allFaults, do) }

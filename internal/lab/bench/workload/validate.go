@@ -127,7 +127,11 @@ func (p *problems) behaviour(w *Workload) {
 
 func (p *problems) fault(field string, f Fault) {
 	p.oneOf(field+".do", f.Do, allFaults)
-	p.oneOf(field+".role", f.Role, allRoles)
+	if f.Reshapes() {
+		p.need(f.Role == "" && f.ForS == nil && (f.Cell != nil) == (f.Do == DrainCell), "%s takes no role and no for_s, and a cell only if it drains one", field)
+	} else {
+		p.oneOf(field+".role", f.Role, allRoles)
+	}
 	p.need(f.AtS >= 0, "%s.at_s must not be negative", field)
 	p.need(f.ForS == nil || *f.ForS >= 0 && *f.ForS <= maxSeconds, "%s.for_s must be null, or from 0 to a week", field)
 	p.fraction(field+".fraction", f.Fraction)

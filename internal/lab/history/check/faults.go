@@ -61,6 +61,8 @@ var effects = map[string]effect{
 	"accept_loss":       crashes | forgets,
 	"roll_back":         crashes | forgets,
 	"accept_key_loss":   crashes | erases | forgets,
+	"add_cell":          0, // These excuse nothing.
+	"drain_cell":        0,
 	"clock_jump":        0, // It excuses nothing.
 }
 

@@ -14,6 +14,17 @@ func (j *judge) homeOf(s *sandbox) int {
 	return int(binary.BigEndian.Uint64(sum[:]) % uint64(max(j.cells, 1)))
 }
 
+// undecidedFor is undecidedAt for a sandbox's own worker and key. If keys have moved, a history does not show which cell had it.
+func (j *judge) undecidedFor(s *sandbox) (is intervals) {
+	if !slices.ContainsFunc(j.faults, func(f *history.Fault) bool { return f.Do == "add_cell" || f.Do == "drain_cell" }) {
+		return j.undecidedAt(s.worker, j.homeOf(s))
+	}
+	for cell := range j.cells {
+		is = union(is, j.undecidedAt(s.worker, cell))
+	}
+	return is
+}
+
 // undecidedAt returns when one worker may have had no way to learn whether it had won a key of one cell: no witness
 // there could vote, or a split left it with too few of them and no ledger to decide in their place.
 func (s *setting) undecidedAt(w *worker, home int) intervals {
@@ -41,7 +52,7 @@ func (s *setting) undecidedAt(w *worker, home int) intervals {
 // hearing its witnesses for all of decideWithin. Such a sandbox never has a process. A fault that began
 // well after the key was bound does not explain why it had not started by then.
 func (j *judge) mayHaveAbandoned(s *sandbox, by history.Time) bool {
-	return s.proc == nil && slices.ContainsFunc(j.undecidedAt(s.worker, j.homeOf(s)), func(i interval) bool {
+	return s.proc == nil && slices.ContainsFunc(j.undecidedFor(s), func(i interval) bool {
 		givenUp := max(i.from.Add(-observeWithin), s.sent).Add(decideWithin - j.e)
 		return i.from.Add(-maxStatusLag) <= s.bound && givenUp <= min(i.until, by)
 	})

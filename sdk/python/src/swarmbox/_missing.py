@@ -13,6 +13,8 @@ def home_is_missing(missing: pb.Missing, run: str, key: str) -> bool:
     if not 0 < len(missing.cells) < missing.of:
         return False
     digest = hashlib.sha256(f"{run or 'default'}/{key}".encode()).digest()
+    if homes := missing.homes:  # keys have moved
+        return 0 in homes and homes[int.from_bytes(digest[:8]) % len(homes)] == 1
     return int.from_bytes(digest[:8]) % missing.of in missing.cells
 
 

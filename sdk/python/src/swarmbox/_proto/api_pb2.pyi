@@ -1018,12 +1018,14 @@ class Counts(_message.Message):
     def __init__(self, running: _Optional[int] = ..., exited: _Optional[int] = ..., lost: _Optional[int] = ..., stored: _Optional[int] = ...) -> None: ...
 
 class Missing(_message.Message):
-    __slots__ = ("cells", "of")
+    __slots__ = ("cells", "of", "homes")
     CELLS_FIELD_NUMBER: _ClassVar[int]
     OF_FIELD_NUMBER: _ClassVar[int]
+    HOMES_FIELD_NUMBER: _ClassVar[int]
     cells: _containers.RepeatedScalarFieldContainer[int]
     of: int
-    def __init__(self, cells: _Optional[_Iterable[int]] = ..., of: _Optional[int] = ...) -> None: ...
+    homes: bytes
+    def __init__(self, cells: _Optional[_Iterable[int]] = ..., of: _Optional[int] = ..., homes: _Optional[bytes] = ...) -> None: ...
 
 class ListRunsRequest(_message.Message):
     __slots__ = ("run", "limit", "cursor", "with_keys_kept", "partial")
@@ -1273,7 +1275,7 @@ class Fleet(_message.Message):
         short_of: Supply
         def __init__(self, name: _Optional[str] = ..., cell: _Optional[int] = ..., address: _Optional[str] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., roots: _Optional[_Iterable[str]] = ..., witness: bool = ..., runtime: _Optional[str] = ..., pid: _Optional[int] = ..., zone: _Optional[str] = ..., short_of: _Optional[_Union[Supply, str]] = ...) -> None: ...
     class Cell(_message.Message):
-        __slots__ = ("cell", "reachable", "ledgers", "leader", "collectors", "witnesses", "epoch", "fast_path", "workers", "capacity", "free", "counts", "backlog", "why_unreachable", "key_trouble", "zone_risk", "least_lease_s", "backlog_age_s", "draining")
+        __slots__ = ("cell", "reachable", "ledgers", "leader", "collectors", "witnesses", "epoch", "fast_path", "workers", "capacity", "free", "counts", "backlog", "why_unreachable", "key_trouble", "zone_risk", "least_lease_s", "backlog_age_s", "key_share", "retiring", "draining")
         CELL_FIELD_NUMBER: _ClassVar[int]
         REACHABLE_FIELD_NUMBER: _ClassVar[int]
         LEDGERS_FIELD_NUMBER: _ClassVar[int]
@@ -1292,6 +1294,8 @@ class Fleet(_message.Message):
         ZONE_RISK_FIELD_NUMBER: _ClassVar[int]
         LEAST_LEASE_S_FIELD_NUMBER: _ClassVar[int]
         BACKLOG_AGE_S_FIELD_NUMBER: _ClassVar[int]
+        KEY_SHARE_FIELD_NUMBER: _ClassVar[int]
+        RETIRING_FIELD_NUMBER: _ClassVar[int]
         DRAINING_FIELD_NUMBER: _ClassVar[int]
         cell: int
         reachable: bool
@@ -1311,8 +1315,10 @@ class Fleet(_message.Message):
         zone_risk: str
         least_lease_s: float
         backlog_age_s: float
+        key_share: float
+        retiring: bool
         draining: int
-        def __init__(self, cell: _Optional[int] = ..., reachable: bool = ..., ledgers: _Optional[_Iterable[str]] = ..., leader: _Optional[str] = ..., collectors: _Optional[_Iterable[str]] = ..., witnesses: _Optional[_Iterable[str]] = ..., epoch: _Optional[int] = ..., fast_path: bool = ..., workers: _Optional[int] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ..., backlog: _Optional[int] = ..., why_unreachable: _Optional[str] = ..., key_trouble: _Optional[str] = ..., zone_risk: _Optional[str] = ..., least_lease_s: _Optional[float] = ..., backlog_age_s: _Optional[float] = ..., draining: _Optional[int] = ...) -> None: ...
+        def __init__(self, cell: _Optional[int] = ..., reachable: bool = ..., ledgers: _Optional[_Iterable[str]] = ..., leader: _Optional[str] = ..., collectors: _Optional[_Iterable[str]] = ..., witnesses: _Optional[_Iterable[str]] = ..., epoch: _Optional[int] = ..., fast_path: bool = ..., workers: _Optional[int] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ..., backlog: _Optional[int] = ..., why_unreachable: _Optional[str] = ..., key_trouble: _Optional[str] = ..., zone_risk: _Optional[str] = ..., least_lease_s: _Optional[float] = ..., backlog_age_s: _Optional[float] = ..., key_share: _Optional[float] = ..., retiring: bool = ..., draining: _Optional[int] = ...) -> None: ...
     CELLS_FIELD_NUMBER: _ClassVar[int]
     WORKERS_FIELD_NUMBER: _ClassVar[int]
     cells: _containers.RepeatedCompositeFieldContainer[Fleet.Cell]

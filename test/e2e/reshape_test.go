@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
+)
+
+func TestKeysAndCursorsOutlastAnAddedAndADrainedCell(t *testing.T) {
+	t.Parallel()
+	const keys, partitions = 30, 3
+	plan := cluster.Plan{Cells: 1, Schedulers: 1, Workers: []cluster.Workers{{Count: 1, Slots: 16, MemoryMiB: 8192}}}
+	c := clustertest.Start(t, cluster.Config{Plan: plan, SpareCells: 1})
+	a, added := newAPI(t, c.URLs()), c.SpareLedgers.String()
+	cell := func(args ...string) *command {
+		return swarmbox(t, slices.Concat([]string{"cell"}, args, []string{"--ledgers", c.Ledgers.String()})...)
+	}
+	var ids []string
+	var feeds [partitions]page
+	allIsKept := func() {
+		t.Helper()
+		require.Equal(t, ids, a.createAll(echo, "r", 0, len(ids)))
+		ids = append(ids, a.createAll(echo, "r", len(ids), len(ids)+keys)...)
+		var read []string
+		within(t, patience, "the results", func() bool {
+			read = nil
+			for i := range feeds {
+				a.extend(&feeds[i], "r", fmt.Sprintf("&partition=%d&partitions=%d", i, partitions))
+				read = append(read, feeds[i].resultIDs()...)
+			}
+			return len(read) >= len(ids)
+		})
+		require.ElementsMatch(t, ids, read)
+	}
+	allIsKept()
+
+	cell("drain", "0").failsWith(1, "the last cell that takes keys")
+	cell("drain", "1").failsWith(1, "there is no cell 1")
+	cell("add", c.Ledgers[0][0]).failsWith(1, "listed twice")
+	cell("add", added, "--if-version=7").failsWith(1, "which is at version 1; nothing was changed")
+	cell("add", added, "--wait=1s").failsWith(1, "can be run again")
+	require.NoError(t, cluster.StartAll(t.Context(), c.Nodes))
+	require.Regexp(t, `cell 1: ID \S+ 2048 ranges`, cell("add", added, "--if-version=1").succeeds())
+	require.NotContains(t, cell("add", added).succeeds(), "cell 2")
+	allIsKept()
+
+	require.Regexp(t, `cell 0: ID \S+ 0 ranges`, cell("drain", "0").succeeds())
+	drained := c.Role(cluster.Worker)[0]
+	within(t, patience, "the drained cell's worker to exit", func() bool { return !drained.Running() })
+	require.NoError(t, drained.Wait())
+	allIsKept()
+
+	// A scheduler's flags do not name the new cell, and its first answers must not leave it out.
+	scheduler := c.Role(cluster.Scheduler)[0]
+	for _, args := range [][]string{{"status", ids[len(ids)-1]}, {"ls", "--run", "r"}} {
+		scheduler.Kill()
+		require.NoError(t, scheduler.Start())
+		require.Contains(t, swarmbox(t, append(args, "--url", scheduler.URL(), "--retry-for=1m")...).succeeds(), ids[len(ids)-1])
+	}
+}
