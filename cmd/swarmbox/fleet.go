@@ -49,6 +49,7 @@ Disks, logs and a cluster.json with the pids are in DIR/ROLE.`,
 	flags.SortFlags = false
 	flags.Var(&fleet.Ledgers, "ledgers", "every cell's ledgers, as a:1,b:1,c:1/d:1,e:1,f:1")
 	flags.Var(&fleet.AddedLedgers, "added-ledgers", addedLedgersHelp)
+	flags.Var(&fleet.MovedLedgers, "moved-ledgers", movedLedgersHelp)
 	flags.IntVar(&fleet.Count, "count", 1, "number of nodes")
 	flags.StringVar(&fleet.Dir, "dir", "/var/lib/swarmbox", "where the nodes keep their disks and logs")
 	flags.StringVar(&fleet.AdvertiseHost, "advertise-host", hostname, "the name or address at which other machines reach this one")

@@ -78,4 +78,7 @@ func showMap(cmd *cobra.Command, m *nodev1.ClusterMap, outcome string) {
 	for number, cell := range m.Cells {
 		fmt.Fprintf(out, "cell %d: ID %s, %d ranges, ledgers %s\n", number, cell.Id, ranges[number], topology.Ledgers{cell.Members})
 	}
+	if moved := topology.MovedIn(m); len(moved) > 0 {
+		fmt.Fprintf(out, "SWARMBOX_MOVED_LEDGERS=%s\n", moved)
+	}
 }

@@ -45,6 +45,7 @@ type node struct {
 	name, zone, listen, logLevel string
 	ledgers, addedLedgers        topology.Ledgers
 	cell                         int
+	movedLedgers                 topology.Moved
 	access                       accessFlags
 
 	listener net.Listener
@@ -68,6 +69,7 @@ func (n *node) command(role, short string, run func(context.Context) error) *cob
 	flags := cmd.Flags()
 	flags.Var(&n.ledgers, "ledgers", "every ledger's HOST:PORT, with commas within a cell and a slash between cells")
 	flags.Var(&n.addedLedgers, "added-ledgers", addedLedgersHelp)
+	flags.Var(&n.movedLedgers, "moved-ledgers", movedLedgersHelp)
 	flags.StringVar(&n.listen, "listen", "", "HOST:PORT to serve on")
 	flags.StringVar(&n.name, "name", "", "this node's name (default: the host's name and the port)")
 	flags.StringVar(&n.zone, "zone", "", "the group of machines that this one may fail together with; witnesses are spread over zones")
@@ -97,12 +99,14 @@ func (n *node) open(role string, log io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	n.network.Cluster = n.ledgers.Fingerprint()
+	n.network.Cluster, n.network.MovedLedgers = n.ledgers.Fingerprint(), n.movedLedgers
 	n.listener, err = n.network.Listen(n.listen)
 	return err
 }
 
 const addedLedgersHelp = "likewise, in order, for the cells that come after those of --ledgers; a node of such a cell needs it"
+
+const movedLedgersHelp = "where some of those replicas are now, with commas between the pairs; a replica that has moved needs it"
 
 func (n *node) allLedgers() topology.Ledgers { return slices.Concat(n.ledgers, n.addedLedgers) }
 
@@ -258,7 +262,7 @@ func ledgerCommand() *cobra.Command {
 		if cfg.Retention < time.Second || cfg.ResultRetention < time.Second {
 			return errors.New("--retention and --result-retention must be at least 1s")
 		}
-		n.listen = cmp.Or(n.listen, n.allLedgers()[n.cell][cfg.Replica])
+		n.listen = cmp.Or(n.listen, n.movedLedgers.Of(n.allLedgers()[n.cell][cfg.Replica]))
 		return nil
 	}
 	flags := cmd.Flags()
@@ -282,7 +286,7 @@ func collectorCommand() *cobra.Command {
 		if err := cfg.Images.Check(); err != nil {
 			return fmt.Errorf("--registry-realm or --registry-mirror: %w", err)
 		}
-		cfg.Zone = n.zone
+		cfg.Zone, cfg.AddedCells = n.zone, len(n.addedLedgers)
 		return collector.Run(ctx, cfg)
 	})
 	cmd.Flags().StringVar(&cfg.Store, "store", "", "a directory, or s3://BUCKET/PREFIX?endpoint=URL; a cell's collectors must share it")

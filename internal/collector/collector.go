@@ -44,10 +44,11 @@ var errNoLedger = errors.New("it has not heard from its ledger, or that has no c
 type Config struct {
 	Listener net.Listener
 	// Advertise is the address that others dial. The default is the listener's.
-	Advertise string
-	Zone      string
-	Cell      int
-	Ledgers   topology.Ledgers
+	Advertise  string
+	Zone       string
+	Cell       int
+	Ledgers    topology.Ledgers
+	AddedCells int // how many of those come after the first map's
 	// Store is a directory or a URL; see store.Open.
 	Store   string
 	Images  library.Config
@@ -112,7 +113,7 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	}
 	config.Advertise = cmp.Or(config.Advertise, config.Listener.Addr().String())
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	cells := ledgerclient.New(config.Network, config.Ledgers)
+	cells := ledgerclient.NewDirectory(config.Network, topology.NewNewest(config.Ledgers, config.AddedCells))
 	defer cells.Close()
 	unfit, refuse := context.WithCancelCause(context.Background())
 	defer refuse(nil)
@@ -120,7 +121,7 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	defer stop()
 	context.AfterFunc(unfit, stop)
 
-	c := &collector{Config: config, ctx: ctx, refuse: refuse, ledger: cells[config.Cell], turns: newTurns(), reads: newReads(), sizes: newSizes()}
+	c := &collector{Config: config, ctx: ctx, refuse: refuse, ledger: cells.Cell(uint32(config.Cell)), turns: newTurns(), reads: newReads(), sizes: newSizes()}
 	c.store = &guardedStore{Store: objects, folder: c.folder(), cellID: c.cellID, foreign: c.storeFailed}
 	c.library = c.newLibrary()
 	c.server = config.Network.ForResults().NewServer(config.Cell)
@@ -129,8 +130,14 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	c.mu.Lock()
 	c.due = time.AfterFunc(0, c.writeWhenDue)
 	c.mu.Unlock()
+	maps := ledgerclient.NewMapFollower(cells.Newest)
+	go func() {
+		if unfit := maps.Run(ctx, c.ledger); unfit != nil {
+			refuse(unfit)
+		}
+	}()
 	for replica := range c.ledger.Addresses() {
-		go c.announceLoop(replica)
+		go c.announceLoop(replica, maps)
 	}
 	go c.searchLoop()
 	go c.receiptLoop()
@@ -142,7 +149,7 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	return cmp.Or(context.Cause(unfit), err)
 }
 
-func (c *collector) announceLoop(replica int) {
+func (c *collector) announceLoop(replica int, maps *ledgerclient.MapFollower) {
 	warnedAt := time.Now()
 	for pause := announceSooner; c.ctx.Err() == nil; {
 		next := time.Now().Add(pause)
@@ -157,6 +164,7 @@ func (c *collector) announceLoop(replica int) {
 			c.refuse(unfit)
 		} else if err == nil {
 			c.heard(resp)
+			maps.HearVersion(resp.MapVersion)
 			pause = announceEvery
 			if resp.CellId == "" {
 				pause = announceSooner

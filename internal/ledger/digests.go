@@ -72,7 +72,7 @@ func (l *ledger) digest() *nodev1.Digest {
 		return nil
 	}
 	digest := peek(l, (*state.State).Digest)
-	digest.Leader, digest.Collectors = l.cfg.Ledgers[l.cfg.Cell][leader], l.collectors.list()
+	digest.Leader, digest.Collectors = l.addressOf(leader), l.collectors.list()
 	collectorZones := l.collectors.zones()
 	digest.ZoneRisk = peek(l, func(s *state.State) string { return s.ZoneRisk(collectorZones) })
 	return digest

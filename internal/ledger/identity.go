@@ -90,7 +90,7 @@ func (l *ledger) remind() {
 // refusal returns why the replica must not answer a call of this method, or nil. With no method it is about calls in general.
 func (l *ledger) refusal(method string) error {
 	switch {
-	case method == nodev1.Ledger_Describe_FullMethodName:
+	case method == nodev1.Ledger_Describe_FullMethodName || method == nodev1.Ledger_Identify_FullMethodName:
 		return nil
 	case peek(l, (*state.State).RolledBack):
 		return errRolledBack

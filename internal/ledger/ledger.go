@@ -5,6 +5,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -87,6 +88,8 @@ type ledger struct {
 	log Log
 	// cells follows the state's map.
 	cells *ledgerclient.Directory
+	// heardPresentMap is set once cells has had a map from a replica that is up to date.
+	heardPresentMap atomic.Bool
 	// comparedWithAll is set by recoverMaps.
 	comparedWithAll atomic.Pointer[comparison]
 	// Two queues, so that leases never wait behind results or keys.
@@ -106,8 +109,11 @@ type ledger struct {
 	feedGrew chan struct{} // closed and replaced when any feed grows
 }
 
-// Run serves until ctx ends.
-func Run(ctx context.Context, cfg Config) error {
+// Run serves until ctx ends, or the replica has been moved to another address.
+func Run(ctx context.Context, cfg Config) (err error) {
+	if cfg.Network.MovedLedgers, err = readMoved(cfg.Dir, cfg.Network.MovedLedgers); err != nil {
+		return err
+	}
 	logConfig, err := cfg.logConfig()
 	if err != nil {
 		return err
@@ -128,7 +134,13 @@ func Run(ctx context.Context, cfg Config) error {
 	for _, loop := range l.loops() {
 		group.Go(func() error { loop(ctx); return nil })
 	}
-	return group.Wait()
+	group.Go(func() error { l.askWherePeersAre(ctx); return nil })
+	group.Go(func() error { return l.followMoves(ctx, log) })
+	if err = group.Wait(); errors.Is(err, errMovedAway) {
+		cfg.Logger.Info("this replica has been moved, and its directory is no longer needed", "to", l.addressOf(cfg.Replica))
+		return nil
+	}
+	return err
 }
 
 // Simulate is Run for the simulation, which has its own log, and delivers calls to the service through the interceptor.
@@ -180,12 +192,12 @@ func (cfg Config) logConfig() (c raftlog.Config, err error) {
 	// The first map follows from the first number of cells, so the name keeps that number from changing.
 	c = raftlog.Config{Dir: cfg.Dir, Self: cfg.Replica, Logger: cfg.Logger, Name: fmt.Sprintf("cell-%d-of-%d", cfg.Cell, len(cfg.firstLedgers()))}
 	c.Cell, c.Network = cfg.Cell, cfg.Network
-	for _, address := range cfg.Ledgers[cfg.Cell] {
-		peer, err := topology.PeerAddress(address)
-		if err != nil {
-			return c, err
-		}
-		c.Peers = append(c.Peers, peer)
+	var members []string
+	for _, listed := range cfg.Ledgers[cfg.Cell] {
+		members = append(members, cfg.Network.MovedLedgers.Of(listed))
+	}
+	if c.Peers, err = peerAddresses(members); err != nil {
+		return c, err
 	}
 	c.Listen, err = topology.PeerAddress(cfg.Listener.Addr().String())
 	return c, err

@@ -76,7 +76,7 @@ func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*node
 	m := peek(l, (*state.State).Map)
 	resp.FeatureLevel, resp.MapVersion = m.GetFeatureLevel(), m.GetVersion()
 	if leader, ok := l.log.Leader(); ok {
-		resp.Leader = l.cfg.Ledgers[l.cfg.Cell][leader]
+		resp.Leader = l.addressOf(leader)
 	}
 	return resp, nil
 }
@@ -145,6 +145,7 @@ func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*node
 	resp := peek(l, func(s *state.State) *nodev1.AnnounceResponse {
 		resp := &nodev1.AnnounceResponse{ClockMs: s.ClockMs(l.env.Now()), Folder: s.Folder(), Life: s.Life(), CellId: s.CellID(), StoreMark: s.StoreMark()}
 		resp.DrawCellId, resp.FeatureLevel = s.Life() == 0 && l.mayFound(), s.Map().GetFeatureLevel()
+		resp.MapVersion = s.Map().GetVersion()
 		resp.FileAfter, resp.FileThrough = s.DueForFiling()
 		resp.Reindex, resp.RecentMs, resp.NotesDue = s.NeedsReindex(), s.Recent().Milliseconds(), s.NotesDue()
 		return resp

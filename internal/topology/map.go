@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -14,7 +15,7 @@ import (
 const (
 	// FeatureLevel is the highest that this version can serve. At level 1, cells and keys' homes never change.
 	FeatureLevel = ReshapedLevel
-	// ReshapedLevel is that of a cluster in which a cell has been added or drained.
+	// ReshapedLevel is that of a cluster in which a cell has been added or drained, or a replica moved.
 	ReshapedLevel = 2
 	// MinRanges is rounded up to a multiple of the cells, so that a key's first home is its hash modulo the cells.
 	MinRanges = 4096
@@ -57,6 +58,8 @@ func (l Ledgers) Readdress(next *nodev1.ClusterMap) *nodev1.ClusterMap {
 	for i := range min(len(l), len(next.Cells)) {
 		next.Cells[i].Members = l[i]
 	}
+	listed := slices.Concat(LedgersOf(next)...)
+	maps.DeleteFunc(next.Moved, func(address, _ string) bool { return !slices.Contains(listed, address) })
 	return next
 }
 

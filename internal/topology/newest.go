@@ -34,8 +34,8 @@ func (n *Newest) FirstCells() int { return len(n.first) }
 // CellCount is how many it is known to have now.
 func (n *Newest) CellCount() int { return max(len(n.first), len(n.Map().GetCells())) }
 
-// Members returns the addresses of a cell's replicas. The node's own list comes first, since a change of addresses reaches the map later.
-func (n *Newest) Members(cell int) []string {
+// Listed returns the addresses of a cell's replicas, before any moved. The node's own list comes first, since a change of addresses reaches the map later.
+func (n *Newest) Listed(cell int) []string {
 	if cell < len(n.given) {
 		return n.given[cell]
 	}

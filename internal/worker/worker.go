@@ -97,8 +97,7 @@ type worker struct {
 	pauses    pauses.Watch
 	seatWatch atomic.Pointer[seatWatch] // nil unless it is a witness
 
-	clusterMap  *topology.Newest
-	mapIsOld    chan struct{}
+	clusterMap  *ledgerclient.MapFollower
 	cellDrained sync.Once
 
 	collectors atomic.Pointer[[]string]
@@ -123,7 +122,7 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.SpoolBytes = cmp.Or(cfg.SpoolBytes, cfg.Capacity.Slots*sandbox.DefaultResultBytes+backlogBytes)
 	w := &worker{cfg: cfg, secret: []byte(cryptorand.Text()), execs: execs.NewStore(), news: make(chan struct{}, 1)}
 	w.collectors.Store(new([]string))
-	w.clusterMap, w.mapIsOld = topology.NewNewest(cfg.Ledgers, cfg.AddedCells), make(chan struct{}, 1)
+	w.clusterMap = ledgerclient.NewMapFollower(topology.NewNewest(cfg.Ledgers, cfg.AddedCells))
 	var err error
 	w.disk, err = openDisk(cfg)
 	if err != nil {
@@ -164,7 +163,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("removing a watermark that is out of date: %w", err)
 	}
 
-	ledgers, peers := ledgerclient.NewDirectory(cfg.Network, w.clusterMap), rpc.NewPeers(cfg.Network)
+	ledgers, peers := ledgerclient.NewDirectory(cfg.Network, w.clusterMap.Newest), rpc.NewPeers(cfg.Network)
 	defer ledgers.Close()
 	defer peers.Close()
 	bulk := rpc.NewPeers(cfg.Network.ForResults()) // so that no claim waits behind an image
@@ -174,11 +173,11 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("opening the cache of images: %w", err)
 	}
 	defer w.images.Close()
-	bulkLedgers := ledgerclient.NewDirectory(cfg.Network, w.clusterMap)
+	bulkLedgers := ledgerclient.NewDirectory(cfg.Network, w.clusterMap.Newest)
 	defer bulkLedgers.Close()
 	w.bulkLedger = bulkLedgers.Cell(uint32(cfg.Cell))
 	w.ledger, w.claimant = ledgers.Cell(uint32(cfg.Cell)), claim.NewClaimant(ledgers, peers)
-	witnessLedgers := ledgerclient.NewDirectory(cfg.Network, w.clusterMap)
+	witnessLedgers := ledgerclient.NewDirectory(cfg.Network, w.clusterMap.Newest)
 	defer witnessLedgers.Close()
 	w.keeper = claim.NewKeeper(keys, w.claimant, witnessLedgers, uint32(cfg.Cell), cfg.Logger, w.tell)
 	w.keeper.BeforeRelay = w.letVotesGoFirst
@@ -216,7 +215,7 @@ func (w *worker) serve(ctx context.Context) error {
 	group.Go(func() error { defer stop(); return w.liveUntilDrained(ctx) })
 	group.Go(func() error { return rpc.Serve(rest, w.server, w.cfg.Listener) })
 	group.Go(func() error { w.keeper.Run(rest); return nil })
-	group.Go(func() error { return w.followMap(rest) })
+	group.Go(func() error { return w.clusterMap.Run(rest, w.bulkLedger) })
 	group.Go(func() error { w.pauses.Run(rest); return nil })
 	for _, ship := range []func(context.Context, spool.Shipping){w.spool.Ship, w.spool.ShipAhead} {
 		group.Go(func() error {

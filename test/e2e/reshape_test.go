@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"maps"
+	"os"
 	"slices"
 	"testing"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
+	"github.com/swarmbox/swarmbox/internal/topology"
 )
 
 func TestKeysAndCursorsOutlastAnAddedAndADrainedCell(t *testing.T) {
@@ -62,4 +65,31 @@ func TestKeysAndCursorsOutlastAnAddedAndADrainedCell(t *testing.T) {
 		require.NoError(t, scheduler.Start())
 		require.Contains(t, swarmbox(t, append(args, "--url", scheduler.URL(), "--retry-for=1m")...).succeeds(), ids[len(ids)-1])
 	}
+}
+
+func TestEveryReplicaMovesUnderALiveSandbox(t *testing.T) {
+	c, a := start(t, cluster.Plan{Workers: []cluster.Workers{{Count: 1, Slots: 4, MemoryMiB: 2048}}})
+	s := newSleepers()
+	id := a.create(s.request("r", 0)).ID
+	replicas, moved := slices.Clone(c.Role(cluster.Ledger)), topology.Moved{}
+	move := func(from, to *cluster.Node) *command {
+		command := swarmbox(t, "cell", "move-replica", from.Address, to.Address, "--ledgers", c.Ledgers.String())
+		command.Env = append(os.Environ(), "SWARMBOX_MOVED_LEDGERS="+moved.String())
+		return command
+	}
+	for _, i := range []int{0, 1, 2, 0} {
+		next, err := c.Successor(replicas[i])
+		require.NoError(t, err)
+		after := maps.Clone(moved)
+		after[c.Ledgers[0][i]] = next.Address
+		next.Command = append(next.Command, "--moved-ledgers", after.String())
+		require.NoError(t, next.Start())
+		move(replicas[(i+1)%3], next).failsWith(1, "was started as replica")
+		require.Contains(t, move(replicas[i], next).succeeds(), after.String())
+		within(t, patience, "the old replica to exit", func() bool { return !replicas[i].Running() })
+		replicas[i], moved = next, after
+	}
+	require.Equal(t, id, a.create(s.request("r", 0)).ID)
+	a.result(a.create(echo("r", 1)).ID)
+	require.Equal(t, "running", a.get(id).State)
 }

@@ -32,6 +32,9 @@ type Cluster struct {
 	layout layout
 	lock   *os.File
 	ports  ports
+
+	mu         sync.Mutex
+	successors []*Node // of the ledger nodes that have moved
 }
 
 // New takes over a directory and lays out a cluster in it, carrying on from what is there. It
@@ -93,6 +96,7 @@ func (c *Cluster) Close() {
 	for _, role := range []Role{Scheduler, Worker, Collector, Ledger} {
 		Each(c.Role(role), (*Node).Stop)
 	}
+	Each(c.successors, (*Node).Stop)
 	c.ports.releaseFrom(0)
 	_ = c.lock.Close()
 }

@@ -30,6 +30,7 @@ type Fleet struct {
 	// Count does not apply to ledgers: they are the replicas in Ledgers whose host is this one.
 	Count                 int
 	Ledgers, AddedLedgers topology.Ledgers
+	MovedLedgers          topology.Moved
 	// Dir is shared by the machine's roles, each of which keeps to Dir/ROLE.
 	Dir string
 	// AdvertiseHost is how other machines reach this one. ListenHost and Machine default to it.
@@ -73,6 +74,9 @@ func (f Fleet) nodes(dir string) ([]*Node, error) {
 		if len(f.AddedLedgers) > 0 {
 			n.Command = append(n.Command, "--added-ledgers", f.AddedLedgers.String())
 		}
+		if len(f.MovedLedgers) > 0 {
+			n.Command = append(n.Command, "--moved-ledgers", f.MovedLedgers.String())
+		}
 		fill := strings.NewReplacer("{name}", n.Name, "{index}", strconv.Itoa(i), "{cell}", strconv.Itoa(n.Cell))
 		for _, flag := range f.Flags {
 			n.Command = append(n.Command, fill.Replace(flag))
@@ -103,7 +107,7 @@ func (f Fleet) check() error {
 func (f Fleet) replicas(dir string) (nodes []*Node) {
 	for cell, replicas := range slices.Concat(f.Ledgers, f.AddedLedgers) {
 		for replica, address := range replicas {
-			if host, port, _ := net.SplitHostPort(address); host == f.AdvertiseHost {
+			if host, port, _ := net.SplitHostPort(f.MovedLedgers.Of(address)); host == f.AdvertiseHost {
 				n := f.node(dir, fmt.Sprintf("ledger-%d-%d", cell, replica), cell, len(nodes), port)
 				n.Command = append(n.Command, "--replica", strconv.Itoa(replica))
 				nodes = append(nodes, n)

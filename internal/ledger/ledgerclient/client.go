@@ -39,12 +39,14 @@ func New(network rpc.Network, ledgers topology.Ledgers) Cells {
 	cells := make(Cells, len(ledgers))
 	for i, addresses := range ledgers {
 		cells[i] = newCell(network, i, addresses)
+		cells[i].locate = network.MovedLedgers.Of
 	}
 	return cells
 }
 
 func newCell(network rpc.Network, number int, addresses []string) *Cell {
 	c := &Cell{network: network, env: network.Env(), number: uint32(number), addresses: addresses, conns: make([]rpc.Conn, len(addresses))}
+	c.locate, c.dialled = topology.Moved(nil).Of, make([]string, len(addresses))
 	c.throttle.Reserve = retry.LoneReserve * float64(len(addresses))
 	c.statuses = newStatusQueue(c)
 	c.preferred.Store(int32(network.Env().Uint64() % uint64(len(addresses))))
@@ -69,25 +71,39 @@ type Cell struct {
 	network   rpc.Network
 	env       env.Env
 	number    uint32
-	addresses []string
+	addresses []string // as they are listed
+	locate    func(listed string) (present string)
 	preferred atomic.Int32 // the replica that answered last
 	leader    atomic.Int32 // one more than the last that Follow was given
 	statuses  *batch.Queue[*statusRead]
 
 	mu       sync.Mutex
 	conns    []rpc.Conn
+	dialled  []string // the address of each
 	throttle retry.Throttle
 }
 
-// Addresses lists the replicas.
-func (c *Cell) Addresses() []string { return c.addresses }
+// Addresses returns where the replicas are now.
+func (c *Cell) Addresses() []string {
+	present := make([]string, len(c.addresses))
+	for i := range present {
+		present[i] = c.Address(i)
+	}
+	return present
+}
+
+// Address returns where one is.
+func (c *Cell) Address(replica int) string { return c.locate(c.addresses[replica]) }
 
 // Replica returns a client of one replica.
 func (c *Cell) Replica(i int) nodev1.LedgerClient {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.conns[i] == nil {
-		c.conns[i] = c.network.DialNode(rpc.Target{Address: c.addresses[i], Cell: c.number})
+	if address := c.Address(i); address != c.dialled[i] {
+		if old := c.conns[i]; old != nil {
+			c.env.Go(func() { _ = old.Close() })
+		}
+		c.conns[i], c.dialled[i] = c.network.DialNode(rpc.Target{Address: address, Cell: c.number}), address
 	}
 	return nodev1.NewLedgerClient(c.conns[i])
 }
@@ -105,7 +121,7 @@ func (c *Cell) ByPreference() []nodev1.LedgerClient {
 // Follow prefers a new leader, which answers a round trip sooner than the others. It does so once for
 // each, since the leader may be out of this node's reach.
 func (c *Cell) Follow(leader string) {
-	if i := int32(slices.Index(c.addresses, leader)); i >= 0 && c.leader.Swap(i+1) != i+1 {
+	if i := int32(slices.Index(c.Addresses(), leader)); i >= 0 && c.leader.Swap(i+1) != i+1 {
 		c.preferred.Store(i)
 	}
 }
@@ -193,7 +209,7 @@ func ask[Req, Resp any](ctx context.Context, c *Cell, patience time.Duration, ma
 				askAt = c.env.Now().Add(patience)
 			}
 		case err != nil:
-			return none, sandbox.Unavailable("the ledger at %v is unavailable: %s", c.addresses, apiv1.ErrorOf(lastErr).Message)
+			return none, sandbox.Unavailable("the ledger at %v is unavailable: %s", c.Addresses(), apiv1.ErrorOf(lastErr).Message)
 		case r.err == nil:
 			c.preferred.CompareAndSwap(first, int32(r.replica))
 			c.succeeded()

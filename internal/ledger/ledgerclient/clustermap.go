@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 
+	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/topology"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -61,4 +62,36 @@ func (cells Cells) AwaitMap(ctx context.Context, version uint64) (lagging []uint
 		}
 	}
 	return lagging
+}
+
+// A MapFollower fetches each new map, for a node that is told only its version. So no renewal waits behind a large map.
+type MapFollower struct {
+	*topology.Newest
+	isOld chan struct{}
+}
+
+// NewMapFollower fetches nothing until Run.
+func NewMapFollower(newest *topology.Newest) *MapFollower {
+	return &MapFollower{newest, make(chan struct{}, 1)}
+}
+
+// HearVersion takes that of a ledger's map, and reports whether the node's own is as new.
+func (f *MapFollower) HearVersion(version uint64) (current bool) {
+	if current = version <= f.Map().GetVersion(); !current {
+		env.Wake(f.isOld)
+	}
+	return current
+}
+
+// Run goes on until ctx ends, or a map comes that the node cannot follow.
+func (f *MapFollower) Run(ctx context.Context, from *Cell) error {
+	for {
+		if _, err := env.Receive(ctx, from.env, f.isOld); err != nil {
+			return nil
+		}
+		news, _ := from.ReadMap(ctx, f.Map().GetVersion()) // the next version that is heard asks again
+		if err := f.Hear(news.GetMap()); err != nil {
+			return err
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package ledgerclient
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -28,11 +29,20 @@ func (d *Directory) Cells() Cells { return d.first(d.CellCount()) }
 // Cell returns one that is in the map, or in the node's own list.
 func (d *Directory) Cell(number uint32) *Cell { return d.first(int(number) + 1)[number] }
 
+// Members returns where a cell's replicas are now.
+func (d *Directory) Members(cell int) []string { return d.Cell(uint32(cell)).Addresses() }
+
+func (d *Directory) locate(listed string) string {
+	return cmp.Or(topology.MovedIn(d.Map())[listed], d.network.MovedLedgers.Of(listed))
+}
+
 func (d *Directory) first(count int) Cells {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for number := len(d.cells); number < count; number++ {
-		d.cells = append(d.cells, newCell(d.network, number, d.Members(number)))
+		cell := newCell(d.network, number, d.Listed(number))
+		cell.locate = d.locate
+		d.cells = append(d.cells, cell)
 	}
 	return slices.Clip(d.cells[:count])
 }

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -56,6 +57,7 @@ type Log struct {
 	outboxes   [][2]outbox // by replica and connection
 	stop       context.CancelCauseFunc
 	jobs       sync.WaitGroup
+	routes     []atomic.Pointer[route] // by replica
 
 	mu      sync.Mutex
 	replica *core.Replica // nil unless Run is running it
@@ -64,10 +66,12 @@ type Log struct {
 
 // New returns a replica that does nothing until Run.
 func New(cfg Config, m Machine) *Log {
-	return &Log{cfg: cfg, stopped: make(chan struct{}), replicaCfg: core.Config{
+	l := &Log{cfg: cfg, routes: make([]atomic.Pointer[route], len(cfg.Peers)), stopped: make(chan struct{}), replicaCfg: core.Config{
 		Self: cfg.Self, Replicas: len(cfg.Peers), Name: cfg.Name, FS: wal.OS, Dir: cfg.Dir, Machine: m,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: cfg.Logger,
 	}}
+	l.SetPeers(cfg.Peers)
+	return l
 }
 
 // Run joins the group and applies its entries until ctx ends, and then returns nil. It returns an

@@ -43,6 +43,27 @@ func (o outbox) put(e *ledgerv1.Envelope) {
 	}
 }
 
+// A route is where a peer is dialled, until that changes.
+type route struct {
+	address string
+	ctx     context.Context
+	end     context.CancelFunc
+}
+
+// SetPeers replaces Config.Peers by a list of the same length. It is called by one goroutine at a time.
+func (l *Log) SetPeers(peers []string) {
+	for i, address := range peers {
+		old := l.routes[i].Load()
+		if old != nil && old.address == address {
+			continue
+		}
+		ctx, end := context.WithCancel(context.Background())
+		if l.routes[i].Store(&route{address, ctx, end}); old != nil {
+			old.end()
+		}
+	}
+}
+
 func (l *Log) startSenders(ctx context.Context) {
 	l.outboxes = make([][2]outbox, len(l.cfg.Peers))
 	for peer := range l.cfg.Peers {
@@ -68,7 +89,7 @@ func (l *Log) keepSending(ctx context.Context, peer int, on core.Connection) {
 			pause = timing.RedialEvery
 			if on == core.Main && time.Since(complainedAt) > complainEvery {
 				complainedAt = time.Now()
-				l.cfg.Logger.Warn("ledger replica cannot reach a peer", "address", l.cfg.Peers[peer], "error", why.GetMessage())
+				l.cfg.Logger.Warn("ledger replica cannot reach a peer", "address", l.routes[peer].Load().address, "error", why.GetMessage())
 			}
 		}
 		ctxtime.Sleep(ctx, pause-time.Since(began))
@@ -77,7 +98,11 @@ func (l *Log) keepSending(ctx context.Context, peer int, on core.Connection) {
 
 // sendTo makes one connection, and returns whether it got as far as a stream, and why it has ended.
 func (l *Log) sendTo(ctx context.Context, peer int, on core.Connection) (bool, error) {
-	conn := l.cfg.Network.DialReplica(rpc.Target{Address: l.cfg.Peers[peer], Cell: uint32(l.cfg.Cell)}, on == core.Spare)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	to := l.routes[peer].Load()
+	defer context.AfterFunc(to.ctx, cancel)()
+	conn := l.cfg.Network.DialReplica(rpc.Target{Address: to.address, Cell: uint32(l.cfg.Cell)}, on == core.Spare)
 	defer conn.Close()
 	began := time.Now()
 	stream, err := ledgerv1.NewReplicaClient(conn).Deliver(ctx)

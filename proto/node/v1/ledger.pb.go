@@ -3242,6 +3242,7 @@ type AnnounceResponse struct {
 	DrawCellId bool `protobuf:"varint,440,opt,name=draw_cell_id,json=drawCellId,proto3" json:"draw_cell_id,omitempty"`
 	// As in the map.
 	FeatureLevel uint32 `protobuf:"varint,441,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	MapVersion   uint64 `protobuf:"varint,820,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// Names the cell for ever, through every repair. While it is empty, only founding and draw_cell_id are set.
 	CellId string `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	// Names the ledger's set of disks.
@@ -3308,6 +3309,13 @@ func (x *AnnounceResponse) GetDrawCellId() bool {
 func (x *AnnounceResponse) GetFeatureLevel() uint32 {
 	if x != nil {
 		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *AnnounceResponse) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
 	}
 	return 0
 }
@@ -4582,11 +4590,13 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\rother_cell_id\x18\x8d\x01 \x01(\tR\votherCellId\x12&\n" +
 	"\x0estore_searched\x18\xb8\x03 \x01(\bR\rstoreSearched\x12)\n" +
 	"\x10store_has_served\x18\xb9\x03 \x01(\bR\x0estoreHasServed\x12%\n" +
-	"\x0eformer_cell_id\x18\xba\x03 \x01(\tR\fformerCellIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xae\x03\n" +
+	"\x0eformer_cell_id\x18\xba\x03 \x01(\tR\fformerCellIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xd0\x03\n" +
 	"\x10AnnounceResponse\x12!\n" +
 	"\fdraw_cell_id\x18\xb8\x03 \x01(\bR\n" +
 	"drawCellId\x12$\n" +
-	"\rfeature_level\x18\xb9\x03 \x01(\rR\ffeatureLevel\x12\x17\n" +
+	"\rfeature_level\x18\xb9\x03 \x01(\rR\ffeatureLevel\x12 \n" +
+	"\vmap_version\x18\xb4\x06 \x01(\x04R\n" +
+	"mapVersion\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x1a\n" +
 	"\bfounding\x183 \x01(\x06R\bfounding\x12\x1e\n" +
 	"\n" +
@@ -4662,7 +4672,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
 	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
 	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
-	"\x04ends\x18\a \x03(\rR\x04ends2\xc7\x14\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends2\x8d\x15\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12>\n" +
@@ -4687,7 +4697,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x05Audit\x12\x1e.swarmbox.node.v1.AuditRequest\x1a\x1f.swarmbox.node.v1.AuditResponse\x12;\n" +
 	"\x05Adopt\x12\x1e.swarmbox.node.v1.AdoptRequest\x1a\x12.swarmbox.v1.Empty\x127\n" +
 	"\rAcceptKeyLoss\x12\x12.swarmbox.v1.Empty\x1a\x12.swarmbox.v1.Empty\x12A\n" +
-	"\bDescribe\x12\x12.swarmbox.v1.Empty\x1a!.swarmbox.node.v1.CellDescription\x12;\n" +
+	"\bDescribe\x12\x12.swarmbox.v1.Empty\x1a!.swarmbox.node.v1.CellDescription\x12D\n" +
+	"\bIdentify\x12\x12.swarmbox.v1.Empty\x1a$.swarmbox.node.v1.ReplicaDescription\x12;\n" +
 	"\x05Found\x12\x1e.swarmbox.node.v1.FoundRequest\x1a\x12.swarmbox.v1.Empty\x12?\n" +
 	"\aReadMap\x12\x19.swarmbox.node.v1.MapNews\x1a\x19.swarmbox.node.v1.MapNews\x12;\n" +
 	"\aCopyMap\x12\x1c.swarmbox.node.v1.ClusterMap\x1a\x12.swarmbox.v1.Empty\x12=\n" +
@@ -4793,6 +4804,7 @@ var file_node_v1_ledger_proto_goTypes = []any{
 	(*v1.ListRunsResponse)(nil),  // 71: swarmbox.v1.ListRunsResponse
 	(*CopyChunk)(nil),            // 72: swarmbox.node.v1.CopyChunk
 	(*CellDescription)(nil),      // 73: swarmbox.node.v1.CellDescription
+	(*ReplicaDescription)(nil),   // 74: swarmbox.node.v1.ReplicaDescription
 }
 var file_node_v1_ledger_proto_depIdxs = []int32{
 	50,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
@@ -4884,60 +4896,62 @@ var file_node_v1_ledger_proto_depIdxs = []int32{
 	33,  // 86: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
 	65,  // 87: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
 	65,  // 88: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	67,  // 89: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	68,  // 90: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
-	52,  // 91: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
-	52,  // 92: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
-	69,  // 93: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
-	36,  // 94: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	38,  // 95: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	40,  // 96: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	41,  // 97: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	44,  // 98: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	35,  // 99: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	70,  // 100: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	34,  // 101: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	65,  // 102: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	3,   // 103: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	5,   // 104: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	65,  // 105: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
-	21,  // 106: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	10,  // 107: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	8,   // 108: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
-	13,  // 109: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	20,  // 110: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	71,  // 111: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	21,  // 112: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	65,  // 113: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	24,  // 114: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
-	25,  // 115: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
-	65,  // 116: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
-	16,  // 117: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
-	65,  // 118: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
-	15,  // 119: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
-	18,  // 120: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
-	29,  // 121: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	72,  // 122: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	32,  // 123: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	65,  // 124: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	65,  // 125: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	73,  // 126: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	65,  // 127: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	68,  // 128: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
-	65,  // 129: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
-	65,  // 130: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
-	65,  // 131: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
-	37,  // 132: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	39,  // 133: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	43,  // 134: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	43,  // 135: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	65,  // 136: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	65,  // 137: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	70,  // 138: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	70,  // 139: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	64,  // 140: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	103, // [103:141] is the sub-list for method output_type
-	65,  // [65:103] is the sub-list for method input_type
+	65,  // 89: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
+	67,  // 90: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	68,  // 91: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
+	52,  // 92: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
+	52,  // 93: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
+	69,  // 94: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
+	36,  // 95: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	38,  // 96: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	40,  // 97: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	41,  // 98: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	44,  // 99: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	35,  // 100: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	70,  // 101: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	34,  // 102: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	65,  // 103: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	3,   // 104: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	5,   // 105: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	65,  // 106: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
+	21,  // 107: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	10,  // 108: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	8,   // 109: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
+	13,  // 110: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	20,  // 111: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	71,  // 112: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	21,  // 113: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	65,  // 114: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	24,  // 115: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
+	25,  // 116: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
+	65,  // 117: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	16,  // 118: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	65,  // 119: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	15,  // 120: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
+	18,  // 121: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	29,  // 122: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	72,  // 123: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	32,  // 124: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	65,  // 125: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	65,  // 126: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	73,  // 127: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	74,  // 128: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
+	65,  // 129: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	68,  // 130: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	65,  // 131: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
+	65,  // 132: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
+	65,  // 133: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
+	37,  // 134: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	39,  // 135: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	43,  // 136: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	43,  // 137: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	65,  // 138: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	65,  // 139: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	70,  // 140: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	70,  // 141: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	64,  // 142: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	104, // [104:143] is the sub-list for method output_type
+	65,  // [65:104] is the sub-list for method input_type
 	65,  // [65:65] is the sub-list for extension type_name
 	65,  // [65:65] is the sub-list for extension extendee
 	0,   // [0:65] is the sub-list for field type_name

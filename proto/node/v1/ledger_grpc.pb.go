@@ -46,6 +46,7 @@ const (
 	Ledger_Adopt_FullMethodName         = "/swarmbox.node.v1.Ledger/Adopt"
 	Ledger_AcceptKeyLoss_FullMethodName = "/swarmbox.node.v1.Ledger/AcceptKeyLoss"
 	Ledger_Describe_FullMethodName      = "/swarmbox.node.v1.Ledger/Describe"
+	Ledger_Identify_FullMethodName      = "/swarmbox.node.v1.Ledger/Identify"
 	Ledger_Found_FullMethodName         = "/swarmbox.node.v1.Ledger/Found"
 	Ledger_ReadMap_FullMethodName       = "/swarmbox.node.v1.Ledger/ReadMap"
 	Ledger_CopyMap_FullMethodName       = "/swarmbox.node.v1.Ledger/CopyMap"
@@ -112,6 +113,8 @@ type LedgerClient interface {
 	AcceptKeyLoss(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*v1.Empty, error)
 	// Describe is answered even by a cell that serves nothing else.
 	Describe(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*CellDescription, error)
+	// Identify is answered even by a replica that is not in its group.
+	Identify(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*ReplicaDescription, error)
 	// Found lets an empty ledger found its cell in the next few seconds. Only `swarmbox init` calls it.
 	Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	// ReadMap returns the cell's map, if that is newer than the caller's.
@@ -408,6 +411,16 @@ func (c *ledgerClient) Describe(ctx context.Context, in *v1.Empty, opts ...grpc.
 	return out, nil
 }
 
+func (c *ledgerClient) Identify(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*ReplicaDescription, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReplicaDescription)
+	err := c.cc.Invoke(ctx, Ledger_Identify_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*v1.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.Empty)
@@ -598,6 +611,8 @@ type LedgerServer interface {
 	AcceptKeyLoss(context.Context, *v1.Empty) (*v1.Empty, error)
 	// Describe is answered even by a cell that serves nothing else.
 	Describe(context.Context, *v1.Empty) (*CellDescription, error)
+	// Identify is answered even by a replica that is not in its group.
+	Identify(context.Context, *v1.Empty) (*ReplicaDescription, error)
 	// Found lets an empty ledger found its cell in the next few seconds. Only `swarmbox init` calls it.
 	Found(context.Context, *FoundRequest) (*v1.Empty, error)
 	// ReadMap returns the cell's map, if that is newer than the caller's.
@@ -707,6 +722,9 @@ func (UnimplementedLedgerServer) AcceptKeyLoss(context.Context, *v1.Empty) (*v1.
 }
 func (UnimplementedLedgerServer) Describe(context.Context, *v1.Empty) (*CellDescription, error) {
 	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
+}
+func (UnimplementedLedgerServer) Identify(context.Context, *v1.Empty) (*ReplicaDescription, error) {
+	return nil, status.Error(codes.Unimplemented, "method Identify not implemented")
 }
 func (UnimplementedLedgerServer) Found(context.Context, *FoundRequest) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Found not implemented")
@@ -1189,6 +1207,24 @@ func _Ledger_Describe_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_Identify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Identify(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Identify_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Identify(ctx, req.(*v1.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Found_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FoundRequest)
 	if err := dec(in); err != nil {
@@ -1535,6 +1571,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Describe",
 			Handler:    _Ledger_Describe_Handler,
+		},
+		{
+			MethodName: "Identify",
+			Handler:    _Ledger_Identify_Handler,
 		},
 		{
 			MethodName: "Found",

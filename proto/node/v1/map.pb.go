@@ -44,6 +44,8 @@ type ClusterMap struct {
 	// The life of cell 0 in which the latest change was made.
 	ChangedInLife uint64           `protobuf:"fixed64,821,opt,name=changed_in_life,json=changedInLife,proto3" json:"changed_in_life,omitempty"`
 	Move          *ClusterMap_Move `protobuf:"bytes,822,opt,name=move,proto3" json:"move,omitempty"`
+	// The present address of each member that has moved.
+	Moved         map[string]string `protobuf:"bytes,823,rep,name=moved,proto3" json:"moved,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +139,13 @@ func (x *ClusterMap) GetChangedInLife() uint64 {
 func (x *ClusterMap) GetMove() *ClusterMap_Move {
 	if x != nil {
 		return x.Move
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetMoved() map[string]string {
+	if x != nil {
+		return x.Moved
 	}
 	return nil
 }
@@ -401,6 +410,69 @@ func (x *CellDescription) GetHasWorker() bool {
 	return false
 }
 
+// ReplicaDescription says which of its cell's replicas a process takes itself for.
+type ReplicaDescription struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	// Where it takes each of them to be.
+	Members []string `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// Empty if it counts towards its group's majority.
+	WhyNotReady   string `protobuf:"bytes,3,opt,name=why_not_ready,json=whyNotReady,proto3" json:"why_not_ready,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaDescription) Reset() {
+	*x = ReplicaDescription{}
+	mi := &file_node_v1_map_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaDescription) ProtoMessage() {}
+
+func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_map_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
+func (*ReplicaDescription) Descriptor() ([]byte, []int) {
+	return file_node_v1_map_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReplicaDescription) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *ReplicaDescription) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *ReplicaDescription) GetWhyNotReady() string {
+	if x != nil {
+		return x.WhyNotReady
+	}
+	return ""
+}
+
 type FoundRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As it was described.
@@ -411,7 +483,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_node_v1_map_proto_msgTypes[5]
+	mi := &file_node_v1_map_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +495,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_map_proto_msgTypes[5]
+	mi := &file_node_v1_map_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +508,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_map_proto_rawDescGZIP(), []int{5}
+	return file_node_v1_map_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FoundRequest) GetFounding() uint64 {
@@ -449,7 +521,7 @@ func (x *FoundRequest) GetFounding() uint64 {
 type ClusterMap_Cell struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The addresses of its ledger's replicas.
+	// The addresses of its ledger's replicas, as they are listed.
 	Members []string `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// Its keys are to move to the other cells, and its workers are then to drain.
 	Draining      bool `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
@@ -459,7 +531,7 @@ type ClusterMap_Cell struct {
 
 func (x *ClusterMap_Cell) Reset() {
 	*x = ClusterMap_Cell{}
-	mi := &file_node_v1_map_proto_msgTypes[6]
+	mi := &file_node_v1_map_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +543,7 @@ func (x *ClusterMap_Cell) String() string {
 func (*ClusterMap_Cell) ProtoMessage() {}
 
 func (x *ClusterMap_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_map_proto_msgTypes[6]
+	mi := &file_node_v1_map_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +595,7 @@ type ClusterMap_Move struct {
 
 func (x *ClusterMap_Move) Reset() {
 	*x = ClusterMap_Move{}
-	mi := &file_node_v1_map_proto_msgTypes[7]
+	mi := &file_node_v1_map_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +607,7 @@ func (x *ClusterMap_Move) String() string {
 func (*ClusterMap_Move) ProtoMessage() {}
 
 func (x *ClusterMap_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_map_proto_msgTypes[7]
+	mi := &file_node_v1_map_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +666,7 @@ type Tenancy_Tenant struct {
 
 func (x *Tenancy_Tenant) Reset() {
 	*x = Tenancy_Tenant{}
-	mi := &file_node_v1_map_proto_msgTypes[8]
+	mi := &file_node_v1_map_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +678,7 @@ func (x *Tenancy_Tenant) String() string {
 func (*Tenancy_Tenant) ProtoMessage() {}
 
 func (x *Tenancy_Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_map_proto_msgTypes[8]
+	mi := &file_node_v1_map_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +733,7 @@ var File_node_v1_map_proto protoreflect.FileDescriptor
 
 const file_node_v1_map_proto_rawDesc = "" +
 	"\n" +
-	"\x11node/v1/map.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\"\x88\x04\n" +
+	"\x11node/v1/map.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\"\x82\x05\n" +
 	"\n" +
 	"ClusterMap\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -672,7 +744,8 @@ const file_node_v1_map_proto_rawDesc = "" +
 	"\x05homes\x18\x05 \x03(\rR\x05homes\x12\x19\n" +
 	"\achanges\x18\xb4\x06 \x03(\x06R\achanges\x12'\n" +
 	"\x0fchanged_in_life\x18\xb5\x06 \x01(\x06R\rchangedInLife\x126\n" +
-	"\x04move\x18\xb6\x06 \x01(\v2!.swarmbox.node.v1.ClusterMap.MoveR\x04move\x1aL\n" +
+	"\x04move\x18\xb6\x06 \x01(\v2!.swarmbox.node.v1.ClusterMap.MoveR\x04move\x12>\n" +
+	"\x05moved\x18\xb7\x06 \x03(\v2'.swarmbox.node.v1.ClusterMap.MovedEntryR\x05moved\x1aL\n" +
 	"\x04Cell\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\x1a\n" +
@@ -681,7 +754,11 @@ const file_node_v1_map_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\rR\x02to\x12\x16\n" +
-	"\x06ranges\x18\x04 \x03(\rR\x06ranges\"|\n" +
+	"\x06ranges\x18\x04 \x03(\rR\x06ranges\x1a8\n" +
+	"\n" +
+	"MovedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"|\n" +
 	"\bKeyShare\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x16\n" +
@@ -707,7 +784,11 @@ const file_node_v1_map_proto_rawDesc = "" +
 	"\x06in_use\x18\x04 \x01(\bR\x05inUse\x12\x1e\n" +
 	"\vwhy_not_new\x18\x05 \x01(\tR\twhyNotNew\x12\x1e\n" +
 	"\n" +
-	"has_worker\x18\xb4\x06 \x01(\bR\thasWorker\"*\n" +
+	"has_worker\x18\xb4\x06 \x01(\bR\thasWorker\"l\n" +
+	"\x12ReplicaDescription\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\rR\areplica\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\tR\amembers\x12\"\n" +
+	"\rwhy_not_ready\x18\x03 \x01(\tR\vwhyNotReady\"*\n" +
 	"\fFoundRequest\x12\x1a\n" +
 	"\bfounding\x18\x01 \x01(\x06R\bfoundingB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
 
@@ -723,33 +804,36 @@ func file_node_v1_map_proto_rawDescGZIP() []byte {
 	return file_node_v1_map_proto_rawDescData
 }
 
-var file_node_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_node_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_node_v1_map_proto_goTypes = []any{
-	(*ClusterMap)(nil),      // 0: swarmbox.node.v1.ClusterMap
-	(*KeyShare)(nil),        // 1: swarmbox.node.v1.KeyShare
-	(*MapNews)(nil),         // 2: swarmbox.node.v1.MapNews
-	(*Tenancy)(nil),         // 3: swarmbox.node.v1.Tenancy
-	(*CellDescription)(nil), // 4: swarmbox.node.v1.CellDescription
-	(*FoundRequest)(nil),    // 5: swarmbox.node.v1.FoundRequest
-	(*ClusterMap_Cell)(nil), // 6: swarmbox.node.v1.ClusterMap.Cell
-	(*ClusterMap_Move)(nil), // 7: swarmbox.node.v1.ClusterMap.Move
-	(*Tenancy_Tenant)(nil),  // 8: swarmbox.node.v1.Tenancy.Tenant
-	(*v1.Resources)(nil),    // 9: swarmbox.v1.Resources
+	(*ClusterMap)(nil),         // 0: swarmbox.node.v1.ClusterMap
+	(*KeyShare)(nil),           // 1: swarmbox.node.v1.KeyShare
+	(*MapNews)(nil),            // 2: swarmbox.node.v1.MapNews
+	(*Tenancy)(nil),            // 3: swarmbox.node.v1.Tenancy
+	(*CellDescription)(nil),    // 4: swarmbox.node.v1.CellDescription
+	(*ReplicaDescription)(nil), // 5: swarmbox.node.v1.ReplicaDescription
+	(*FoundRequest)(nil),       // 6: swarmbox.node.v1.FoundRequest
+	(*ClusterMap_Cell)(nil),    // 7: swarmbox.node.v1.ClusterMap.Cell
+	(*ClusterMap_Move)(nil),    // 8: swarmbox.node.v1.ClusterMap.Move
+	nil,                        // 9: swarmbox.node.v1.ClusterMap.MovedEntry
+	(*Tenancy_Tenant)(nil),     // 10: swarmbox.node.v1.Tenancy.Tenant
+	(*v1.Resources)(nil),       // 11: swarmbox.v1.Resources
 }
 var file_node_v1_map_proto_depIdxs = []int32{
-	3, // 0: swarmbox.node.v1.ClusterMap.tenancy:type_name -> swarmbox.node.v1.Tenancy
-	6, // 1: swarmbox.node.v1.ClusterMap.cells:type_name -> swarmbox.node.v1.ClusterMap.Cell
-	7, // 2: swarmbox.node.v1.ClusterMap.move:type_name -> swarmbox.node.v1.ClusterMap.Move
-	0, // 3: swarmbox.node.v1.MapNews.map:type_name -> swarmbox.node.v1.ClusterMap
-	8, // 4: swarmbox.node.v1.Tenancy.tenants:type_name -> swarmbox.node.v1.Tenancy.Tenant
-	0, // 5: swarmbox.node.v1.CellDescription.map:type_name -> swarmbox.node.v1.ClusterMap
-	9, // 6: swarmbox.node.v1.Tenancy.Tenant.cap:type_name -> swarmbox.v1.Resources
-	9, // 7: swarmbox.node.v1.Tenancy.Tenant.reserve:type_name -> swarmbox.v1.Resources
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: swarmbox.node.v1.ClusterMap.tenancy:type_name -> swarmbox.node.v1.Tenancy
+	7,  // 1: swarmbox.node.v1.ClusterMap.cells:type_name -> swarmbox.node.v1.ClusterMap.Cell
+	8,  // 2: swarmbox.node.v1.ClusterMap.move:type_name -> swarmbox.node.v1.ClusterMap.Move
+	9,  // 3: swarmbox.node.v1.ClusterMap.moved:type_name -> swarmbox.node.v1.ClusterMap.MovedEntry
+	0,  // 4: swarmbox.node.v1.MapNews.map:type_name -> swarmbox.node.v1.ClusterMap
+	10, // 5: swarmbox.node.v1.Tenancy.tenants:type_name -> swarmbox.node.v1.Tenancy.Tenant
+	0,  // 6: swarmbox.node.v1.CellDescription.map:type_name -> swarmbox.node.v1.ClusterMap
+	11, // 7: swarmbox.node.v1.Tenancy.Tenant.cap:type_name -> swarmbox.v1.Resources
+	11, // 8: swarmbox.node.v1.Tenancy.Tenant.reserve:type_name -> swarmbox.v1.Resources
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_map_proto_init() }
@@ -763,7 +847,7 @@ func file_node_v1_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_map_proto_rawDesc), len(file_node_v1_map_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

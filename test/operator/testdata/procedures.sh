@@ -9,7 +9,7 @@ cp -r "$root/deploy" "$root/docs/operations.md" .
 export SWARMBOX_RETRY_FOR=2m # the tests share a busy machine
 export GORACE=atexit_sleep_ms=0
 control="c1 c2 c3 c4 c5"
-for host in $control c6 c7 c8 m1 m2 m3 m4; do new_machine $host; done
+for host in $control c6 c7 c8 c9 m1 m2 m3 m4; do new_machine $host; done
 
 # block prints a block, with an operator's own values put in by a script of sed's.
 block() {
@@ -107,6 +107,14 @@ all_is_kept
 eval "$(block 13)"
 is_drained() { bin/swarmbox status | grep -E "^1 +drained"; }
 eventually is_drained
+all_is_kept
+
+step "Move a replica"
+eval "$(block 2 's/c1 c2 c3 c4 c5/c9/; s/ m1 m2//')"
+on c9 "$(block 11)"
+on c9 "$(block 14)"
+eval "$(block 15)"
+on c8 "systemctl stop swarmbox@ledger"
 all_is_kept
 
 step "Rebuild the cells, and accept the loss"

@@ -106,6 +106,8 @@ func (r *Rig) arm(ctx context.Context, f workload.Fault, victims []*target) (do 
 		return nil, errors.New("the nodes share this machine's wall clock, which no namespace covers; step it from outside, on a machine of their own")
 	case workload.AddCell, workload.DrainCell:
 		return func() (undo, error) { return r.reshape(ctx, f, victims) }, nil
+	case workload.MoveReplica:
+		return func() (undo, error) { return r.moveReplicas(ctx, victims) }, nil
 	case workload.SwapAddresses:
 		return func() (undo, error) { return r.swapAddresses(victims) }, nil
 	case workload.Impostor:

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
 )
 
@@ -39,7 +40,6 @@ func (r *Rig) reshaped(i int) ([]*target, error) {
 func (r *Rig) reshape(ctx context.Context, f workload.Fault, nodes []*target) (undo, error) {
 	ctx, cancel := context.WithTimeout(ctx, reshapeTimeout)
 	defer cancel()
-	nothing := func() error { return nil }
 	if f.Do == workload.DrainCell {
 		for _, t := range nodes {
 			t.mayDrain.Store(true)
@@ -53,3 +53,29 @@ func (r *Rig) reshape(ctx context.Context, f workload.Fault, nodes []*target) (u
 	}
 	return nothing, r.AddCell(ctx, nodes[0].cell)
 }
+
+// moveReplicas moves them in turn. Later faults hit their successors.
+func (r *Rig) moveReplicas(ctx context.Context, replicas []*target) (undo, error) {
+	ctx, cancel := context.WithTimeout(ctx, reshapeTimeout)
+	defer cancel()
+	for _, t := range replicas {
+		from := t.process.(*cluster.Node)
+		to, err := r.Successor(from)
+		if err == nil {
+			err = to.Start()
+		}
+		if err == nil {
+			err = r.MoveReplica(ctx, from, to)
+		}
+		if err != nil {
+			return nothing, err
+		}
+		from.Kill()
+		t.mu.Lock()
+		t.process, t.address, t.dir = to, to.Address, to.Dir
+		t.mu.Unlock()
+	}
+	return nothing, nil
+}
+
+func nothing() error { return nil }

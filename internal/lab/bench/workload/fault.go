@@ -86,6 +86,8 @@ const (
 
 	// AddCell starts one more cell like the others, and adds it. DrainCell drains the one that Cell names. Neither has a role or an end.
 	AddCell, DrainCell = "add_cell", "drain_cell"
+	// MoveReplica moves each victim to another address, where it begins with an empty directory. It has no end either.
+	MoveReplica = "move_replica"
 
 	// ClockJump steps the wall clock by Amount s.
 	ClockJump = "clock_jump"
@@ -113,7 +115,7 @@ var (
 	networkFaults = []string{Partition, PartitionOneWay, PartitionInbound, Split, Delay, Loss}
 	allFaults     = append([]string{Kill, Pause, Starve, Restart, PowerLoss, WipeDisk, OldDisk, SlowDisk, FullDisk,
 		TornSpool, CorruptSpool, DamageSegments, RestoreSegments, LoseIndex, EmptyStore, SwapAddresses, Impostor, TakeOver,
-		Rebuild, AcceptLoss, RollBack, AcceptKeyLoss, AddCell, DrainCell, ClockJump}, networkFaults...)
+		Rebuild, AcceptLoss, RollBack, AcceptKeyLoss, AddCell, DrainCell, MoveReplica, ClockJump}, networkFaults...)
 	allRoles   = []string{Worker, Scheduler, State, Store, Collector, All}
 	roleOfDuty = map[string]string{Witnesses: Worker, NonWitnesses: Worker, Leaders: State, Followers: State}
 )

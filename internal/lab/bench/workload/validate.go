@@ -168,6 +168,8 @@ func (p *problems) fault(field string, f Fault) {
 		p.need(f.Role == Worker || f.Role == Collector, "%s: only workers and collectors can change their addresses", field)
 	case Impostor:
 		p.need(f.Role == Worker || f.Role == Collector || f.Role == State, "%s needs the role worker, collector or state", field)
+	case MoveReplica:
+		p.need(f.Role == State && f.ForS == nil, "%s needs the role state, and no for_s", field)
 	case TakeOver:
 		p.need(f.Role == Worker, "%s needs the role worker", field)
 	case AcceptKeyLoss:

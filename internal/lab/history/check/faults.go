@@ -63,6 +63,7 @@ var effects = map[string]effect{
 	"accept_key_loss":   crashes | erases | forgets,
 	"add_cell":          0, // These excuse nothing.
 	"drain_cell":        0,
+	"move_replica":      0,
 	"clock_jump":        0, // It excuses nothing.
 }
 
