@@ -53,6 +53,7 @@ func TestOneOfManyOperatorsChangesTheMapAndEveryLedgerLogsIt(t *testing.T) {
 		"this is cluster":      func(m *nodev1.ClusterMap) { m.Id++ },
 		"was not made from":    func(m *nodev1.ClusterMap) { m.Version++ },
 		"cannot leave the map": func(m *nodev1.ClusterMap) { m.Cells = m.Cells[:1] },
+		"cannot be drained":    func(m *nodev1.ClusterMap) { m.Cells[0].Draining, m.Cells[1].Draining = true, true },
 		"keys":                 func(m *nodev1.ClusterMap) { m.Homes[0] = 1 },
 		"feature level":        func(m *nodev1.ClusterMap) { m.FeatureLevel = topology.FeatureLevel + 1 },
 	} {

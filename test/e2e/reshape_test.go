@@ -17,7 +17,7 @@ import (
 func TestKeysAndCursorsOutlastAnAddedAndADrainedCell(t *testing.T) {
 	t.Parallel()
 	const keys, partitions = 30, 3
-	plan := cluster.Plan{Cells: 1, Schedulers: 1, Workers: []cluster.Workers{{Count: 1, Slots: 16, MemoryMiB: 8192}}}
+	plan := cluster.Plan{Cells: 2, Schedulers: 1, Workers: []cluster.Workers{{Count: 2, Slots: 16, MemoryMiB: 8192}}}
 	c := clustertest.Start(t, cluster.Config{Plan: plan, SpareCells: 1})
 	a, added := newAPI(t, c.URLs()), c.SpareLedgers.String()
 	cell := func(args ...string) *command {
@@ -42,14 +42,13 @@ func TestKeysAndCursorsOutlastAnAddedAndADrainedCell(t *testing.T) {
 	}
 	allIsKept()
 
-	cell("drain", "0").failsWith(1, "the last cell that takes keys")
-	cell("drain", "1").failsWith(1, "there is no cell 1")
+	cell("drain", "2").failsWith(1, "there is no cell 2")
 	cell("add", c.Ledgers[0][0]).failsWith(1, "listed twice")
 	cell("add", added, "--if-version=7").failsWith(1, "which is at version 1; nothing was changed")
 	cell("add", added, "--wait=1s").failsWith(1, "can be run again")
 	require.NoError(t, cluster.StartAll(t.Context(), c.Nodes))
-	require.Regexp(t, `cell 1: ID \S+ 2048 ranges`, cell("add", added, "--if-version=1").succeeds())
-	require.NotContains(t, cell("add", added).succeeds(), "cell 2")
+	require.Regexp(t, `cell 2: ID \S+ 136[56] ranges`, cell("add", added, "--if-version=1").succeeds())
+	require.NotContains(t, cell("add", added).succeeds(), "cell 3")
 	allIsKept()
 
 	require.Regexp(t, `cell 0: ID \S+ 0 ranges`, cell("drain", "0").succeeds())
