@@ -128,6 +128,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [who-vouches-for-a-ledger.md](who-vouches-for-a-ledger.md) | Only a live worker ends a restarted ledger's doubt, and every life is marked in the store |
 | [sandbox-sees-its-size.md](sandbox-sees-its-size.md) | `/sys` with the fewest mounts, and the variables for thread pools |
 | [cluster-map.md](cluster-map.md) | The cluster's map, and why only `swarmbox init` founds a cell |
+| [moving-keys.md](moving-keys.md) | Adding and draining cells, and moving a replica, while the cluster serves |
 | [broker.md](broker.md) | `sendfile`, 32-bit sockets and tracers, by seccomp notification |
 | [losses-that-were-not-noted.md](losses-that-were-not-noted.md) | What a repair says of a sandbox whose end the store had no note of |
 | [baseline.md](baseline.md) | The commit that later versions are measured against |

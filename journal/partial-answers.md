@@ -34,10 +34,14 @@ A kill must spare what is created after it has returned, and [creates do not pas
 
 Sandboxes that it recorded later cannot be placed, so such a kill always says that it is incomplete. A scheduler carries it out by ID, so workers did not change.
 
+That line was first taken for each attempt. An attempt that its caller had abandoned could take it after the call had returned, and a later line even replaced an earlier one. Now an attempt takes its line as it arrives,
+keepers remember the kills that are done, and whoever carries one out uses the earliest line that any cell has for the call. An attempt that returned is in some cell's log, so that is early enough. The price is that a kept kill waits until every cell answers.
+Having clients wait out their abandoned attempts would have been exact, but takes 30 s, and does nothing for callers of the bare API.
+
 ## Wrong guesses
 
 - A short try at a silent cell looked harmless. But a ledger whose disks hang still gives a kill its date, and then holds it for 20 s. A partial kill now sends nothing to a cell that sends no digests.
-- Placement looked beside the point. In the SDK's first test, 20 of 60 jobs went to the workers of the paused cell, which had seconds of lease left. They finished there, and their results waited for the ledger. A silent cell now comes after the others.
+- Placement looked beside the point. In the SDK's first test, 20 of 60 jobs went to the workers of the paused cell, which had seconds of lease left. They finished there, and their results waited for the ledger. Putting a silent cell after the others was not enough, since one refusal by those sent a job there. It now gets nothing while another has room.
 - The SDK was to leave its block with a warning after any incomplete kill. But a block that is left with no error must leave nothing running. It now does so only once all of its own sandboxes read as ended.
 
 ## Reads that cost runs times cells
@@ -60,4 +64,4 @@ The first row includes the wait for a run's reader to start. The host took CPU a
 
 ## Not done
 
-A job that had finished in the missing cell waits for it, though its worker has the result and could hand it over. Placement by image does not yet avoid a silent cell.
+A job that had finished in the missing cell waits for it, though its worker has the result and could hand it over.

@@ -810,3 +810,13 @@ These followed a second failed run.
 It broke when forks had been "refused for 10 s on end". In the record, one fork was refused from 31.2 s to 33.0 s, in an outage of the store, and then ran. Another was refused once at 57.2 s, and ran 0.22 s later.
 A fork that runs is recorded from its first attempt, and the rule ordered calls by when they were sent. So that success came before its own refusals, which then seemed to join the later one.
 The rule now orders them by when they returned. Its planted bug is still caught, and the innocent record has this case. Nobody else has checked this yet.
+
+## Cells that change
+
+| change | why | verdict of a non-author |
+|---|---|---|
+| The SDK's `test_missing.py` no longer waits 10 s after it stops a ledger | The wait hid jobs that were placed in the silent cell. | |
+| `TestAKillIsKeptUntilItOrALaterOneHasBeenCarriedOut` is now `TestACallKeepsItsEarliestTime...`. The end-to-end test of a kept kill has three cells, and three late attempts. | It required that a later attempt's time replace an earlier one's, which was the bug. | |
+| In a history with `add_cell` or `drain_cell`, the checker lets a fault in any cell explain an abandoned candidate. Those two and `move_replica` excuse nothing themselves. | A history does not show which cell had the key. Other histories are judged as before. | |
+| The simulation goes by a cell's own map when it excuses the keys that the cell's witnesses have lost, and its addresses have a port | Keys can move. In the earlier tests that map is the first. | |
+| In `claim.pml` a panel with no seats cannot open the fast path | The code's cannot either. No earlier size reached that state. | |
