@@ -194,7 +194,7 @@ func (cfg Config) logConfig() (c raftlog.Config, err error) {
 	c.Cell, c.Network = cfg.Cell, cfg.Network
 	var members []string
 	for _, listed := range cfg.Ledgers[cfg.Cell] {
-		members = append(members, cfg.Network.MovedLedgers.Of(listed))
+		members = append(members, topology.Moved(cfg.Network.MovedLedgers).Of(listed))
 	}
 	if c.Peers, err = peerAddresses(members); err != nil {
 		return c, err

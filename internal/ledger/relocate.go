@@ -51,7 +51,7 @@ func saveMoved(dir string, moved topology.Moved) error {
 
 // followMoves keeps the log dialling its peers where they are, until ctx ends or this replica's own place has moved.
 func (l *ledger) followMoves(ctx context.Context, log *raftlog.Log) error {
-	own := l.cfg.Network.MovedLedgers.Of(l.cfg.Ledgers[l.cfg.Cell][l.cfg.Replica])
+	own := topology.Moved(l.cfg.Network.MovedLedgers).Of(l.cfg.Ledgers[l.cfg.Cell][l.cfg.Replica])
 	var saved topology.Moved
 	var remindAt time.Time
 	for range l.env.Ticks(ctx, choresEvery) {

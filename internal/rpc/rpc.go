@@ -13,7 +13,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
 	"github.com/swarmbox/swarmbox/internal/rpc/wire"
-	"github.com/swarmbox/swarmbox/internal/topology"
 )
 
 // MaxMessageBytes has room for the largest file, with its envelope.
@@ -34,8 +33,8 @@ var memory = wire.NewBudget()
 type Network struct {
 	// Cluster is topology.Ledgers.Fingerprint. Nodes connect only if theirs are the same.
 	Cluster uint64
-	// MovedLedgers says where some replicas are, until the map does.
-	MovedLedgers topology.Moved
+	// MovedLedgers is a topology.Moved. It says where some replicas are, until the map does.
+	MovedLedgers map[string]string
 	// Node turns on mutual TLS, and the rules of access.go.
 	Node *credentials.Node
 	// Insecure lets any user of the machine use a port on loopback, though there are no credentials.

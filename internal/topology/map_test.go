@@ -36,7 +36,7 @@ func TestANodeRefusesAMapThatItCannotFollow(t *testing.T) {
 	require.ErrorContains(t, ledgers[:1].CheckMap(m), "does not place keys")
 	m.Homes[0] = 1
 	require.ErrorContains(t, ledgers.CheckMap(m), "does not place keys")
-	m.FeatureLevel++
+	m.FeatureLevel = FeatureLevel + 1
 	require.ErrorContains(t, ledgers.CheckMap(m), "upgrade this node")
 }
 

@@ -25,7 +25,7 @@ func DialLedgers(ledgers topology.Ledgers, credentialsDir string) (ledgerclient.
 // DialDirectory is DialLedgers for a command that goes on to the cells that have been added.
 func DialDirectory(ledgers topology.Ledgers, credentialsDir string) (_ *ledgerclient.Directory, err error) {
 	network := rpc.Network{Cluster: ledgers.Fingerprint()}
-	if err := network.MovedLedgers.Set(os.Getenv("SWARMBOX_MOVED_LEDGERS")); err != nil {
+	if err := (*topology.Moved)(&network.MovedLedgers).Set(os.Getenv("SWARMBOX_MOVED_LEDGERS")); err != nil {
 		return nil, fmt.Errorf("SWARMBOX_MOVED_LEDGERS: %w", err)
 	}
 	if credentialsDir != "" {

@@ -39,7 +39,7 @@ func New(network rpc.Network, ledgers topology.Ledgers) Cells {
 	cells := make(Cells, len(ledgers))
 	for i, addresses := range ledgers {
 		cells[i] = newCell(network, i, addresses)
-		cells[i].locate = network.MovedLedgers.Of
+		cells[i].locate = topology.Moved(network.MovedLedgers).Of
 	}
 	return cells
 }

@@ -33,7 +33,7 @@ func (d *Directory) Cell(number uint32) *Cell { return d.first(int(number) + 1)[
 func (d *Directory) Members(cell int) []string { return d.Cell(uint32(cell)).Addresses() }
 
 func (d *Directory) locate(listed string) string {
-	return cmp.Or(topology.MovedIn(d.Map())[listed], d.network.MovedLedgers.Of(listed))
+	return cmp.Or(topology.MovedIn(d.Map())[listed], topology.Moved(d.network.MovedLedgers).Of(listed))
 }
 
 func (d *Directory) first(count int) Cells {
