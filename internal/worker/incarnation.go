@@ -326,9 +326,7 @@ func (w *worker) hear(inc *incarnation, a answer) error {
 		w.tell()
 	}
 	w.hearPanel(a.resp.Panel)
-	if w.clusterMap.HearVersion(a.resp.MapVersion) && topology.IsDrained(w.clusterMap.Map(), uint32(w.cfg.Cell)) {
-		w.cellDrained.Do(w.beginDrain)
-	}
+	w.hearMapVersion(a.resp.MapVersion)
 	w.lingerMs.Store(a.resp.LingerMs)
 	if len(a.resp.Collectors) > 0 {
 		w.collectors.Store(&a.resp.Collectors)

@@ -98,6 +98,7 @@ type worker struct {
 	seatWatch atomic.Pointer[seatWatch] // nil unless it is a witness
 
 	clusterMap  *ledgerclient.MapFollower
+	startedAt   time.Time // when it began to serve
 	cellDrained sync.Once
 
 	collectors atomic.Pointer[[]string]
@@ -204,6 +205,7 @@ func openRuntime(ctx context.Context, cfg Config) (runtime.Runtime, error) {
 }
 
 func (w *worker) serve(ctx context.Context) error {
+	w.startedAt = time.Now()
 	w.server = w.cfg.Network.NewServer(w.cfg.Cell)
 	nodev1.RegisterWorkerServer(w.server, w)
 	nodev1.RegisterWitnessServer(w.server, w.keeper)

@@ -105,9 +105,14 @@ on m4 "$(block 5)"
 eval "$(block 12)"
 all_is_kept
 eval "$(block 13)"
-is_drained() { bin/swarmbox status | grep -E "^1 +drained"; }
-eventually is_drained
+cell_says() { bin/swarmbox status | grep -E "^1 +$1"; }
+eventually cell_says drained
 all_is_kept
+eval "$(block 13 "s/swarmbox cell drain/$(quoted 'swarmbox cell resume')/")" &
+resume=$!
+eventually cell_says "no workers"
+on "m1 m2" "$(block 10)"
+wait $resume
 
 step "Move a replica"
 eval "$(block 2 's/c1 c2 c3 c4 c5/c9/; s/ m1 m2//')"
