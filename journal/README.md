@@ -19,6 +19,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [cost-of-a-create.md](cost-of-a-create.md) | New pages were a quarter of the control plane, more batching did not pay, and what an idle worker does |
 | [short-jobs.md](short-jobs.md) | Results wait for a batch only while nobody waits for them, and how a backlog keeps a small fleet busy |
 | [answers-as-they-come.md](answers-as-they-come.md) | A batch waited for the slowest of its offers, so creates are answered in a stream |
+| [measured-queues.md](measured-queues.md) | The window follows how long offers really queued, and creates wait in line for busy hosts |
 | [overload.md](overload.md) | Little's law and a standing queue say when to refuse; singles share offers; slow is not busy |
 | [stalls.md](stalls.md) | Our own hedges turned a stall into a collapse, so all extra work takes tokens from one throttle |
 | [sorting-by-cell.md](sorting-by-cell.md) | Clients send each cell's single creates to one scheduler, which makes 100,000 a second |

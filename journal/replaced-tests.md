@@ -820,3 +820,10 @@ The rule now orders them by when they returned. Its planted bug is still caught,
 | In a history with `add_cell` or `drain_cell`, the checker lets a fault in any cell explain an abandoned candidate. Those two and `move_replica` excuse nothing themselves. | A history does not show which cell had the key. Other histories are judged as before. | |
 | The simulation goes by a cell's own map when it excuses the keys that the cell's witnesses have lost, and its addresses have a port | Keys can move. In the earlier tests that map is the first. | |
 | In `claim.pml` a panel with no seats cannot open the fast path | The code's cannot either. No earlier size reached that state. | |
+## Measured queues
+
+| change | why | verdict of a non-author |
+|---|---|---|
+| The traffic model's nodes report their waits for a CPU, on the same hops as real ones | The window now goes by those. No cost in the model changed. | |
+| Two traffic tests became `TestLinksThatGetSlowerInASurgeCauseNoRefusals` and `TestAFloodThatBeginsInAStallIsHeldBack` | They have the stricter limits of the known issues' tests, and the same loads. | |
+| Two tests of `dispatch` read a lane's count of creates | The scheduler's is gone. | |

@@ -64,6 +64,12 @@ func (c *Claimant) Stuck(cell uint32) (stuck bool) {
 	return stuck
 }
 
+// Queued is how long the latest claim in a cell waited for a CPU.
+func (c *Claimant) Queued(cell uint32) (queued time.Duration) {
+	c.serial.Do(func() { queued = c.machine.Queued(cell) })
+	return queued
+}
+
 // Resolve finds the winner of each claim's key, and calls decided with it, once and as soon as it
 // can. It fails only when ctx ends, and then the fate of the undecided claims is unknown.
 func (c *Claimant) Resolve(ctx context.Context, home uint32, claims []*nodev1.Binding, decided func(i int, winner *nodev1.Binding)) error {
@@ -95,11 +101,18 @@ func (w world) Now() time.Time { return w.env.Now() }
 func (w world) After(d time.Duration, then func()) (stop func()) { return w.serial.After(d, then) }
 
 func (w world) Relay(seat *nodev1.Seat, req *nodev1.RelayRequest, then func(*nodev1.RelayResponse)) {
+	began := w.env.Now()
 	call(w, then, func(ctx context.Context) (*nodev1.RelayResponse, error) {
 		if w.isOwn(seat) {
 			return w.keeper.Relay(ctx, req)
 		}
-		return nodev1.NewWitnessClient(w.peers.Conn(targetOf(req.Panel, seat))).Relay(ctx, req, wire.Dated{})
+		var arrivedAt time.Time
+		unsent := w.env.Now().Sub(began)
+		resp, err := nodev1.NewWitnessClient(w.peers.Conn(targetOf(req.Panel, seat))).Relay(ctx, req, wire.Dated{}, wire.Arrival{At: &arrivedAt})
+		if err == nil && !arrivedAt.IsZero() { // a simulated network has no stamps
+			resp.QueuedUs += uint32((unsent + w.env.Now().Sub(arrivedAt)).Microseconds())
+		}
+		return resp, err
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/claim/witness"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/process/autogroup"
+	"github.com/swarmbox/swarmbox/internal/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -79,7 +80,13 @@ func (k *Keeper) Relay(ctx context.Context, req *nodev1.RelayRequest) (*nodev1.R
 		req = &nodev1.RelayRequest{Panel: own, Boot: req.Boot, Claims: req.Claims}
 	}
 	reply := make(chan *nodev1.RelayResponse, 1)
-	k.claimant.serial.Do(func() { k.relay.Take(req, func(resp *nodev1.RelayResponse) { reply <- resp }) })
+	k.claimant.serial.Do(func() {
+		queued := wire.Queued(ctx)
+		k.relay.Take(req, func(resp *nodev1.RelayResponse) {
+			resp.QueuedUs = uint32(queued.Microseconds())
+			reply <- resp
+		})
+	})
 	return env.Receive(ctx, k.env, reply)
 }
 

@@ -28,7 +28,8 @@ type placer struct {
 
 func (p *placer) Offer(home uint32, offer *placement.Offer, replied func(*nodev1.PlaceResponse, bool)) (cancel func()) {
 	ctx, cancel := context.WithTimeout(context.Background(), timing.CreateWithin)
-	p.silence.offered(time.Now(), p.core.UsualResponse())
+	offeredAt := time.Now()
+	p.silence.offered(offeredAt, p.core.UsualResponse())
 	goruntime.Go(func() {
 		defer cancel()
 		req := offer.Request(p.claimant.Panel(home))
@@ -39,7 +40,9 @@ func (p *placer) Offer(home uint32, offer *placement.Offer, replied func(*nodev1
 		}
 		metrics.Attempts.Add(float64(len(offer.Specs)))
 		var reached peer.Peer
-		stream, err := nodev1.NewWorkerClient(offer.Conn().(workerConn)).Place(ctx, req, grpc.Peer(&reached), wire.Dated{})
+		var arrivedAt time.Time
+		unsent := time.Since(offeredAt)
+		stream, err := nodev1.NewWorkerClient(offer.Conn().(workerConn)).Place(ctx, req, grpc.Peer(&reached), wire.Dated{}, wire.Arrival{At: &arrivedAt})
 		for last := false; !last; {
 			var resp *nodev1.PlaceResponse
 			if err == nil {
@@ -52,7 +55,12 @@ func (p *placer) Offer(home uint32, offer *placement.Offer, replied func(*nodev1
 			if resp.GetLast() {
 				_, _ = stream.Recv() // its end, so that there is nothing to cancel
 			}
-			p.Do(func() { replied(resp, reached.Addr != nil) })
+			p.Do(func() {
+				if resp != nil {
+					resp.QueuedUs += uint32((unsent + time.Since(arrivedAt)).Microseconds())
+				}
+				replied(resp, reached.Addr != nil)
+			})
 		}
 	})
 	return cancel

@@ -8,6 +8,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/async/retry"
 	"github.com/swarmbox/swarmbox/internal/process/goruntime"
+	"github.com/swarmbox/swarmbox/internal/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
@@ -36,6 +37,7 @@ func (w *worker) Place(req *nodev1.PlaceRequest, stream nodev1.Worker_PlaceServe
 	waitForHedges := w.headStart(ctx)
 	w.claimant.Learn(req.Panel)
 
+	queued := wire.Queued(ctx)
 	inc, admitted, resp := w.admit(ctx, req, home, boxes)
 	admitted = w.reserveDisks(inc, boxes, admitted, resp)
 	decisions := w.claim(inc, home, boxes, admitted, waitForHedges)
@@ -55,6 +57,7 @@ func (w *worker) Place(req *nodev1.PlaceRequest, stream nodev1.Worker_PlaceServe
 			return ctx.Err()
 		}
 	}
+	resp.QueuedUs = uint32((queued + w.claimant.Queued(home)).Microseconds())
 	w.mu.Lock()
 	w.desk.Reply(w.conditions(), resp)
 	w.mu.Unlock()
@@ -71,7 +74,7 @@ func (w *worker) fromThePast(req *nodev1.PlaceRequest) bool {
 
 // admit returns the indexes of the boxes that it admitted.
 func (w *worker) admit(ctx context.Context, req *nodev1.PlaceRequest, home uint32, boxes []*box) (inc *incarnation, admitted []int, resp *nodev1.PlaceResponse) {
-	stalled := !req.Void && w.hostStalled(ctx, admission.Patience(req))
+	stalled := !req.Void && w.hostStalled(ctx, req)
 	stuck := w.claimant.Stuck(home)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -96,14 +99,14 @@ func (w *worker) admit(ctx context.Context, req *nodev1.PlaceRequest, home uint3
 }
 
 // hostStalled asks the runtime, unless the host already has too many starts waiting, so that a refusal stays quick.
-func (w *worker) hostStalled(ctx context.Context, patience time.Duration) bool {
+func (w *worker) hostStalled(ctx context.Context, req *nodev1.PlaceRequest) bool {
 	w.mu.Lock()
 	inc := w.current
 	w.mu.Unlock()
-	if more, _ := w.runtime.Host().Allows(time.Now()); inc == nil || more <= 0 {
+	if more, _ := w.runtime.Host().Allows(time.Now(), req.Overdue); inc == nil || more <= 0 {
 		return false
 	}
-	return !inc.enclosure.Responds(ctx, patience)
+	return !inc.enclosure.Responds(ctx, admission.Patience(req))
 }
 
 // conditions is called with mu held.

@@ -18,6 +18,7 @@ type World interface {
 	Now() time.Time
 	After(d time.Duration, then func()) (stop func())
 
+	// Relay adds this process's own waits for a CPU to the response's QueuedUs.
 	Relay(seat *nodev1.Seat, req *nodev1.RelayRequest, then func(*nodev1.RelayResponse))
 	Vote(seat *nodev1.Seat, req *nodev1.ClaimRequest, then func(*nodev1.ClaimResponse))
 	Decide(cell uint32, req *nodev1.DecideRequest, then func(*nodev1.DecideResponse))
@@ -48,6 +49,7 @@ type cell struct {
 	soughtAt   time.Time     // when a request last asked for a panel that covers its key
 	// votedAt is when a witness last voted on one of those requests, or else when the first of them began.
 	votedAt time.Time
+	queued  time.Duration // as its relay last reported
 	// seatSilent is set when a round gives up waiting for a vote, and cleared when a round gets every vote in time.
 	// While it is set, rounds ask the ledger without waiting. On slow links they would all ask it in the end.
 	seatSilent bool
@@ -100,6 +102,9 @@ func (c *Claimant) Stuck(home uint32) bool {
 	cell := c.cellOf(home)
 	return cell.requests > 0 && c.world.Now().Sub(cell.votedAt) > timing.CreateWithin
 }
+
+// Queued is how long the latest claim in a cell waited for a CPU.
+func (c *Claimant) Queued(home uint32) time.Duration { return c.cells[home].queued }
 
 // refresh asks the ledger for the present panel.
 func (c *cell) refresh() {

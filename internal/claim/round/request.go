@@ -141,6 +141,7 @@ func (r *request) try(panel *nodev1.Panel, seat, more int) {
 	req := &nodev1.RelayRequest{Panel: panel, Boot: panel.Seats[seat].Boot, Claims: claims}
 	r.world.Relay(panel.Seats[seat], req, func(resp *nodev1.RelayResponse) {
 		if resp.GetVoted() {
+			r.queued = time.Duration(resp.QueuedUs) * time.Microsecond
 			r.relays.Answered(sentAt, r.world.Now())
 			r.throttle.Earn(r.world.Now(), 1)
 			// Every claimant prefers the first seat that works, so that all claims for one key meet at the same relay.

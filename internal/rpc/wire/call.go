@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"io"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
@@ -34,6 +35,8 @@ type call struct {
 	// hold is what it has of the node's memory. A caller has none if it trusts its callee.
 	hold            *budget.Hold
 	lastMessageCost int64 // only its reader uses this
+	// arrival, if set, is where receive puts arrivedAt.
+	arrival *time.Time
 	// onEnd, if set, is called once.
 	onEnd func()
 
@@ -41,12 +44,13 @@ type call struct {
 	arrived, credited chan struct{} // nil if nobody will wait for them
 
 	// Guarded by the link's mu.
-	inbox    []mem.BufferSlice
-	noMore   bool  // the other end has sent its last message
-	err      error // why the call is over; io.EOF if it ended well
-	owed     int   // received, and not yet credited
-	consumed int   // the part of that which has been read
-	unread   int   // sent, and not yet credited
+	inbox     []mem.BufferSlice
+	arrivedAt time.Time // of the latest message
+	noMore    bool      // the other end has sent its last message
+	err       error     // why the call is over; io.EOF if it ended well
+	owed      int       // received, and not yet credited
+	consumed  int       // the part of that which has been read
+	unread    int       // sent, and not yet credited
 }
 
 // end is final. It reports whether the call was still open.
@@ -138,6 +142,9 @@ func (c *call) deliver(message mem.BufferSlice) {
 	c.link.mu.Lock()
 	c.inbox, c.noMore = append(c.inbox, message), c.single
 	c.owed += message.Len() + messageOverhead
+	if c.arrival != nil {
+		c.arrivedAt = c.link.socket.direct.arrivedAt()
+	}
 	c.link.mu.Unlock()
 	env.Wake(c.arrived)
 }
@@ -196,6 +203,9 @@ func (c *call) next() (message mem.BufferSlice, err error) {
 	case len(c.inbox) > 0:
 		message, c.inbox[0] = c.inbox[0], nil
 		c.inbox = c.inbox[1:]
+		if c.arrival != nil {
+			*c.arrival = c.arrivedAt
+		}
 		c.consumed += message.Len() + messageOverhead
 		if c.consumed >= c.link.window()/4 && !c.noMore && c.err == nil {
 			credit, c.owed, c.consumed = c.consumed, c.owed-c.consumed, 0

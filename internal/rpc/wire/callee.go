@@ -55,14 +55,14 @@ func newSession(s *Server, l *link, conn *port.Conn) *session {
 func (s *session) take(f frame, c *call) error {
 	switch {
 	case f.kind == kindOpen && c == nil && len(f.body) >= 8:
-		s.open(f.call, time.Duration(order.Uint64(f.body)), f.body[8:])
+		s.open(s.ctx, f.call, time.Duration(order.Uint64(f.body)), f.body[8:])
 	case f.kind == kindOpenDated && c == nil && len(f.body) >= 16:
 		age, timeout := s.link.clock.hear(f.body), time.Duration(order.Uint64(f.body[8:]))
 		if age > clockSlack {
 			s.link.write(frame{kind: kindClock, body: s.link.clock.appendReading(nil)})
 		}
 		if age < timeout {
-			s.open(f.call, timeout-age, f.body[16:])
+			s.open(context.WithValue(s.ctx, arrivalKey{}, s.link.socket.direct.arrivedAt()), f.call, timeout-age, f.body[16:])
 		} else {
 			s.refuse(f.call, errLate)
 		}
@@ -80,7 +80,7 @@ func (s *session) take(f frame, c *call) error {
 	return nil
 }
 
-func (s *session) open(id uint32, timeout time.Duration, name []byte) {
+func (s *session) open(ctx context.Context, id uint32, timeout time.Duration, name []byte) {
 	m := s.server.methods[string(name)]
 	if m == nil {
 		s.refuse(id, status.Errorf(codes.Unimplemented, "unknown service or method %.100q", name))
@@ -106,9 +106,9 @@ func (s *session) open(id uint32, timeout time.Duration, name []byte) {
 		in.single, in.credited = !m.stream.ClientStreams, make(chan struct{}, 1)
 	}
 	if timeout > 0 {
-		in.ctx, in.onEnd = context.WithTimeout(budget.With(s.ctx, hold), timeout)
+		in.ctx, in.onEnd = context.WithTimeout(budget.With(ctx, hold), timeout)
 	} else {
-		in.ctx, in.onEnd = context.WithCancel(budget.With(s.ctx, hold))
+		in.ctx, in.onEnd = context.WithCancel(budget.With(ctx, hold))
 	}
 	s.link.mu.Lock()
 	defer s.link.mu.Unlock()

@@ -33,7 +33,7 @@ type caller struct {
 	release func()
 }
 
-// Invoke makes a unary call. It heeds three options: Dated, grpc.WaitForReady, and grpc.Peer, which is filled
+// Invoke makes a unary call. It heeds four options: Dated, Arrival, grpc.WaitForReady, and grpc.Peer, which is filled
 // in if the request may have been sent.
 func (c *Conn) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	out := &caller{call: call{ctx: ctx, single: true}, method: method}
@@ -72,6 +72,11 @@ func (c *Conn) begin(out *caller, options []grpc.CallOption) error {
 		return status.FromContextError(err).Err()
 	}
 	out.calling, out.over, out.release = true, make(chan struct{}), func() {}
+	for _, option := range options {
+		if arrival, ok := option.(Arrival); ok {
+			out.arrival = arrival.At
+		}
+	}
 	if err := c.enter(&out.call, slices.Contains(options, grpc.WaitForReady(true))); err != nil {
 		return err
 	}

@@ -20,6 +20,13 @@ type direct struct {
 	conn    net.Conn
 	raw     syscall.RawConn // nil if conn is not a socket
 	in, out transfer
+	// The other arguments of recvmsg. stamp is when the bytes that were last read came in, by the wall clock.
+	header unix.Msghdr
+	vector unix.Iovec
+	stamp  struct {
+		unix.Cmsghdr
+		unix.Timespec
+	}
 }
 
 // A transfer holds a system call's arguments and results, so that making one allocates nothing.
@@ -38,12 +45,38 @@ func (d *direct) init(conn net.Conn) {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		d.raw, _ = tcp.SyscallConn()
 	}
-	d.in.try = func(fd uintptr) bool { return d.in.call(unix.SYS_RECVFROM, fd) != unix.EAGAIN }
-	d.out.try = func(fd uintptr) bool { _ = d.out.call(unix.SYS_SENDTO, fd); return true }
+	if d.raw != nil {
+		_ = d.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) }) // every socket has it
+	}
+	d.in.try = func(fd uintptr) bool { return d.receive(fd) != unix.EAGAIN }
+	d.out.try = func(fd uintptr) bool { d.send(fd); return true }
 }
 
-func (t *transfer) call(trap, fd uintptr) syscall.Errno {
-	n, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&t.buffer[0])), uintptr(len(t.buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+func (d *direct) send(fd uintptr) {
+	b := d.out.buffer
+	_ = d.out.ended(unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0))
+}
+
+func (d *direct) receive(fd uintptr) syscall.Errno {
+	d.vector.Base = &d.in.buffer[0]
+	d.vector.SetLen(len(d.in.buffer))
+	d.header = unix.Msghdr{Iov: &d.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&d.stamp))}
+	d.header.SetControllen(int(unsafe.Sizeof(d.stamp)))
+	errno := d.in.ended(unix.RawSyscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&d.header)), unix.MSG_DONTWAIT))
+	d.vector.Base = nil
+	return errno
+}
+
+// arrivedAt is when the bytes that were last read came in. Only the reader calls it.
+func (d *direct) arrivedAt() time.Time {
+	now := time.Now()
+	if d.header.Controllen == 0 { // the kernel takes a moment to begin stamping
+		return now
+	}
+	return now.Add(-time.Duration(max(0, now.UnixNano()-d.stamp.Nano())))
+}
+
+func (t *transfer) ended(n, _ uintptr, errno syscall.Errno) syscall.Errno {
 	t.errno = errno
 	if errno == 0 {
 		t.n = int(n)

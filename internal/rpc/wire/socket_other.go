@@ -15,5 +15,6 @@ func (d *direct) read(p []byte) (int, error) { return d.conn.Read(p) }
 func (*direct) writeSome([]byte) int         { return 0 }
 func (*direct) dropAfter(time.Duration)      {}
 
+func (*direct) arrivedAt() time.Time { return time.Now() }
 func (*direct) useCongestion(string) {}
 func (*direct) acks() ackState       { return ackState{} }

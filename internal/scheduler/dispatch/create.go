@@ -1,6 +1,6 @@
 // Package dispatch takes a scheduler's creates to workers. It does no I/O and reads no clock but its World's.
 //
-// create.go has a create's states, lane.go, load.go and delay.go are the overload control, and offer.go talks to workers.
+// create.go has a create's states, lane.go, window.go, line.go and load.go are the overload control, and offer.go talks to workers.
 // When things slow down, the work for each create must not grow: whatever is done beyond one offer,
 // because of slowness, takes a token from one throttle. Look-ups need none, since those that wait in a lane share a call.
 package dispatch
@@ -27,6 +27,7 @@ type World interface {
 	After(d time.Duration, then func()) (stop func())
 	// Offer calls back with each response up to the last. If the call fails or is cancelled first, it
 	// calls back with none, and sent says whether the worker may have got the offer.
+	// It adds this process's own waits for a CPU to a response's QueuedUs.
 	Offer(home uint32, offer *placement.Offer, replied func(resp *nodev1.PlaceResponse, sent bool)) (cancel func())
 	// LookUp calls back at most once for each key. A winner with no ID means that it is not bound.
 	LookUp(home uint32, keys []*nodev1.Binding, found func(i int, winner *nodev1.Binding))
@@ -97,10 +98,10 @@ type Placer struct {
 
 // New returns a placer for so many cells.
 func New(world World, view *placement.View, cells int) *Placer {
-	p := &Placer{world: world, view: view, load: load{base: 2 * leastTarget}, throttle: retry.Throttle{Reserve: retry.SharedReserve}}
+	p := &Placer{world: world, view: view, throttle: retry.Throttle{Reserve: retry.SharedReserve}}
 	p.homes = topology.FirstHomes(cells)
 	for home := range uint32(cells) {
-		p.lanes = append(p.lanes, &lane{Placer: p, home: home})
+		p.lanes = append(p.lanes, &lane{Placer: p, home: home, lines: map[sandbox.Need]*line{}})
 	}
 	return p
 }
@@ -130,6 +131,7 @@ func (p *Placer) place(creates []*Create) {
 		}
 		if !c.lane.stuck() { // or they would pass for a surge
 			arrivals++
+			c.lane.arrived.add(now, time.Second, 1)
 		} else if c.lane.mayBeOnlySlow() && c.Spec.Image == "" { // an image's workers may be another cell's
 			doubtful = append(doubtful, c)
 		}
@@ -168,18 +170,21 @@ func (p *Placer) advance() {
 	}
 }
 
-// enter makes every change of state. A create counts against its lane's window from when it leaves the queue until it is
-// answered.
+// enter makes every change of state.
 func (c *Create) enter(next state) {
 	switch {
 	case c.state == answered || next == queued:
 		panic("dispatch: a create went backwards")
 	case c.state == queued && next != answered:
 		c.lane.out++
-		c.lane.load.out++
 	case c.state != queued && next == answered:
 		c.lane.out--
-		c.lane.load.out--
+	}
+	if c.state == offered {
+		c.lane.offered--
+	}
+	if next == offered {
+		c.lane.offered++
 	}
 	c.state = next
 }
@@ -256,7 +261,7 @@ func (l *lane) lookUp() {
 		l.looking = false
 		l.lookUp()
 	})
-	l.world.After(leastTarget, next) // one key that waits for a frozen ledger must not hold up the rest
+	l.world.After(retry.MinPatience, next) // one key that waits for a frozen ledger must not hold up the rest
 	l.world.LookUp(l.home, keys, func(i int, winner *nodev1.Binding) {
 		if winner.GetId() == nil {
 			l.decidedAt = l.world.Now()

@@ -248,7 +248,7 @@ func TestAnOfferEndsOnceHoweverManyBadResponsesItGets(t *testing.T) {
 	}
 	s.view.Close()
 	require.Equal(t, 1, s.dropped, "a connection is closed once it has no offers")
-	require.Zero(t, s.load.out)
+	require.Zero(t, s.lanes[0].out)
 }
 
 func TestACreateThatOutlastedAPauseIsNotOfferedAgain(t *testing.T) {
@@ -258,7 +258,7 @@ func TestACreateThatOutlastedAPauseIsNotOfferedAgain(t *testing.T) {
 	s.offers[0].replied(nil, true)
 	require.Len(t, s.offers, 1)
 	require.Equal(t, apiv1.Error_unavailable, c.Error.Code)
-	require.Zero(t, s.load.out)
+	require.Zero(t, s.lanes[0].out)
 }
 
 func TestAWorkerThatIsCutFromItsWitnessesIsHedgedOnceLaterKeysAreDecided(t *testing.T) {

@@ -1,7 +1,7 @@
 package dispatch
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,10 +19,12 @@ const fullOffer = 16
 const (
 	// stuckOut is how many creates such a lane keeps out, to see it recover.
 	stuckOut = 32
-	// After silentAfter they no longer count against other lanes' windows. After stuckAfter, more get 503 at once, unless they are spared.
-	silentAfter, stuckAfter = patience / 4, 3 * patience / 2
+	// After stuckAfter, more get 503 at once, unless they are spared.
+	stuckAfter = 3 * patience / 2
 	// With fewer offers out than keepHomeOffers, it may still use other cells, since its own may have no worker.
 	keepHomeOffers = 4
+	// keepHomeAfter is the least silence after which it may not.
+	keepHomeAfter = 100 * time.Millisecond
 	// hopsToDecide is the most messages of workers that one create waits for in turn.
 	hopsToDecide = 6
 	// All lanes together spare calls that hold about maxSparedBytes in the time that a create may take. A call holds about
@@ -35,17 +37,20 @@ type lane struct {
 	*Placer
 	home uint32
 
-	queue      []*Create // oldest first
-	out        int
+	queue      []*Create     // oldest first
+	out        int           // creates that have left the queue, and have no answer
+	offered    int           // those of them that are with workers
 	decidedAt  time.Time     // when its witnesses last showed that they work, or else when the lane was last idle
 	offers     []*offer      // oldest first; the first has not ended
 	slowestHop time.Duration // the longest that a worker's first response was on its way, since the last new sandbox
-	placed     rate
+	arrived    rate
 	decisions  retry.Latency // the time to a worker's last response to an offer
-	delay      delay
+	window     window
+	fullSince  time.Time // when its window last had room for the whole queue; zero if it has now
+	openOffers int
 	newest     *offer // the latest offer, or nil once it has ended
 	waking     bool
-	waiting    []*Create // the creates that are backing off
+	lines      map[sandbox.Need]*line
 	atHome     []*Create // those that wait for the lane to use other cells again
 	toLookUp   []*Create
 	looking    bool
@@ -57,19 +62,28 @@ func (l *lane) advance() {
 	if l.stuck() {
 		l.turnAway()
 	}
-	for len(l.queue) > 0 && l.out < l.window(now) {
-		n := min(len(l.queue), l.window(now)-l.out)
-		if n < fullOffer && l.waitForCompany(now) {
-			break
+	for len(l.queue) > 0 {
+		n := min(len(l.queue), l.room(now))
+		if n <= 0 {
+			l.load.held(l.queue[len(l.queue)-1])
+			l.fullSince = cmp.Or(l.fullSince, now)
+			return
 		}
-		first := len(l.queue) - n
-		creates := slices.Clone(l.queue[first:])
-		l.queue = slices.Delete(l.queue, first, len(l.queue))
-		l.offer(l.view.Search(l.home), creates)
+		if n < fullOffer && l.waitForCompany(now) {
+			if n == len(l.queue) {
+				l.fullSince = time.Time{}
+			}
+			return
+		}
+		first := 0
+		if l.load.surging(now) {
+			first = len(l.queue) - n
+		}
+		creates := slices.Clone(l.queue[first : first+n])
+		l.queue = slices.Delete(l.queue, first, first+n)
+		l.offer(l.view.Search(l.home), l.joinLines(creates))
 	}
-	if len(l.queue) > 0 && l.out >= l.window(now) {
-		l.load.held(l.queue[len(l.queue)-1])
-	}
+	l.fullSince = time.Time{}
 }
 
 // stuck reports whether the lane has long decided nothing, while others have. In a stall of every cell, none is stuck.
@@ -85,7 +99,7 @@ func (l *lane) undecidedFor(d time.Duration) bool {
 // keepsHome reports whether the lane's creates must stay off other cells' workers. A candidate holds its room until it is
 // decided, so a cell that may be stuck would fill them before that is sure.
 func (l *lane) keepsHome() bool {
-	return l.delay.out >= keepHomeOffers && l.undecidedFor(min(max(leastDelay, 2*l.decisions.Usual()), stuckAfter))
+	return l.openOffers >= keepHomeOffers && l.undecidedFor(min(max(keepHomeAfter, 2*l.decisions.Usual()), stuckAfter))
 }
 
 // waitAtHome takes a create that only another cell may have room for, until the lane decides a key or proves stuck.
@@ -151,33 +165,24 @@ func (c *Create) turnAway() {
 	c.answer(nil, err)
 }
 
-// othersOut counts the creates that other lanes have out, but for those of lanes that have gone silent.
-func (l *lane) othersOut(now time.Time) int {
-	out := l.load.out - l.out
-	for _, other := range l.lanes {
-		if other != l && other.out >= stuckOut && now.Sub(other.decidedAt) > max(silentAfter, 2*l.decisions.Usual()) {
-			out -= other.out
-		}
+// room is how many more creates its window lets the lane offer.
+func (l *lane) room(now time.Time) int {
+	share := min(1, (l.arrived.over(now, time.Second)+1)/(l.load.arrived.count+1))
+	if l.load.flooded(now) {
+		share /= 2
 	}
-	return out
-}
-
-func (l *lane) window(now time.Time) int {
-	switch {
-	case l.delay.slowAnyway(now):
-	case l.load.surging(now):
-		return max(2, leastWindow-l.othersOut(now), int(l.placed.over(now, l.load.target())))
-	case l.load.rising() && now.Sub(l.load.placedAt) < patience/4: // half a second of arrivals; no limit in a stall
-		return max(2, leastWindow-l.othersOut(now)+int(l.load.arrived.count/2), int(l.placed.over(now, l.load.target())))
+	var unanswered time.Duration
+	if len(l.offers) > 0 {
+		unanswered = min(now.Sub(l.offers[0].sentAt), now.Sub(l.window.measuredAt))
 	}
-	return math.MaxInt
+	return l.window.size(now, max(2, share*leastQueued), unanswered) - l.offered
 }
 
 func (l *lane) waitForCompany(now time.Time) bool {
 	if l.newest == nil || l.out < 2 { // in a quiet lane no other create is likely to come
 		return false
 	}
-	wait := l.newest.sentAt.Add(min(2*l.workers.Usual(), leastTarget/2)).Sub(now)
+	wait := l.newest.sentAt.Add(min(2*l.workers.Usual(), retry.MinPatience/2)).Sub(now)
 	if wait > 0 && !l.waking {
 		l.waking = true
 		l.world.After(wait, func() {
@@ -191,8 +196,11 @@ func (l *lane) waitForCompany(now time.Time) bool {
 // shed refuses the queued creates that have waited too long. It is called only when a worker replies, so nothing is shed
 // during a stall.
 func (l *lane) shed(now time.Time) {
-	n := 0
-	for n < len(l.queue) && l.out >= l.window(now) && l.load.overdue(l.queue[n], now) {
+	n, full := 0, len(l.queue) > 0 && l.room(now) < len(l.queue)
+	if full && !l.fullSince.IsZero() && l.queue[len(l.queue)-1].cameAt.Sub(l.fullSince) > patience {
+		l.load.beginFlood(now)
+	}
+	for n < len(l.queue) && full && l.load.sheds(l.queue[n], now) {
 		l.queue[n].refusal = "more creates are coming than the workers can start"
 		n++
 	}
@@ -204,6 +212,6 @@ func (l *lane) shed(now time.Time) {
 func (l *lane) comeBack(err *apiv1.Error) *apiv1.Error {
 	now := l.world.Now()
 	crowd := l.load.arrived.count / (l.load.placed.over(now, time.Second) + 1)
-	err.RetryAfterS = min(max(1, crowd)*leastTarget.Seconds(), patience.Seconds())
+	err.RetryAfterS = min(max(1, crowd)*retry.MinPatience.Seconds(), patience.Seconds())
 	return err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/async/retry"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
 	"github.com/swarmbox/swarmbox/internal/timing"
@@ -77,22 +78,22 @@ func TestASilentCellsCreatesStayOffOtherCellsWorkers(t *testing.T) {
 		s := newTwoCells(0)
 		for range keepHomeOffers {
 			s.createIn(0)
-			s.wait(leastTarget / 2) // for company
+			s.wait(retry.MinPatience / 2) // for company
 			s.offers[len(s.offers)-1].acknowledge()
 		}
 		require.EqualValues(t, 1, s.offers[keepHomeOffers-1].Cell())
-		s.pass(leastDelay)
+		s.pass(keepHomeAfter)
 		c, _ := s.createIn(0)
-		s.wait(leastTarget)
+		s.wait(retry.MinPatience)
 		require.Equal(t, backingOff, c.state)
 
 		if recovers {
 			s.offers[0].accept()
-			s.wait(leastTarget)
+			s.wait(retry.MinPatience)
 			require.Equal(t, offered, c.state)
 		} else {
 			s.pass(stuckAfter)
-			s.wait(leastTarget)
+			s.wait(retry.MinPatience)
 			require.Equal(t, apiv1.Error_unavailable, c.Error.GetCode())
 		}
 	}

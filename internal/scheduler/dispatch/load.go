@@ -3,81 +3,68 @@ package dispatch
 import (
 	"math"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/timing"
 )
 
-// Too many creates in flight make every one of them slow. But a stall, a slow disk or a slow link makes
-// them slow too, and then fewer would be no quicker. So creates are held back only in a surge: while more
-// are coming than the fleet has lately been seen to take. Even then, a lane that is slow anyway (delay.go) is left alone.
-//
-// In a surge, each lane has a window: the most creates that it may have out, which means offered and not yet answered. The
-// window is the number that the lane placed in the last target latency, so by Little's law each create then takes about
-// that long. The rest queue, and the newest go first. A short burst drains by itself. A queue that stays and keeps getting
-// more is a flood, and its oldest creates are refused.
+// Creates that a window or a busy host holds back are the scheduler's backlog. Most backlogs are bursts, such as the one that
+// follows a stall, and drain by themselves. So a create waits for its turn, and is refused only when its patience ends.
+// A backlog that keeps getting more than the fleet can take is a flood. Waiting is then of no use: the newest creates go
+// first, and the rest are refused at once.
 const (
-	leastTarget = 50 * time.Millisecond
-	// leastWindow is how many creates a scheduler may always have out, in all its lanes together.
-	leastWindow = 96
 	// patience is the longest that a create waits for its turn, or for a worker that will take it.
 	patience = time.Second
+	// floodPatience replaces it in a flood.
+	floodPatience = 25 * time.Millisecond
+	// A flood lasts until under floodExcess of the arrivals have been refused for floodLasts.
+	floodExcess, floodLasts = 0.05, 2 * time.Second
+	// A backlog is a flood once it has been fed for floodAfter in a surge. With no surge, it is one once it has kept a window full
+	// for patience, or has been fed for twice that and its creates run out of patience.
+	floodAfter = 150 * time.Millisecond
 )
 
-// load measures the creates of all of a scheduler's lanes, to tell a surge from a stall.
+// load follows the creates of all of a scheduler's lanes, to tell a flood from a burst.
 type load struct {
-	arrived, placed rate
-	history         rate // the arrivals of ten seconds
-	proven          rate // the most that were lately placed in a second
-	callSize        int  // the number of creates in the latest call
-	placedAt        time.Time
-	newKeyAt        time.Time // when a key last got a new sandbox
-	out             int
-	// When the first and the last create of the current backlog arrived. A long break begins a new backlog.
+	arrived, placed, shed rate
+	proven                rate // the most that were lately placed in a second
+	callSize              int  // the number of creates in the latest call
+	placedAt              time.Time
+	newKeyAt              time.Time // when a key last got a new sandbox
+	stalledAt             time.Time // when offers last took over half of patience
+	// When the first and the last create of the current backlog arrived. A break of floodAfter begins a new backlog.
 	heldFrom, heldUntil time.Time
-	// base is the usual latency of a create outside a surge. It begins high, since a cold fleet is slow.
-	base time.Duration
+	floodUntil          time.Time
 }
 
 // arrive counts new creates. The count decays linearly, to zero after a second, so that creates which a one-second pause
 // held up do not look like a surge when they arrive together.
 func (l *load) arrive(now time.Time, creates int) {
 	l.arrived = rate{l.arrived.count*max(0, 1-now.Sub(l.arrived.asOf).Seconds()) + float64(creates), now}
-	l.history.add(now, 10*time.Second, float64(creates))
 	l.callSize = creates
 }
 
-func (l *load) place(now time.Time, took time.Duration) {
+func (l *load) place(now time.Time) {
 	l.placed.add(now, time.Second, 1)
 	l.placedAt = now
-	if took < l.base || !l.surging(now) && !l.rising() { // a moving mean over a few seconds
-		l.base += time.Duration(float64(took-l.base) / (4 * l.placed.count))
-	}
 }
 
 // surging reports whether creates are arriving over a tenth faster than the fleet's best rate of the last minute, beyond
-// random variation. It also stays true for as long as a backlog of over a second lasts.
+// random variation.
 func (l *load) surging(now time.Time) bool {
 	l.proven.count = max(l.proven.over(now, time.Minute), l.placed.over(now, time.Second))
-	held := l.heldUntil.Sub(l.heldFrom) > patience && now.Sub(l.heldUntil) < patience/2
-	return held || l.arrived.count > 1.1*l.proven.count+l.chance()
+	chance := fullOffer + 4*max(float64(l.callSize), math.Sqrt(float64(l.callSize)*l.proven.count/2)) // four standard deviations
+	return l.flooded(now) || l.arrived.count > 1.1*l.proven.count+chance
 }
 
-// rising reports whether the arrival rate went up in about the last ten seconds. A fleet may not keep up its first rate
-// once the sandboxes begin to exit.
-func (l *load) rising() bool {
-	return l.arrived.count > l.history.count/7+l.chance()
+func (l *load) flooded(now time.Time) bool { return now.Before(l.floodUntil) }
+
+func (l *load) beginFlood(now time.Time) {
+	l.floodUntil, l.proven = now.Add(floodLasts), rate{} // the fleet's earlier best rate no longer holds
 }
 
-// light reports whether an offer that is sent now can be slow only for some other cause than the load.
-func (l *load) light(now time.Time) bool {
-	return l.out <= lightLoad || !l.surging(now) && !l.rising()
-}
-
-func (l *load) chance() float64 { return float64(fullOffer + 4*l.callSize) }
-
-func (l *load) target() time.Duration { return min(max(leastTarget, 3*l.base), patience) }
-
-// held notes a create that the window or a busy host has held back.
+// held notes a create that a window or a busy host has held back.
 func (l *load) held(c *Create) {
-	if c.cameAt.Sub(l.heldUntil) > 3*l.target() && !l.placedAt.Before(l.heldUntil) {
+	if c.cameAt.Sub(l.heldUntil) > floodAfter && !l.placedAt.Before(l.heldUntil) {
 		l.heldFrom = c.cameAt
 	}
 	if c.cameAt.After(l.heldUntil) {
@@ -85,15 +72,29 @@ func (l *load) held(c *Create) {
 	}
 }
 
-// overdue reports whether a create has been held back for long enough to be refused.
+// overdue reports whether a create has long been waiting behind the burst that follows a stall.
 func (l *load) overdue(c *Create, now time.Time) bool {
-	target := l.target()
-	standing := l.heldUntil.Sub(l.heldFrom)
-	if flood := standing > target+2*leastTarget && l.surging(now); !flood {
-		return now.Sub(c.cameAt) >= patience
+	stallIsOver := now.Sub(l.stalledAt) > patience/4
+	return now.Sub(c.cameAt) > patience/2 && l.heldFrom.Sub(l.stalledAt) < timing.CreateWithin && stallIsOver
+}
+
+// sheds reports whether a create has been held back for long enough to be refused, which it then must be.
+func (l *load) sheds(c *Create, now time.Time) bool {
+	waited, standing := now.Sub(c.cameAt), l.heldUntil.Sub(l.heldFrom)
+	switch {
+	case waited < floodPatience:
+		return false
+	case l.flooded(now):
+		if l.shed.over(now, time.Second) > floodExcess*l.arrived.count {
+			l.floodUntil = now.Add(floodLasts)
+		}
+	case standing > floodAfter && l.surging(now), standing > 2*patience && waited >= patience:
+		l.beginFlood(now)
+	case waited < patience:
+		return false
 	}
-	l.proven = rate{} // in a flood, the fleet's earlier best rate no longer holds
-	return now.Sub(c.cameAt) >= target/2
+	l.shed.add(now, time.Second, 1)
+	return true
 }
 
 // A rate is a count of events that decays exponentially, so that it is about the number in the last span.

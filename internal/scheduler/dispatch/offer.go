@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -24,14 +23,13 @@ const farAwayAfter = patience / 2
 // An offer is one call to a worker.
 type offer struct {
 	*placement.Offer
-	search  *placement.Search
-	open    []*Create // its creates, with nil for each that is decided or no longer wanted
-	sentAt  time.Time
-	crowd   int  // how many creates its lane had out when it was sent
-	heard   bool // the worker has responded, so it is alive
-	hedged  bool
-	decided bool // one of its keys has a winner
-	over    bool // it has had its last response, or a bad one
+	search *placement.Search
+	open   []*Create // its creates, with nil for each that is decided or no longer wanted
+	sentAt time.Time
+	heard  bool // the worker has responded, so it is alive
+	hedged bool
+	placed int  // how many of its keys have a winner
+	over   bool // it has had its last response, or a bad one
 
 	cancel, stopTimer func()
 }
@@ -67,18 +65,17 @@ func (l *lane) offer(search *placement.Search, creates []*Create) {
 }
 
 func (l *lane) send(o *offer) {
-	light := l.load.light(l.world.Now())
 	for _, c := range o.open {
 		c.enter(offered)
 		c.Attempts, c.offers = c.Attempts+1, append(c.offers, o)
 	}
-	o.crowd = l.out
-	o.FarAway = l.workers.Usual() > farAwayAfter && l.delay.slowAnyway(l.world.Now())
+	o.Overdue = o.open[0].refusal != "" && l.load.overdue(o.open[0], l.world.Now())
+	o.FarAway = l.workers.Usual()-l.window.queued > farAwayAfter
 	l.newest, o.sentAt, o.Linger = o, l.world.Now(), l.workers.Patience()/2
 	l.offers = append(l.offers, o)
 	l.workers.Sent(o.sentAt)
 	l.decisions.Sent(o.sentAt)
-	l.delay.sent(o, light)
+	l.openOffers++
 	o.cancel = l.world.Offer(l.home, o.Offer, func(resp *nodev1.PlaceResponse, sent bool) { l.takeReply(o, resp, sent) })
 	o.stopTimer = l.world.After(l.workers.Patience(), func() { l.hedge(o) })
 }
@@ -134,6 +131,7 @@ func (l *lane) takeReply(o *offer, resp *nodev1.PlaceResponse, sent bool) {
 	if o.over {
 		o.stopTimer()
 		o.Answered(now, resp)
+		l.openOffers--
 		if l.newest == o {
 			l.newest = nil
 		}
@@ -154,7 +152,7 @@ func (l *lane) takeReply(o *offer, resp *nodev1.PlaceResponse, sent bool) {
 		o.open[i], c.offers = nil, slices.DeleteFunc(c.offers, func(other *offer) bool { return other == o })
 		switch {
 		case placed.GetWinner() != nil:
-			o.decided = true
+			o.placed++
 			l.notePlaced(o.sentAt, now, placed.Fresh)
 			c.Fresh = placed.Fresh
 			c.found(placed.Winner)
@@ -171,10 +169,13 @@ func (l *lane) takeReply(o *offer, resp *nodev1.PlaceResponse, sent bool) {
 			again = append(again, c)
 		}
 	}
-	if o.over {
-		l.delay.ended(o, now)
-	} else {
+	if !o.over {
 		o.cancelIfUnwanted()
+	} else if o.placed > 0 && resp != nil { // refusals say nothing about how long a key takes to decide
+		l.window.measure(now, o.placed, now.Sub(o.sentAt), time.Duration(resp.QueuedUs)*time.Microsecond)
+		if l.window.took > patience/2 {
+			l.load.stalledAt = now
+		}
 	}
 	l.tryAgain(o, resp, again)
 	l.advance()
@@ -184,11 +185,7 @@ func (l *lane) takeReply(o *offer, resp *nodev1.PlaceResponse, sent bool) {
 }
 
 func (l *lane) notePlaced(sentAt, now time.Time, fresh bool) {
-	// A placement is dated halfway between the offer and the reply. If it were dated at the reply, a slow reply to a whole
-	// window would never shrink the window.
-	target, took := l.load.target(), now.Sub(sentAt)
-	l.placed.add(now, target, math.Exp(-float64(took)/float64(2*target)))
-	l.load.place(now, took)
+	l.load.place(now)
 	if fresh {
 		l.decidedAt, l.load.newKeyAt, l.slowestHop = now, now, 0
 	} else {
@@ -209,12 +206,6 @@ func (l *lane) tryAgain(o *offer, resp *nodev1.PlaceResponse, creates []*Create)
 	if resp == nil {
 		o.Distrust(now, false)
 	}
-	// A quicker refusal can be a passing stall of a host, which the creates still have time to wait out.
-	if o.LastResort && resp.GetBehind() == nodev1.PlaceResponse_STARTS && now.Sub(o.sentAt) >= patience {
-		for _, each := range l.lanes { // they share the hosts
-			each.delay.blameLoad()
-		}
-	}
 	switch behind := resp.GetBehind() >= nodev1.PlaceResponse_STARTS; {
 	case resp != nil && !behind:
 		l.offer(o.search, creates)
@@ -223,49 +214,10 @@ func (l *lane) tryAgain(o *offer, resp *nodev1.PlaceResponse, creates []*Create)
 	default:
 		for _, c := range creates {
 			c.behind = max(c.behind, nodev1.PlaceResponse_STARTS)
+			if o.LastResort && resp.GetBehind() == nodev1.PlaceResponse_STARTS && c.refusal != "" {
+				l.lineFor(c).noteBusy(c.refusal)
+			}
 		}
 		l.backOff(creates)
 	}
-}
-
-// backOff handles creates for which there is no worker now. They wait if a worker may soon have room, and are refused
-// otherwise.
-func (l *lane) backOff(creates []*Create) {
-	now, idle := l.world.Now(), len(l.waiting) == 0
-	var hopeless []*Create
-	for _, c := range creates {
-		if c.behind == nodev1.PlaceResponse_STARTS {
-			l.load.held(c)
-		}
-		// A worker that is behind with decisions gets room back when a candidate loses its key. In a surge, other creates
-		// will take that room first.
-		soon := c.behind >= nodev1.PlaceResponse_STARTS || c.behind == nodev1.PlaceResponse_DECISIONS && !l.load.surging(now)
-		if c.state == answered || !soon || len(c.offers) > 0 || l.load.overdue(c, now) {
-			hopeless = append(hopeless, c)
-		} else {
-			c.enter(backingOff)
-			l.waiting = append(l.waiting, c)
-		}
-	}
-	l.refuse(hopeless)
-	if idle && len(l.waiting) > 0 {
-		l.world.After(retry.MinPatience/2, l.wake)
-	}
-}
-
-// wake offers all that are backing off again, for one token.
-func (l *lane) wake() {
-	waiting, allowed := l.waiting, l.throttle.Allow(l.world.Now())
-	l.waiting = nil
-	for _, c := range waiting {
-		if allowed || c.behind == nodev1.PlaceResponse_DECISIONS {
-			c.behind = nodev1.PlaceResponse_NOTHING
-		}
-	}
-	if allowed {
-		l.offer(l.view.Search(l.home), waiting)
-	} else {
-		l.backOff(waiting)
-	}
-	l.advance()
 }

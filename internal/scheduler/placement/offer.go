@@ -18,6 +18,8 @@ type Offer struct {
 	LastResort bool
 	// FarAway says that a refusal would cost more time than a start that is a little late.
 	FarAway bool
+	// Overdue says that its creates have long waited for a busy host, and will soon be refused.
+	Overdue bool
 	// Linger is how long the worker may wait for its witnesses before it says that it has the offer.
 	Linger time.Duration
 
@@ -75,7 +77,7 @@ func (o *Offer) Cell() uint32 { return o.cell.number }
 
 // Request is what to send the worker.
 func (o *Offer) Request(panel *nodev1.Panel) *nodev1.PlaceRequest {
-	return &nodev1.PlaceRequest{Specs: o.Specs, Panel: panel, LastResort: o.LastResort || o.FarAway, LingerMs: uint32(o.Linger.Milliseconds())}
+	return &nodev1.PlaceRequest{Specs: o.Specs, Panel: panel, LastResort: o.LastResort || o.FarAway, Overdue: o.Overdue, LingerMs: uint32(o.Linger.Milliseconds())}
 }
 
 // Distrust makes the offer's worker a last resort for a while, and perhaps its whole host.

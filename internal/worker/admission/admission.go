@@ -88,6 +88,7 @@ type Ticket struct {
 	use         *use // nil unless it has won
 	resultBytes int64
 	needs       Supplies
+	admittedAt  time.Time
 	waitsSince  time.Time // as its host counts it; zero unless it is starting
 }
 
@@ -100,7 +101,7 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 	tickets := make([]*Ticket, len(req.Specs))
 	resp := &nodev1.PlaceResponse{Placements: make([]*nodev1.Placement, len(req.Specs))}
 	closed, others := d.ClosedBecause(c), d.undecided
-	starts, late := d.cfg.Host.Allows(c.Now)
+	starts, late := d.cfg.Host.Allows(c.Now, req.Overdue)
 	switch waited := d.longestWait(c.Now); {
 	case closed != "":
 	case claimsStuck: // more would only tie up more room
@@ -112,7 +113,7 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 		closed, resp.Behind = "its host is stalled", nodev1.PlaceResponse_STARTS
 	case late || waited > lateAfter:
 		resp.Behind = nodev1.PlaceResponse_STARTS
-		if !req.LastResort || waited > stuckAfter {
+		if !req.LastResort || waited > stuckAfter && !(req.Overdue && waited < 2*stuckAfter && d.cfg.Host.isBrisk(d.cfg.Host.count(c.Now))) {
 			closed = "its starts are late"
 		}
 	}
@@ -221,7 +222,8 @@ func (d *Desk) reserve(c Conditions, spec *sandbox.Spec) *Ticket {
 	d.promised = d.promised.plus(needs)
 	d.used, d.undecided, d.resultBytes = d.used.Plus(shape), d.undecided.Plus(shape), d.resultBytes+resultBytes
 	t := newTicket(c, d.cfg.Cell)
-	t.shape, t.resultBytes, t.needs, t.class = shape, resultBytes, needs, sandbox.ClassOf(spec)
+	t.shape, t.resultBytes, t.needs, t.class, t.admittedAt = shape, resultBytes, needs, sandbox.ClassOf(spec), c.Now
+	d.cfg.Host.awaitDecision(c.Now, 1)
 	return t
 }
 
@@ -251,6 +253,7 @@ func (d *Desk) Decide(c Conditions, t *Ticket, winner *nodev1.Binding) *nodev1.P
 	default:
 		t.WonAt, t.waitsSince = c.Now, c.Now
 		d.undecided, d.starting = d.undecided.Minus(t.shape), append(d.starting, t)
+		d.cfg.Host.awaitDecision(t.admittedAt, -1)
 		d.cfg.Host.Wait(c.Now, 1)
 		d.hold(t)
 	}
@@ -274,7 +277,8 @@ func (d *Desk) Release(t *Ticket) {
 	d.used, d.resultBytes = d.used.Minus(t.shape), d.resultBytes-t.resultBytes
 	d.promised = d.promised.minus(t.needs)
 	d.cfg.Host.promise(d.promised)
-	if t.WonAt.IsZero() {
+	if t.WonAt.IsZero() && !t.Void {
+		d.cfg.Host.awaitDecision(t.admittedAt, -1)
 		d.undecided = d.undecided.Minus(t.shape)
 	}
 }

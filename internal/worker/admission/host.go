@@ -15,6 +15,12 @@ const (
 	startsPerSlowCore = 2
 	slowFraction      = 10
 	idleAfter         = time.Second
+	// Candidates wait for their keys before they count as starts, so a wave of them overshoots. They may fill stretch times what
+	// the host allows. A brisk host also lets starts wait that much longer for the sake of creates that would otherwise be refused.
+	stretch = 4
+	// Those that wait for stalled witnesses all win at once when the stall ends. No host could start more than
+	// undecidedPerCore of them in time.
+	undecidedPerCore = 1024
 
 	// Starts are counted in buckets of one tick. A bucket is forgotten after so many ticks, since the worker that filled
 	// it may have died.
@@ -26,10 +32,11 @@ const (
 
 // Starts counts a host's starts. It has no pointers or locks, so that processes can share it.
 type Starts struct {
-	waiting [ticks]counter // by when they began
-	done    [ticks]counter // by when they ended
-	late    [ticks]counter // those of done that took over lateAfter
-	slowAt  atomic.Int64   // the last tick in which the host was known to be slow
+	waiting   [ticks]counter // by when they began
+	done      [ticks]counter // by when they ended
+	late      [ticks]counter // those of done that took over lateAfter
+	slowAt    atomic.Int64   // the last tick in which the host was known to be slow
+	undecided [ticks]counter // candidates, by when they were admitted
 }
 
 // A Host is one worker's handle on its host's starts and promises.
@@ -53,6 +60,11 @@ func (h Host) Wait(since time.Time, delta int64) {
 	h.Starts.waiting[n%ticks].add(n, delta)
 }
 
+func (h Host) awaitDecision(since time.Time, delta int64) {
+	n := h.tickAt(since)
+	h.Starts.undecided[n%ticks].add(n, delta)
+}
+
 func (h Host) done(now time.Time, took time.Duration) {
 	n := h.tickAt(now)
 	h.Starts.done[n%ticks].add(n, 1)
@@ -62,14 +74,18 @@ func (h Host) done(now time.Time, took time.Duration) {
 }
 
 // Allows returns how many more starts may wait. late says that more starts have waited over lateAfter than finished in the
-// last lateAfter.
-func (h Host) Allows(now time.Time) (more int64, late bool) {
+// last lateAfter. overdue is as in a PlaceRequest.
+func (h Host) Allows(now time.Time, overdue bool) (more int64, late bool) {
 	c := h.count(now)
 	window := int64(startsPerCore*h.Cores) + c.done
 	if h.isSlow(now, c) {
 		window = int64(startsPerSlowCore*h.Cores) + c.done/2
 	}
-	return window - c.waiting, c.overdue > c.done
+	most := min(stretch*window-c.justAdmitted, int64(undecidedPerCore*h.Cores)-c.undecided)
+	if overdue && h.isBrisk(c) {
+		window = max(window, stretch*c.done)
+	}
+	return min(window, most) - c.waiting, c.overdue > c.done
 }
 
 // A census sums a host's counters.
@@ -78,6 +94,9 @@ type census struct {
 	justDone, done            int64 // in the last tick, and in the last lateAfter
 	allDone, allLate          int64 // in all the ticks that are kept
 	lateTicks                 int64 // in which any ended late
+	// Of the undecided candidates, those that were just admitted will soon be starts. Older ones wait for slow witnesses, which
+	// must not close a sound host.
+	undecided, justAdmitted int64
 }
 
 func (h Host) count(now time.Time) (c census) {
@@ -86,8 +105,9 @@ func (h Host) count(now time.Time) (c census) {
 		waiting, late := h.Starts.waiting[n%ticks].of(n), h.Starts.late[n%ticks].of(n)
 		c.waiting, c.allDone = c.waiting+waiting, c.allDone+h.Starts.done[n%ticks].of(n)
 		c.allLate, c.lateTicks = c.allLate+late, c.lateTicks+min(late, 1)
+		c.undecided += h.Starts.undecided[n%ticks].of(n)
 		if age <= 1 {
-			c.justDone = c.allDone
+			c.justDone, c.justAdmitted = c.allDone, c.undecided
 		} else {
 			c.lagging += waiting
 		}
@@ -99,6 +119,9 @@ func (h Host) count(now time.Time) (c census) {
 	}
 	return c
 }
+
+// isBrisk is true of a host that has finished half of a burst in the last lateAfter.
+func (h Host) isBrisk(c census) bool { return c.done >= int64(startsPerCore*h.Cores)/2 }
 
 // isSlow is true of a host that finishes starts, but falls behind with them. One that only stalls finishes nothing for a while,
 // and then all at once. But one that has been slow for long stays so until it has caught up, whatever it finishes.

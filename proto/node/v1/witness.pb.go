@@ -541,7 +541,9 @@ type RelayResponse struct {
 	// Some witness voted.
 	Voted bool `protobuf:"varint,2,opt,name=voted,proto3" json:"voted,omitempty"`
 	// A later panel than the claimant's, if the relay knows one.
-	Panel         *Panel `protobuf:"bytes,3,opt,name=panel,proto3" json:"panel,omitempty"`
+	Panel *Panel `protobuf:"bytes,3,opt,name=panel,proto3" json:"panel,omitempty"`
+	// How long the request waited between reaching the relay's machine and being taken up.
+	QueuedUs      uint32 `protobuf:"varint,4,opt,name=queued_us,json=queuedUs,proto3" json:"queued_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +597,13 @@ func (x *RelayResponse) GetPanel() *Panel {
 		return x.Panel
 	}
 	return nil
+}
+
+func (x *RelayResponse) GetQueuedUs() uint32 {
+	if x != nil {
+		return x.QueuedUs
+	}
+	return 0
 }
 
 type ClaimRequest struct {
@@ -964,11 +973,12 @@ const file_node_v1_witness_proto_rawDesc = "" +
 	"\x06claims\x18\x03 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06claims\"P\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
-	"\x05other\x18\x02 \x01(\v2\x19.swarmbox.node.v1.BindingR\x05other\"\x8b\x01\n" +
+	"\x05other\x18\x02 \x01(\v2\x19.swarmbox.node.v1.BindingR\x05other\"\xa8\x01\n" +
 	"\rRelayResponse\x125\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x19.swarmbox.node.v1.OutcomeR\boutcomes\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12-\n" +
-	"\x05panel\x18\x03 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\"\xbb\x01\n" +
+	"\x05panel\x18\x03 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1b\n" +
+	"\tqueued_us\x18\x04 \x01(\rR\bqueuedUs\"\xbb\x01\n" +
 	"\fClaimRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\rR\x04base\x12\x12\n" +

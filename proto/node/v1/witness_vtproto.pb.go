@@ -168,6 +168,7 @@ func (m *RelayResponse) CloneVT() *RelayResponse {
 	r := new(RelayResponse)
 	r.Voted = m.Voted
 	r.Panel = m.Panel.CloneVT()
+	r.QueuedUs = m.QueuedUs
 	if rhs := m.Outcomes; rhs != nil {
 		tmpContainer := make([]*Outcome, len(rhs))
 		for k, v := range rhs {
@@ -754,6 +755,11 @@ func (m *RelayResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueuedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedUs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Panel != nil {
 		size, err := m.Panel.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1260,6 +1266,9 @@ func (m *RelayResponse) SizeVT() (n int) {
 	if m.Panel != nil {
 		l = m.Panel.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.QueuedUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueuedUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2519,6 +2528,25 @@ func (m *RelayResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedUs", wireType)
+			}
+			m.QueuedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4344,6 +4372,25 @@ func (m *RelayResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedUs", wireType)
+			}
+			m.QueuedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

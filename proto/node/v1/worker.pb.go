@@ -88,6 +88,8 @@ type PlaceRequest struct {
 	LastResort bool `protobuf:"varint,3,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
 	// How long the worker may keep what it knows to itself. Zero means until every key is decided.
 	LingerMs uint32 `protobuf:"varint,4,opt,name=linger_ms,json=lingerMs,proto3" json:"linger_ms,omitempty"`
+	// The creates have long waited for a busy host. One that is working off a burst is to let more starts wait, for their sake.
+	Overdue bool `protobuf:"varint,740,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// As in the API's CreateBatchRequest.
 	Void bool `protobuf:"varint,120,opt,name=void,proto3" json:"void,omitempty"`
 	// Digest.steady_ms of the worker's cell, as the scheduler reckons it now. Zero if it is unknown.
@@ -152,6 +154,13 @@ func (x *PlaceRequest) GetLingerMs() uint32 {
 		return x.LingerMs
 	}
 	return 0
+}
+
+func (x *PlaceRequest) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
 }
 
 func (x *PlaceRequest) GetVoid() bool {
@@ -247,7 +256,10 @@ type PlaceResponse struct {
 	Free       *v1.Resources          `protobuf:"bytes,2,opt,name=free,proto3" json:"free,omitempty"`
 	Behind     PlaceResponse_Behind   `protobuf:"varint,3,opt,name=behind,proto3,enum=swarmbox.node.v1.PlaceResponse_Behind" json:"behind,omitempty"`
 	// Nothing follows. Until then, a placement with no winner and no refusal is still being decided.
-	Last          bool `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	Last bool `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	// In the last: how long the offer and its claim waited for a CPU, at the worker and at the witness that relayed it.
+	// Time on links and waits for disks are no part of it.
+	QueuedUs      uint32 `protobuf:"varint,6,opt,name=queued_us,json=queuedUs,proto3" json:"queued_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +320,13 @@ func (x *PlaceResponse) GetLast() bool {
 		return x.Last
 	}
 	return false
+}
+
+func (x *PlaceResponse) GetQueuedUs() uint32 {
+	if x != nil {
+		return x.QueuedUs
+	}
+	return 0
 }
 
 type SetPausedRequest struct {
@@ -525,27 +544,29 @@ var File_node_v1_worker_proto protoreflect.FileDescriptor
 
 const file_node_v1_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x14node/v1/worker.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x17node/v1/collector.proto\x1a\x14node/v1/images.proto\x1a\x14node/v1/ledger.proto\x1a\x17node/v1/snapshots.proto\x1a\x15node/v1/witness.proto\"\xdf\x01\n" +
+	"\x14node/v1/worker.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x17node/v1/collector.proto\x1a\x14node/v1/images.proto\x1a\x14node/v1/ledger.proto\x1a\x17node/v1/snapshots.proto\x1a\x15node/v1/witness.proto\"\xfa\x01\n" +
 	"\fPlaceRequest\x120\n" +
 	"\x05specs\x18\x01 \x03(\v2\x1a.swarmbox.v1.CreateRequestR\x05specs\x12-\n" +
 	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1f\n" +
 	"\vlast_resort\x18\x03 \x01(\bR\n" +
 	"lastResort\x12\x1b\n" +
-	"\tlinger_ms\x18\x04 \x01(\rR\blingerMs\x12\x12\n" +
+	"\tlinger_ms\x18\x04 \x01(\rR\blingerMs\x12\x19\n" +
+	"\aoverdue\x18\xe4\x05 \x01(\bR\aoverdue\x12\x12\n" +
 	"\x04void\x18x \x01(\bR\x04void\x12\x1c\n" +
 	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\"\xa9\x01\n" +
 	"\tPlacement\x121\n" +
 	"\x06winner\x18\x01 \x01(\v2\x19.swarmbox.node.v1.BindingR\x06winner\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x129\n" +
-	"\x0efetching_image\x18\x1e \x01(\v2\x12.swarmbox.v1.ErrorR\rfetchingImage\"\x90\x02\n" +
+	"\x0efetching_image\x18\x1e \x01(\v2\x12.swarmbox.v1.ErrorR\rfetchingImage\"\xad\x02\n" +
 	"\rPlaceResponse\x12;\n" +
 	"\n" +
 	"placements\x18\x01 \x03(\v2\x1b.swarmbox.node.v1.PlacementR\n" +
 	"placements\x12*\n" +
 	"\x04free\x18\x02 \x01(\v2\x16.swarmbox.v1.ResourcesR\x04free\x12>\n" +
 	"\x06behind\x18\x03 \x01(\x0e2&.swarmbox.node.v1.PlaceResponse.BehindR\x06behind\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\bR\x04last\"<\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\x12\x1b\n" +
+	"\tqueued_us\x18\x06 \x01(\rR\bqueuedUs\"<\n" +
 	"\x06Behind\x12\v\n" +
 	"\aNOTHING\x10\x00\x12\r\n" +
 	"\tDECISIONS\x10\x01\x12\n" +

@@ -30,6 +30,7 @@ func (m *PlaceRequest) CloneVT() *PlaceRequest {
 	r.Panel = m.Panel.CloneVT()
 	r.LastResort = m.LastResort
 	r.LingerMs = m.LingerMs
+	r.Overdue = m.Overdue
 	r.Void = m.Void
 	r.SteadyMs = m.SteadyMs
 	if rhs := m.Specs; rhs != nil {
@@ -87,6 +88,7 @@ func (m *PlaceResponse) CloneVT() *PlaceResponse {
 	r := new(PlaceResponse)
 	r.Behind = m.Behind
 	r.Last = m.Last
+	r.QueuedUs = m.QueuedUs
 	if rhs := m.Placements; rhs != nil {
 		tmpContainer := make([]*Placement, len(rhs))
 		for k, v := range rhs {
@@ -213,6 +215,18 @@ func (m *PlaceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Overdue {
+		i--
+		if m.Overdue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.SteadyMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyMs))
@@ -398,6 +412,11 @@ func (m *PlaceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QueuedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedUs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Last {
 		i--
@@ -672,6 +691,9 @@ func (m *PlaceRequest) SizeVT() (n int) {
 	if m.SteadyMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyMs))
 	}
+	if m.Overdue {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -734,6 +756,9 @@ func (m *PlaceResponse) SizeVT() (n int) {
 	}
 	if m.Last {
 		n += 2
+	}
+	if m.QueuedUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueuedUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -994,6 +1019,26 @@ func (m *PlaceRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 740:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overdue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overdue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1345,6 +1390,25 @@ func (m *PlaceResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Last = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedUs", wireType)
+			}
+			m.QueuedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2016,6 +2080,26 @@ func (m *PlaceRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 740:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overdue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overdue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2371,6 +2455,25 @@ func (m *PlaceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Last = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedUs", wireType)
+			}
+			m.QueuedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -61,7 +61,19 @@ func (w *witness) hold(req *nodev1.ClaimRequest) *nodev1.ClaimResponse {
 
 func (c *claimant) Relay(seat *nodev1.Seat, req *nodev1.RelayRequest, then func(*nodev1.RelayResponse)) {
 	to := c.witnessOf(seat)
-	call(c.process, to.process, candidates(req.Claims), timing.CreateWithin, then, func(reply func(*nodev1.RelayResponse)) { to.relay.Take(req, reply) })
+	answered := func(resp *nodev1.RelayResponse) {
+		if resp != nil {
+			resp.QueuedUs += micros(c.sendWait + c.readWait)
+		}
+		then(resp)
+	}
+	call(c.process, to.process, candidates(req.Claims), timing.CreateWithin, answered, func(reply func(*nodev1.RelayResponse)) {
+		queued := to.readWait
+		to.relay.Take(req, func(resp *nodev1.RelayResponse) {
+			resp.QueuedUs = micros(queued)
+			reply(resp)
+		})
+	})
 }
 
 func (c *claimant) Vote(seat *nodev1.Seat, req *nodev1.ClaimRequest, then func(*nodev1.ClaimResponse)) {

@@ -76,6 +76,8 @@ type process struct {
 	machine     *machine
 	pausedUntil time.Duration
 	links       map[*process]*link
+	// sendWait is how long its latest message waited to be sent. readWait is how long the one that it is handling waited to be read.
+	sendWait, readWait time.Duration
 }
 
 // A link is a connection. Messages wait in it until it has been dialled.
@@ -117,8 +119,20 @@ func (p *process) After(d time.Duration, then func()) (stop func()) {
 // send carries a message about so many creates.
 func (p *process) send(to *process, items int, then func()) {
 	cpu := messageCPU + time.Duration(items)*itemCPU
-	p.work(cpu, func() { p.transmit(to.machine, firstResend, func() { to.work(cpu, then) }) })
+	p.timedWork(cpu, &p.sendWait, func() {
+		p.transmit(to.machine, firstResend, func() { to.timedWork(cpu, &to.readWait, then) })
+	})
 }
+
+func (p *process) timedWork(cpu time.Duration, took *time.Duration, then func()) {
+	began := p.now
+	p.work(cpu, func() {
+		*took = p.now - began
+		then()
+	})
+}
+
+func micros(d time.Duration) uint32 { return uint32(d.Microseconds()) }
 
 func (p *process) transmit(to *machine, resendAfter time.Duration, arrived func()) {
 	resend := func() { p.after(resendAfter, func() { p.transmit(to, 2*resendAfter, arrived) }) }

@@ -54,7 +54,10 @@ func (s *scheduler) Offer(home uint32, offer *placement.Offer, replied func(*nod
 	}
 	s.request(w.process, len(jobs), func() {
 		w.place(s.cells[home], offer.Request(nil), jobs, func(resp *nodev1.PlaceResponse) {
-			w.tell(s.process, len(jobs), func() { end(resp) })
+			w.tell(s.process, len(jobs), func() {
+				resp.QueuedUs += micros(s.sendWait + s.readWait)
+				end(resp)
+			})
 		})
 	})
 	return func() {

@@ -63,16 +63,22 @@ func TestAHostsShortStallOnSlowLinksRefusesNothing(t *testing.T) {
 	})
 }
 
-// No light offer is sent in a surge, so only the shrinking window can show that the links are to blame.
-func TestLinksThatGetSlowerInASurgeDoNotShutTheWindowForGood(t *testing.T) {
+func TestLinksThatGetSlowerInASurgeCauseNoRefusals(t *testing.T) {
 	s := Scenario{Schedulers: 1, Cells: 1, Workers: []Group{{6, 4000}}, Hosts: 6, Lifetime: second}
 	s.Phases = []Phase{steady(10*second, 200, 1), steady(20*second, 2000, 1)}
 	check(t, s.with(Fault{WorkersLate, 0, 11 * second, 100}, Fault{WorkersLate, 11 * second, 30 * second, 600}), func(t *testing.T, o *Outcome) {
-		require.Equal(t, 1.0, accepted(o.Sent(24*second, 30*second)))
+		require.Equal(t, 1.0, accepted(o.Jobs))
 	})
 }
 
-// The window may open while the links are slow, but the flood that it lets in must not cause a lasting collapse.
+func TestAFloodOnSlowLinksStartsWhatTheFleetCanTake(t *testing.T) {
+	s := oneMachine(steady(4*second, 1000, 100), steady(20*second, 1.4*bestRate, 100))
+	check(t, s.with(Fault{WorkersLate, 0, 40 * second, 200}), func(t *testing.T, o *Outcome) {
+		t.Logf("%.0f started a second in the flood", o.StartedPerS(14*second, 24*second))
+		require.Greater(t, o.StartedPerS(14*second, 24*second), 0.6*bestRate)
+	})
+}
+
 func TestAFloodOnSlowLinksDoesNotOutlastThem(t *testing.T) {
 	for _, lateMs := range []int{50, 200, 950} {
 		t.Run(fmt.Sprint(lateMs, "ms"), func(t *testing.T) {
@@ -85,13 +91,25 @@ func TestAFloodOnSlowLinksDoesNotOutlastThem(t *testing.T) {
 	}
 }
 
-// The stall passes for slow links, so the flood is let in. Once the hosts say that they are behind, that belief must end.
-func TestAFloodThatBeginsInAStallDoesNotOutlastIt(t *testing.T) {
+// Nothing queues for a CPU during the stall, so it is the hosts that must bound what they let in.
+func TestAFloodThatBeginsInAStallIsHeldBack(t *testing.T) {
 	s := oneMachine(steady(2*second, 1000, 100), steady(16*second, 3*bestRate, 100))
 	check(t, s.with(Fault{WitnessesPaused, 1800 * ms, 2 * second, 0}), func(t *testing.T, o *Outcome) {
 		require.Less(t, o.ToStart(99), 5*second)
-		require.Less(t, o.Sent(10*second, 18*second).ToAnswer(99), 2500*ms)
+		require.Less(t, o.Sent(4*second, 10*second).ToAnswer(99), 1500*ms)
+		require.Less(t, o.Sent(10*second, 18*second).ToAnswer(99), 250*ms)
 		require.Greater(t, o.StartedPerS(10*second, 18*second), 0.8*bestRate)
+	})
+}
+
+// As in the fault scenario slow-not-busy: two seconds' creates win their keys at once, on a host that has a fifth to spare.
+func TestTheBurstAfterAStallIsWaitedOut(t *testing.T) {
+	s := Scenario{Schedulers: 4, Cells: 1, Workers: []Group{{16, 1000}}, Hosts: 1, Cores: 32, StartsPerS: 2100, Lifetime: 3 * second}
+	s.Phases = []Phase{steady(24*second, 1700, 20)}
+	check(t, s.with(Fault{WitnessesPaused, 10 * second, 2 * second, 0}), func(t *testing.T, o *Outcome) {
+		require.Equal(t, 1.0, accepted(o.Jobs))
+		require.Less(t, o.Sent(12*second, 16*second).AttemptsEach(), 2.0)
+		require.Less(t, o.Sent(12*second, 24*second).ToStart(100), 3*second)
 	})
 }
 

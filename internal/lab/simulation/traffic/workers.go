@@ -84,8 +84,10 @@ func (w *worker) place(home *cell, req *nodev1.PlaceRequest, jobs []*Job, reply 
 		}
 	}
 	stopLinger := w.After(time.Duration(req.LingerMs)*time.Millisecond, func() { reply(resp.CloneVT()) })
+	queued := w.readWait
 	finish := func() {
 		stopLinger()
+		resp.QueuedUs = micros(queued + w.claims.Queued(home.number))
 		w.desk.Reply(w.conditions(), resp)
 		reply(resp)
 	}

@@ -17,12 +17,12 @@ func TestWorkersOfAHostShareOneCountOfStarts(t *testing.T) {
 	require.NoError(t, err)
 
 	now := time.Now()
-	idle, _ := other.Allows(now)
+	idle, _ := other.Allows(now, false)
 	one.Wait(now, 1)
-	busy, _ := other.Allows(now.Add(time.Second))
+	busy, _ := other.Allows(now.Add(time.Second), false)
 	require.Equal(t, idle-1, busy)
 	one.Wait(now, -1)
-	again, _ := other.Allows(now.Add(time.Second))
+	again, _ := other.Allows(now.Add(time.Second), false)
 	require.Equal(t, idle, again)
 }
 

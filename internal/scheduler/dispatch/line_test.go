@@ -1,0 +1,34 @@
+package dispatch
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+func TestNewCreatesWaitBehindOthersOnlyWhileTheHostsAreBusy(t *testing.T) {
+	s := newScript(1000)
+	last := func() sentOffer { return s.offers[len(s.offers)-1] }
+	busy := func() {
+		last().answer(&nodev1.Placement{Refusal: "its starts are late"}, nodev1.PlaceResponse_STARTS, plenty)
+	}
+	first := s.create()
+	busy()
+	s.wait(turnEvery)
+	require.True(t, last().LastResort)
+	busy()
+
+	second := s.create()
+	require.Zero(t, second.Attempts)
+	s.wait(turnEvery)
+	require.Len(t, last().Specs, 1)
+	last().accept()
+	require.True(t, first.Fresh)
+	s.wait(turnEvery)
+	last().accept()
+	require.True(t, second.Fresh)
+
+	require.EqualValues(t, 1, s.create().Attempts)
+}
