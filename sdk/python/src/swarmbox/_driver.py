@@ -14,6 +14,7 @@ from ._proto import api_pb2 as pb
 from ._request import labelled_try
 from ._scheduler import CREATE_GOOD_FOR_S, Manner, Scheduler
 from ._state import RunState, trusted_until
+from ._stragglers import SHORT_JOB_S, Stragglers
 from ._transport import Transport, reading
 from ._types import TRY_LABEL
 from ._unreadable import GIVE_UP_AFTER_S
@@ -55,6 +56,7 @@ class Driver:
         state.tries_listed_at, state.young_until = math.inf, -math.inf
         self._tasks: dict[object, asyncio.Task[None]] = {}  # by what each does
         self._fetching = 0
+        self._stragglers = Stragglers()
         self._changed = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_due = math.inf
@@ -88,6 +90,9 @@ class Driver:
         while self._fetching < _MAX_FETCHES_IN_FLIGHT and (sandbox_id := state.next_fetch()):
             self._fetching += 1
             self._start(object(), self._fetch(sandbox_id))
+        backlog_is_over = state.wants_page and not state.offers.unanswered
+        if backlog_is_over and "hurry" not in tasks and (ids := self._stragglers.take()):
+            self._start("hurry", self._hurry(ids))
         self._wake_at(state.next_due(now), now)
 
     async def wait(self, done: Callable[[], bool], timeout_s: float | None = None) -> bool:
@@ -150,6 +155,7 @@ class Driver:
                     if batch.announces:
                         await self._await_listed(some)
                     state.on_answers(batch, some, time.monotonic())
+                    self._stragglers.on_answers(some, time.monotonic())
                     self.step()
         except SwarmboxError as error:
             state.on_batch_ended(batch, error, time.monotonic(), can_move=transport.can_move(error))
@@ -294,6 +300,18 @@ class Driver:
             request = pb.GetBatchRequest(ids=ids)
             answers = await self._transport.call("GetBatch", request, pb.Answers)
         self._state.on_statuses(ids, answers, time.monotonic())
+
+    async def _hurry(self, ids: list[str]) -> None:
+        """Have some results stored as soon as there are any. They still come by the feed."""
+
+        async def wait_for(sandbox_id: str) -> None:
+            request = pb.WaitRequest(id=sandbox_id, wait_s=SHORT_JOB_S)
+            with contextlib.suppress(SwarmboxError):
+                await self._transport.call("Wait", request, pb.Sandbox, reading(SHORT_JOB_S))
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(SHORT_JOB_S):
+                await asyncio.gather(*map(wait_for, ids))
 
     async def _fetch(self, sandbox_id: str) -> None:
         answer: pb.Result | SwarmboxError
