@@ -86,7 +86,7 @@ func (w *worker) reportLosses(inc *incarnation) {
 	w.mu.Unlock()
 	for inc.ctx.Err() == nil {
 		if !w.reportSomeLosses(inc) {
-			ctxtime.Sleep(inc.ctx, reportLossesEvery)
+			ctxtime.Beat(inc.ctx, reportLossesEvery)
 		}
 	}
 }

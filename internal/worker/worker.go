@@ -15,6 +15,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -182,6 +183,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer witnessLedgers.Close()
 	w.keeper = claim.NewKeeper(keys, w.claimant, witnessLedgers, uint32(cfg.Cell), cfg.Logger, w.tell)
 	w.keeper.BeforeRelay = w.letVotesGoFirst
+	debug.FreeOSMemory() // opening the runtime takes twice the heap that a worker needs afterwards, and a host has hundreds
 	return w.serve(ctx)
 }
 

@@ -17,6 +17,15 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+var began = time.Now()
+
+// Beat is Sleep until this process's age is next a multiple of every. Periodic work that uses it shares its wake-ups, which
+// are most of what an idle process costs.
+func Beat(ctx context.Context, every time.Duration) bool {
+	late := (time.Since(began)%every + every) % every // a test's clock can be earlier
+	return Sleep(ctx, every-late)
+}
+
 // Ticks yields at an interval until ctx ends.
 func Ticks(ctx context.Context, every time.Duration) func(yield func() bool) {
 	return func(yield func() bool) {

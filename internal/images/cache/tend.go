@@ -71,7 +71,7 @@ func (c *Cache) fillLoop() {
 		}
 		return 0
 	}
-	for ctxtime.Sleep(c.ctx, time.Second) {
+	for ctxtime.Beat(c.ctx, time.Second) {
 		for callsAllowed() > 0 {
 			m := c.nextToFill()
 			if m == nil {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 )
 
 // A Watch notices gaps of over Least.
@@ -19,13 +21,13 @@ type Watch struct {
 
 // Run keeps watch until ctx ends.
 func (w *Watch) Run(ctx context.Context) {
-	for ticks := time.Tick(min(w.Least/3, time.Second)); ; {
+	every := w.Least / 3
+	if w.Least > 2*time.Second {
+		every = time.Second // with the rest of the periodic work
+	}
+	w.look(time.Now(), true)
+	for ctxtime.Beat(ctx, every) {
 		w.look(time.Now(), true)
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
 	}
 }
 

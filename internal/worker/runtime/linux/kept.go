@@ -245,7 +245,7 @@ func (p *berthPool) takeInits(matches func(*berth) bool) (taken []*keptInit) {
 
 // sweepInits dismisses idle inits, and puts spares in their place once the host has stopped starting sandboxes.
 func (e *enclosure) sweepInits() {
-	for ctxtime.Sleep(e.broken, initSweepEvery) {
+	for ctxtime.Beat(e.broken, initSweepEvery) {
 		for _, kept := range e.berths.takeInits(func(b *berth) bool { return b.kept.key.run != "" && time.Since(b.freedAt) >= initIdleFor }) {
 			e.dismiss(kept)
 			e.noteDrawn() // its berth needs a network namespace again, and that one may not have come back

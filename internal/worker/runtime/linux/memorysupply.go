@@ -6,6 +6,7 @@ import (
 	goruntime "runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -42,7 +43,7 @@ func (*memorySupply) bytesPerSecond() int64 {
 func (m *memorySupply) findLimits() {
 	var limits []cgroupLimit
 	if m.dock != nil {
-		hostBytes, _ := hostMemory()
+		hostBytes := hostSizeBytes()
 		for _, dir := range withAncestors(filepath.Dir(m.dock.memoryDir())) {
 			c := &cgroups{v2: m.dock.v2, dirs: []string{dir}}
 			if bytes, setBy := c.memoryLimit(); setBy == dir && bytes < hostBytes {
@@ -100,6 +101,12 @@ func memoryMargin(totalBytes int64) int64 {
 func (l cgroupLimit) headroom() headroom {
 	return headroom{l.bytes - l.workingSetBytes(), memoryMargin(l.bytes)}
 }
+
+// hostSizeBytes saves a reading of /proc/meminfo, for which the kernel goes through every block device.
+var hostSizeBytes = sync.OnceValue(func() int64 {
+	totalBytes, _ := hostMemory()
+	return totalBytes
+})
 
 func hostMemory() (totalBytes, availableBytes int64) {
 	text, _ := readStart("/proc/meminfo")

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 )
 
 // A worker's sandboxes have outgrown their shared quota if it has stopped them in busyPeriods periods
@@ -51,10 +53,8 @@ func (s *sharedQuota) watch(ctx context.Context, dock *cgroups) {
 			s.end(dock)
 		}
 		counts = append(counts[max(0, len(counts)+1-sharedChecks):], times)
-		select {
-		case <-ctx.Done():
+		if !ctxtime.Beat(ctx, sharedCheckEvery) {
 			return
-		case <-time.After(sharedCheckEvery):
 		}
 	}
 }

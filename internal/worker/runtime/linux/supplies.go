@@ -174,7 +174,7 @@ func (e *enclosure) measureVolumes() {
 
 // keepMeasuring is called for each measure apart, since a disk can hang.
 func keepMeasuring(ctx context.Context, measure func()) {
-	for ctxtime.Sleep(ctx, measureEvery) {
+	for ctxtime.Beat(ctx, measureEvery) {
 		measure()
 	}
 }
