@@ -13,7 +13,7 @@ And the burst that follows a stall was refused, after 4 to 11 attempts for each 
 | `admission/host.go` | A host counts its undecided candidates. While it works off a burst, it takes creates that have waited for 0.5 s. | |
 
 One guess is left: whether a backlog is a burst or a flood. It decides only how long a create that is already held back may wait.
-**The code did not get shorter.** The window and the test for a flood take about 180 lines where they took 229, but the line and the stamps are new.
+**The code did not get shorter.** The window and the test for a flood take 170 lines where they took 229, but the line and the stamps are new.
 
 ## In the model
 
@@ -33,7 +33,15 @@ So a flood of the CPU starts 5 to 8% more, and answers 55 to 80 ms later.
 
 ## On real hosts
 
-REAL
+`host-plain.json` at 7,000 a second for 12 s, without kept inits, in turns on a quiet machine of 32 cores. This was before the last mend below.
+
+| | started a second | attempts each | schedulers' cores | p99 to accepted, ms |
+|---|---|---|---|---|
+| before | 1,713 (the machine's first run), 3,765, 3,629 | 1.50, 1.96, 1.97 | 1.6, 1.4, 1.6 | 93, 189, 203 |
+| after | 3,821, 3,764, 3,593 | 1.28, 1.34, 1.08 | 1.2, 1.1, 1.1 | **553, 543**, 182 |
+
+*slow-not-busy* ran on 12 cores of a machine with a load average over 200, which cannot start its 1,700 a second. It failed each time: 32% were refused before, 15% with an early version, and 1.1% with this one.
+*workers-late-creates-go-on* failed there too when other clusters stalled the host. Side by side in one such stall, the old code refused 264 and the new 249.
 
 ## Wrong guesses
 
