@@ -52,6 +52,7 @@ The cost is page faults: 37% of a numpy job in a sandbox, with 15% more to unmap
 - That holding `sys.stdout` in our own code was harmless. It was then never destroyed, so what finalizers printed was lost. The comparison with cold runs found it.
 - That `import sympy` imports sympy. Its first sum imports 16 more modules, and its first `simplify` 19. The prototype hid this by running the job once in its template.
 - That a fork of a sandbox could copy its whole request. It is idle, so it must not have `preload`.
+- That a worker could ask for huge pages itself. `MADV_COLLAPSE` waits for every CPU while it holds the lock on the caller's memory, so a small program now makes the call.
 
 ## Room and placement
 

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
-	"unsafe"
+	"os/exec"
 
 	"golang.org/x/sys/unix"
 
@@ -19,39 +19,48 @@ func newFile(cacheDir string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	fd, err := unix.MemfdCreate(fileName, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
-	if err != nil {
-		return nil, os.NewSyscallError("memfd_create", err)
-	}
-	file := os.NewFile(uintptr(fd), fileName)
 	head := make([]byte, guest.ImageAt)
 	copy(head, restorer)
-	_, err = file.Write(head)
-	return file, errors.Join(err, file.Chmod(0o444))
+	return memoryFile(fileName, head)
 }
 
 // seal makes a file that has been written unchangeable, and returns its size.
-func seal(file *os.File) (memoryMiB int64, err error) {
+func seal(file *os.File, cacheDir string) (memoryMiB int64, err error) {
 	size, _ := file.Seek(0, io.SeekEnd) // it cannot fail
 	size = (size + hugePage - 1) &^ (hugePage - 1)
-	if err := file.Truncate(size); err != nil {
+	if err := errors.Join(file.Truncate(size), file.Chmod(0o444)); err != nil {
 		return 0, err
 	}
-	gatherHugePages(file, uintptr(size))
+	_ = gatherHugePages(file, cacheDir) // small pages will do
 	_, err = unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_WRITE|unix.F_SEAL_GROW|unix.F_SEAL_SHRINK|unix.F_SEAL_SEAL)
 	return size >> 20, os.NewSyscallError("seal it", err)
 }
 
 // gatherHugePages saves a job about a fifth of its CPU, since the kernel then maps and unmaps the file's pages in batches.
-// It does nothing before Linux 6.1, or if the host has none to spare.
-func gatherHugePages(file *os.File, size uintptr) {
-	room, err := unix.MmapPtr(-1, 0, nil, size+hugePage, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+// It fails before Linux 6.1, or if the host has none to spare.
+func gatherHugePages(file *os.File, cacheDir string) error {
+	program, err := guest.Gatherer.Executable(cacheDir)
 	if err != nil {
-		return
+		return err
 	}
-	defer unix.MunmapPtr(room, size+hugePage)
-	aligned := unsafe.Add(room, -uintptr(room)%hugePage)
-	if _, err := unix.MmapPtr(int(file.Fd()), 0, aligned, size, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_FIXED); err == nil {
-		_ = unix.Madvise(unsafe.Slice((*byte)(aligned), size), unix.MADV_COLLAPSE)
+	executable, err := memoryFile("swarmbox-gatherer", program)
+	if err != nil {
+		return err
 	}
+	defer executable.Close()
+	gatherer := exec.Cmd{Path: "/proc/self/fd/3", Env: []string{}, Stdin: file, ExtraFiles: []*os.File{executable}}
+	return gatherer.Run()
+}
+
+func memoryFile(name string, content []byte) (*os.File, error) {
+	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return nil, os.NewSyscallError("memfd_create", err)
+	}
+	file := os.NewFile(uintptr(fd), name)
+	if _, err := file.Write(content); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
 }

@@ -69,7 +69,7 @@ func (ts *Templates) make(ctx context.Context, in runtime.Enclosure, r recipe) (
 	if _, err := run(ctx, in, idle, func(p runtime.Process) error { return t.save(ctx, p, r, saver) }); err != nil {
 		return nil, err
 	}
-	fileMiB, err := seal(t.file)
+	fileMiB, err := seal(t.file, ts.cfg.Dir)
 	if err != nil {
 		return nil, err
 	}

@@ -124,3 +124,16 @@ func TestATemplatesLife(t *testing.T) {
 		require.Zero(t, ts.heldMiB.Load(), "none outlives the fence")
 	})
 }
+
+func TestASealedTemplateCannotChange(t *testing.T) {
+	dir := t.TempDir()
+	file, err := newFile(dir)
+	require.NoError(t, err)
+	defer file.Close()
+	memoryMiB, err := seal(file, dir)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, memoryMiB)
+	_, err = file.WriteAt([]byte{1}, 0)
+	require.ErrorIs(t, err, os.ErrPermission)
+	require.ErrorIs(t, file.Truncate(0), os.ErrPermission)
+}

@@ -33,6 +33,9 @@ var (
 	Restorer = library("restorer", "-DRESTORER", "-ffreestanding", "-Wl,-z,defs")
 )
 
+// Gatherer is the one program here that runs on the host. It only changes which pages hold a template.
+var Gatherer = cprogram.Program{Name: "gatherer", Sources: sources, Built: built, Flags: []string{"-DGATHERER", "-static", "-O2", "-s", "-Wall", "-Wextra"}}
+
 func library(name string, flags ...string) cprogram.Program {
 	flags = append(flags, "-shared", "-fPIC", "-nostdlib", "-O2", "-s", "-Wall", "-Wextra",
 		"-fvisibility=hidden", "-fno-stack-protector", "-fcf-protection=none", "-U_FORTIFY_SOURCE")
