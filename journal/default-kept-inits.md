@@ -44,6 +44,7 @@ The runtime alone, one job at a time at 90 a second, so caches are cold. Each pa
 |---|---|---|
 | a start: `--new-inits`, and the default | 5.3, 4.8, 5.1 | 2.7, 2.6, 2.8 |
 | the same with an input file | 5.2, 5.6, 5.5 | 3.3, 3.4, 3.3 |
+| a start with a small file: forked, and borrowing its init's memory, which is then charged for the file | 4.4, 3.9, 3.7 | 3.8, 3.4, 3.2 |
 | a command: forked, and borrowing its visitor's memory | 3.8, 3.2, 3.3 | 3.3, 2.7, 2.8 |
 
 A command in an image is still forked, since it parses the image's `/etc/passwd` before its exec. In one profile on that machine a command spent 1.2 ms spinning on `cgroup_mutex`.

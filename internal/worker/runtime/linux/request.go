@@ -26,9 +26,17 @@ var defaultEnv = map[string]string{
 	"LANG": "C.UTF-8",
 }
 
-// A program that may try so many directories for its command is forked, so that its init can answer meanwhile.
-// Otherwise a request could make its own start late, and so get itself lost.
-const maxQuickLookUps = 32
+// isQuickToStart reports whether a program may borrow its init's memory until its exec, which saves a fork. The init cannot answer
+// meanwhile, and no request may make its own start late, and so get itself lost. The init is also charged for those files' pages.
+func isQuickToStart(spec *sandbox.Spec) bool {
+	const maxLookUps, maxNames, maxBytes = 32, 8, 64 << 10
+	names, bytes := 0, 0
+	for _, file := range spec.Files {
+		names, bytes = names+1+strings.Count(file.GetPath(), "/"), bytes+len(file.GetContent())
+	}
+	needsDisk := spec.WritableRoot && names > 0
+	return strings.Count(spec.Env["PATH"], ":") < maxLookUps && names <= maxNames && bytes <= maxBytes && !needsDisk
+}
 
 // describeNamespaces writes what a new init reads first.
 func (p *process) describeNamespaces(q *request, spec *sandbox.Spec, uid int64) error {
@@ -72,7 +80,7 @@ func (p *process) describeSandbox(q *request, spec *sandbox.Spec, savedPython *o
 	for _, path := range spec.OutputFiles {
 		q.text(p.container.locate(path))
 	}
-	q.flag(len(spec.Files) > 0 || strings.Count(spec.Env["PATH"], ":") >= maxQuickLookUps)
+	q.flag(!isQuickToStart(spec))
 	q.flag(spec.Idle)
 	if err := q.stdin(spec.Stdin); err != nil {
 		return err
