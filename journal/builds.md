@@ -28,6 +28,9 @@ A sandbox with a command and `snapshot_at_exit` was the plan. It shows no output
 So a step is an idle sandbox, a keyed command, and a keyed snapshot that is asked for only after an exit of 0. A build that comes late needs no result: the snapshot is the proof.
 Nobody owns the sandbox. Each build that follows it moves its timeout on, so the last one's leaving ends it within a minute.
 
+A build once reported the failure of the build before it, which had had a wrong secret. A worker still answers for the commands of a sandbox that has just been killed, and the status was behind.
+So a build now moves the timeout before it follows a command, which an ended sandbox refuses. And it takes no failure for its own if the command was begun with other secrets.
+
 Keys last for 15 minutes, so the cache is in the store. A step's key has its parent's *files*, and not its parent's key. So a step that has run twice can never be mixed with what was built on its other run.
 
 ## Against buildah

@@ -41,7 +41,7 @@ That price was too high, and there were four more ways to a wrong state.
 | wrong | why | now |
 |---|---|---|
 | `lost`, then `stored` | A record was written late, or a layer was put back. | A collector writes a tombstone before it says `lost`, and a sweep then deletes the record. |
-| `lost`, then `pending` | A name that a live sandbox had yet to take was unknown to all. | 404. |
+| `lost`, then `pending` | A name that a live sandbox had yet to take was unknown to all. | 404. No tombstone is written until the ledger says that the sandbox has ended. |
 | `stored`, with a layer gone | The worker answered from its memory. | Only the store is believed. In its outage the answer is 503. |
 | `stored`, then `pending` | The worker had missed an answer, and the store was slow. | A worker says whether it has asked for the record. If so, the store must answer. |
 | `stored`, over a damaged base | Only a snapshot's own layers were looked at. | All are. It is lost once every live collector of its cell, and of its puller's, lacks a name for the layer. |

@@ -23,6 +23,8 @@ import (
 const (
 	// A step's sandbox ends so long after the last build that follows it has gone.
 	sandboxLease = time.Minute
+	// A longer wait for room is mentioned.
+	quietWait = 5 * time.Second
 	// snapshotKeep outlasts the step's own record being written.
 	snapshotKeep = time.Hour
 	// A call sees at most maxLosses of one step's sandboxes lost, and passes at most maxTries that others have spent.
@@ -54,10 +56,11 @@ func newSandbox(req *apiv1.BuildRequest, image string, network []string) *apiv1.
 type try struct {
 	*builder
 	*command
-	id      string
-	wasLive bool // this call has seen it so
-	offset  uint64
-	output  []byte // the last of it
+	id       string
+	wasLive  bool // this call has seen it so
+	isOthers bool // another build began its command, with other secrets, so its failure is not this one's
+	offset   uint64
+	output   []byte // the last of it
 }
 
 // runOnce returns a snapshot that is in the store.
@@ -97,7 +100,14 @@ func isGone(err error) bool {
 }
 
 func (t *try) run(ctx context.Context, spec *apiv1.CreateRequest) (*nodev1.Image, error) {
-	created, err := retry(ctx, func() (*apiv1.Sandbox, error) { return t.cluster.Create(ctx, spec.CloneVT()) })
+	began := time.Now()
+	created, err := retry(ctx, func() (*apiv1.Sandbox, error) {
+		created, err := t.cluster.Create(ctx, spec.CloneVT())
+		if why := apiv1.ErrorOf(err); why.GetCode() == apiv1.Error_refused && why.Image == nil && time.Since(began) > quietWait {
+			t.progress.sayOnce(spec.Key+"/room", "[line %d] waits, since %s", t.line, why.Message)
+		}
+		return created, err
+	})
 	if codeOf(err) == apiv1.Error_expired {
 		return nil, errSpent
 	} else if err != nil {
@@ -106,8 +116,11 @@ func (t *try) run(ctx context.Context, spec *apiv1.CreateRequest) (*nodev1.Image
 	t.id = created.Id
 	id, err := sandbox.ParseID(t.id)
 	t.wasLive = created.State == apiv1.State_accepted || created.State == apiv1.State_running
-	if err == nil && (t.wasLive || created.State == apiv1.State_unknown) {
+	if err == nil && created.State < apiv1.State_exited {
 		err = t.work(ctx)
+	}
+	if _, failed := errors.AsType[failure](err); failed && t.isOthers {
+		return nil, errSpent
 	}
 	if err != nil && !isGone(err) {
 		return nil, err
@@ -126,9 +139,16 @@ func (t *try) run(ctx context.Context, spec *apiv1.CreateRequest) (*nodev1.Image
 func (t *try) work(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	renew := func() (*apiv1.Details, error) {
+		return t.cluster.SetTimeout(ctx, &apiv1.SetTimeoutRequest{Id: t.id, TimeoutS: sandboxLease.Seconds()})
+	}
+	if _, err := retry(ctx, renew); err != nil { // a status can be behind, and a worker remembers the commands of a sandbox that has just ended
+		return err
+	}
+	t.wasLive = true
 	go func() {
-		for again := true; again; again = ctxtime.Sleep(ctx, sandboxLease/6) {
-			_, _ = t.cluster.SetTimeout(ctx, &apiv1.SetTimeoutRequest{Id: t.id, TimeoutS: sandboxLease.Seconds()}) // or else the next does
+		for ctxtime.Sleep(ctx, sandboxLease/6) {
+			_, _ = renew() // or else the next does
 		}
 	}()
 	if err := t.writeFiles(ctx); err != nil {
@@ -169,7 +189,7 @@ func (t *try) writeFiles(ctx context.Context) error {
 func (t *try) follow(ctx context.Context) (exit *apiv1.ExecEvent_Exit, _ error) {
 	receive := func(event *apiv1.ExecEvent) error {
 		if event.Attached != nil {
-			t.offset, t.wasLive = event.Attached.Offset, true
+			t.offset = event.Attached.Offset
 		}
 		text := slices.Concat(event.Stdout, event.Stderr)
 		t.offset, t.output, exit = t.offset+uint64(len(text)), append(t.output, text...), event.Exit.CloneVT()
@@ -181,7 +201,7 @@ func (t *try) follow(ctx context.Context) (exit *apiv1.ExecEvent_Exit, _ error) 
 	req.Id, req.Key, req.Offset = t.id, stepKey, t.offset
 	maps.Copy(req.Env, t.secretEnv)
 	err := t.cluster.RunCommand(ctx, req, receive)
-	if codeOf(err) == apiv1.Error_conflict { // the other's secrets may differ
+	if t.isOthers = codeOf(err) == apiv1.Error_conflict; t.isOthers {
 		err = t.cluster.FollowCommand(ctx, &apiv1.AttachExecRequest{Id: t.id, Key: stepKey, Offset: t.offset}, receive)
 	}
 	for codeOf(err) == apiv1.Error_expired { // that output has been dropped

@@ -175,7 +175,13 @@ func (s *Scheduler) askHolderThenStore(ctx context.Context, id sandbox.ID, req *
 	if holderErr != nil {
 		return nil, sandbox.Unavailable("%s is not stored, and its worker cannot be reached: %s", req.Name, apiv1.ErrorOf(holderErr).Message)
 	}
-	if s.statuses(ctx, []string{id.String()}, readPatience)[0].Error.GetCode() == apiv1.Error_expired {
+	switch status := s.statuses(ctx, []string{id.String()}, readPatience)[0]; {
+	case held.State == apiv1.Snapshot_stored:
+	case status.Error.GetRetryable():
+		return nil, status.Error
+	case status.Error == nil && status.Sandbox.State < apiv1.State_exited: // a sandbox may yet get that ID, and must find no tombstone
+		return nil, sandbox.Unavailable("%s is unknown to its worker, and its sandbox is not known to have ended", req.Name)
+	case status.Error.GetCode() == apiv1.Error_expired:
 		why := sandbox.Expired("%s is gone: it has passed its retention, or was lost long ago", req.Name)
 		return &nodev1.FoundSnapshot{State: apiv1.Snapshot_lost, Error: why}, nil
 	}

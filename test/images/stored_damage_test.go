@@ -100,6 +100,9 @@ func TestASnapshotThatHasReadLostNeverReadsStored(t *testing.T) {
 	require.NoError(t, err)
 	_, err = l.GetSnapshot(t.Context(), sandbox.SnapshotName(id, "key"))
 	require.ErrorIs(t, err, client.ErrNotFound, "it is yet to be taken")
+	id.Seq++
+	_, err = l.WithPatience(-1, -1).GetSnapshot(t.Context(), sandbox.ExitSnapshotName(id))
+	require.ErrorIs(t, err, client.ErrUnavailable, "nor is that of the worker's next sandbox lost")
 	snapshot := parent.snapshot("key").Image
 	require.Equal(t, apiv1.Snapshot_stored, l.stateOf(t, snapshot))
 
