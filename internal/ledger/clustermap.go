@@ -126,6 +126,9 @@ func (l *ledger) changeMap(ctx context.Context, next *nodev1.ClusterMap) error {
 		return err
 	}
 	if peek(l, (*state.State).MayHaveLostMaps) {
+		if peek(l, (*state.State).MayHaveMapInNotes) {
+			return sandbox.Unavailable("cell %d has been repaired, and has yet to read its notes", l.cfg.Cell)
+		}
 		if err := l.recoverMaps(ctx); err != nil {
 			return err
 		}

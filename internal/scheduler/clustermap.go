@@ -26,6 +26,7 @@ type knownCells struct {
 	ledgers atomic.Pointer[ledgerclient.Cells]
 	hearing sync.Mutex
 	added   chan struct{}
+	addedAt sync.Map // when it heard of each cell that its flags lack
 
 	// These are of the last confirmation that was made for an ID.
 	confirming  sync.Mutex
@@ -53,6 +54,9 @@ func (s *Scheduler) hearMap(m *nodev1.ClusterMap) error {
 	}
 	s.placer.Do(func() { s.placer.core.Follow(m) })
 	if cells := s.directory.Cells(); len(cells) > len(s.ledgers()) {
+		for cell := len(s.ledgers()); cell < len(cells); cell++ {
+			s.known.addedAt.Store(uint32(cell), time.Now())
+		}
 		s.feed.Grow(cells)
 		s.known.ledgers.Store(&cells)
 		env.Wake(s.known.added)

@@ -24,7 +24,11 @@ import (
 const keysKeptReads = 16
 
 func (s *Scheduler) unheardFor(cell uint32) time.Duration {
-	return min(time.Since(s.view.LastHeard(cell).At), time.Since(s.startedAt))
+	knownSince := s.startedAt
+	if at, added := s.known.addedAt.Load(cell); added {
+		knownSince = at.(time.Time)
+	}
+	return min(time.Since(s.view.LastHeard(cell).At), time.Since(knownSince))
 }
 
 func (s *Scheduler) isAbsent(cell uint32) bool { return s.unheardFor(cell) >= placement.SilentAfter }

@@ -38,6 +38,9 @@ func (s *State) MayHaveLostMaps() bool {
 	return s.FollowsALoss() && s.head.Map.GetChangedInLife() != s.Life()
 }
 
+// MayHaveMapInNotes reports whether it has yet to look for those in the store.
+func (s *State) MayHaveMapInNotes() bool { return s.FollowsALoss() && !s.head.Recovery.NotesRead }
+
 // owesMap reports whether the notes lack the map, or will soon. Any ledger can make the first again.
 func (s *State) owesMap() bool {
 	version := s.head.Map.GetVersion()
