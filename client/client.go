@@ -75,6 +75,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{config: config, pool: &pool{silentAfter: config.SilentAfter, throttle: retry.Throttle{Reserve: retry.SharedReserve}}}
 	c.open, c.close = context.WithCancel(context.Background())
+	c.network, c.learnAt = rpc.Network{Client: secrets}, time.Now().Add(learnFirstAfter)
 	for _, u := range config.URLs {
 		address, err := addressOf(u)
 		if secrets == nil && strings.HasPrefix(u, "https://") {
@@ -84,7 +85,7 @@ func New(config Config) (*Client, error) {
 			c.Close()
 			return nil, err
 		}
-		c.schedulers = append(c.schedulers, c.dial(rpc.Network{Client: secrets}, u, address))
+		c.schedulers = append(c.schedulers, c.dial(u, address))
 	}
 	slices.SortFunc(c.schedulers, func(a, b *scheduler) int { return strings.Compare(a.url, b.url) })
 	for _, i := range rand.Perm(len(c.schedulers))[:min(len(c.schedulers), schedulersInUse)] {
@@ -134,11 +135,23 @@ func (c *Client) Preferring(urls ...string) *Client {
 func (c *Client) Close() {
 	c.settleAll()
 	c.close()
-	for _, s := range c.schedulers {
-		for _, conn := range s.conns {
-			_ = conn.Close()
-		}
+	for _, s := range c.all() {
+		s.hangUp()
 	}
+}
+
+// Schedulers returns the addresses of those that the client was given, and of those that it has learned of from the cluster.
+func (c *Client) Schedulers() (addresses []string) {
+	for _, s := range c.all() {
+		addresses = append(addresses, s.address)
+	}
+	return addresses
+}
+
+func (p *pool) all() []*scheduler {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Concat(p.schedulers, p.learned)
 }
 
 func addressOf(text string) (string, error) {

@@ -33,12 +33,15 @@ type pool struct {
 	schedulers  []*scheduler  // in the same order in every client
 	cells       atomic.Uint32 // zero until a scheduler has said
 	silentAfter time.Duration
+	network     rpc.Network
 	open        context.Context
 	close       func()
 	changes     changes
 	pauses      abandonedPauses
 
-	mu           sync.Mutex // guards the schedulers too
+	mu           sync.Mutex   // guards the schedulers too
+	learned      []*scheduler // those that the cluster has named
+	learnAt      time.Time
 	turn         int
 	latency      retry.Latency
 	throttle     retry.Throttle
@@ -52,11 +55,12 @@ type scheduler struct {
 	// bulk is a connection of its own, so that no create or probe waits behind megabytes.
 	bulk apiv1.SwarmboxClient
 	// output is for commands' output, and has a small window.
-	output apiv1.SwarmboxClient
-	conns  []*grpc.ClientConn
-	url    string
-	pool   *pool
-	clock  clock
+	output       apiv1.SwarmboxClient
+	conns        []*grpc.ClientConn
+	url, address string
+	hungUp       atomic.Bool
+	pool         *pool
+	clock        clock
 
 	heardAt  time.Time
 	probedAt time.Time // zero unless it is being probed
@@ -66,13 +70,21 @@ type scheduler struct {
 	silence   func()
 }
 
-func (p *pool) dial(network rpc.Network, url, address string) *scheduler {
-	s := &scheduler{url: url, pool: p, conns: []*grpc.ClientConn{
+func (p *pool) dial(url, address string) *scheduler {
+	network := p.network
+	s := &scheduler{url: url, address: address, pool: p, conns: []*grpc.ClientConn{
 		network.DialPublic(address), network.DialPublic(address), network.DialPublic(address, grpc.WithStaticStreamWindowSize(outputWindowBytes)),
 	}}
 	s.SwarmboxClient, s.bulk, s.output = apiv1.NewSwarmboxClient(s.conns[0]), apiv1.NewSwarmboxClient(s.conns[1]), apiv1.NewSwarmboxClient(s.conns[2])
 	s.answering, s.silence = context.WithCancel(context.Background())
 	return s
+}
+
+func (s *scheduler) hangUp() {
+	s.hungUp.Store(true)
+	for _, conn := range s.conns {
+		_ = conn.Close()
+	}
 }
 
 // pick chooses a scheduler, round robin: among those that the call prefers, or else those that the client prefers, or else
@@ -81,12 +93,12 @@ func (p *pool) dial(network rpc.Network, url, address string) *scheduler {
 func (c *Client) pick(preferred []*scheduler, last *scheduler) (*scheduler, context.Context) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for i, choices := range [][]*scheduler{preferred, c.preferred, c.schedulers, {last}} {
+	for i, choices := range [][]*scheduler{preferred, c.inUse(), c.schedulers, c.learned, {last}} {
 		for range choices {
 			c.turn++
 			switch s := choices[c.turn%len(choices)]; {
-			case s == nil || s.answering.Err() != nil || s == last && i < 3:
-			case c.config.RetryFor < 0 || len(c.schedulers) == 1:
+			case s == nil || s.answering.Err() != nil || s == last && i < 4:
+			case c.config.RetryFor < 0 || len(c.schedulers)+len(c.learned) == 1:
 				return s, context.Background()
 			default:
 				return s, s.answering
@@ -116,6 +128,7 @@ func (s *scheduler) watch(ctx context.Context, wait, timeout time.Duration, requ
 		s.probe()
 	} else if ctx.Err() == nil {
 		s.heardAt = time.Now()
+		s.learnIfDue()
 		if wait == 0 {
 			p.latency.Answered(sentAt, s.heardAt)
 		}
@@ -190,7 +203,7 @@ func (s *scheduler) otherToCompare(sentAt time.Time) *scheduler {
 	p := s.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	others := slices.DeleteFunc(slices.Clone(p.schedulers), func(other *scheduler) bool { return other == s || other.answering.Err() != nil })
+	others := slices.DeleteFunc(slices.Concat(p.schedulers, p.learned), func(other *scheduler) bool { return other == s || other.answering.Err() != nil })
 	if len(others) == 0 || p.lastCreate.Sub(sentAt) > overtakenBy || time.Since(p.comparedAt) < overtakenBy || !p.throttle.AllowSpare(time.Now()) {
 		return nil
 	}
@@ -216,7 +229,7 @@ func (s *scheduler) probe() {
 	s.probedAt = time.Now()
 	s.pool.latency.Sent(s.probedAt)
 	go func() {
-		for !s.answers() && ctxtime.Sleep(s.pool.open, timing.RedialEvery) {
+		for !s.hungUp.Load() && !s.answers() && ctxtime.Sleep(s.pool.open, timing.RedialEvery) {
 		}
 	}()
 }
@@ -254,6 +267,9 @@ func (s *scheduler) ping(ctx context.Context, timeout time.Duration) (*apiv1.Ans
 func (p *pool) learn(reply *apiv1.Answers) {
 	if reply.GetCells() > 0 {
 		p.cells.Store(reply.Cells)
+	}
+	if reply != nil {
+		p.learnSchedulers(reply.Schedulers.GetAddresses())
 	}
 }
 

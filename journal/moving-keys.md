@@ -39,10 +39,15 @@ In a cursor, each partition takes its part of every added cell by position, so n
 Raft's own change of members would have meant new member IDs in tenures, pulses and the rule that all must answer. But a host name could already pass to a new machine while the old one ran.
 So a move only changes where the peers dial, and the log's code is as it was. The cost is that the cell is one replica short while the new one copies, where a learner would have copied first. It cannot take a cell from three replicas to five.
 
+## New schedulers
+
+Schedulers meet in the memory of some ledger replicas, as collectors do, and name each other in the answer to a client's ping. The map was the wrong place, since they come and go without an operator.
+It needs `--client-host`, because a scheduler cannot know whether its clients reach it by its own name or through a load balancer, and a client that was told wrong would spend attempts on addresses that never answer.
+
 ## What was checked
 
 `models/claim.pml` holds with `MOVE`, also with restarts (17 million states), a closing panel (20 million) and expiry (8 million). It fails if a key is put to a panel without it, if the copy is made before the old seats have settled or from a disk, or if imports are forgotten early.
-The model uses one set of variables for both cells, and has no repairs. The simulation has both: 50 seeds drained a cell 354 times among their faults.
+The model uses one set of variables for both cells, and has no repairs. The simulation has both: 200 seeds began 1,303 drains among their faults.
 
 A copy of reshape.json cut to 45 s ran once, with simulated sandboxes on 12 cores of a busy machine. At 1,500 creates a second, a fourth cell had its keys 10 s after its nodes started, a leader moved in under 2 s, and a cell was drained in 7 s.
 All 67,552 creates were accepted and none was lost. A second's p99 to accept was 20 ms otherwise, and up to 504 ms while keys moved. That cluster held under 50,000 keys. A step in one that holds a full retention's has not been timed.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -118,6 +119,17 @@ func (n *node) advertised(flag string) string {
 	return cmp.Or(flag, n.listener.Addr().String())
 }
 
+// onOwnPort returns a host's address with the node's port, or nothing for no host.
+func (n *node) onOwnPort(host string) (string, error) {
+	if host == "" {
+		return "", nil
+	}
+	if net.ParseIP(host) == nil && strings.ContainsAny(host, ":/, ") {
+		return "", fmt.Errorf("%q must be a host's name or IP address, with no port", host)
+	}
+	return net.JoinHostPort(host, fmt.Sprint(n.listener.Addr().(*net.TCPAddr).Port)), nil
+}
+
 func hostname() string {
 	name, _ := os.Hostname()
 	return cmp.Or(name, "localhost")
@@ -130,6 +142,7 @@ const permitNetworkHelp = "what sandboxes may ask to reach (repeatable): " + san
 func schedulerCommand() *cobra.Command {
 	var n node
 	var viewDelay time.Duration
+	var clientHost string
 	var permitted sandbox.NetworkPolicy
 	var memoryMiB int64
 	var drainTimeout time.Duration
@@ -139,7 +152,11 @@ func schedulerCommand() *cobra.Command {
 		}
 		// The gateway bounds what is in use, and this the garbage. It leaves room for the program itself.
 		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), memoryMiB<<20/5*4))
-		api := scheduler.New(scheduler.Config{Ledgers: n.allLedgers(), AddedCells: len(n.addedLedgers), ViewDelay: viewDelay, PermitNetwork: permitted, Network: n.network, Logger: n.logger})
+		clientAddress, err := n.onOwnPort(clientHost)
+		if err != nil {
+			return fmt.Errorf("--client-host: %w", err)
+		}
+		api := scheduler.New(scheduler.Config{Ledgers: n.allLedgers(), AddedCells: len(n.addedLedgers), ClientAddress: clientAddress, ViewDelay: viewDelay, PermitNetwork: permitted, Network: n.network, Logger: n.logger})
 		terminated := ctx
 		ctx, stop := context.WithCancel(interrupted)
 		defer stop()
@@ -161,6 +178,7 @@ func schedulerCommand() *cobra.Command {
 	cmd.Flags().Int64Var(&memoryMiB, "memory-budget-mib", gateway.DefaultMemoryBytes>>20, "the memory to stay within, whatever clients do")
 	cmd.Flags().Var(&permitted, "permit-network", permitNetworkHelp+"; give every scheduler the same")
 	cmd.Flags().DurationVar(&drainTimeout, "drain-timeout", 10*time.Minute, "how long it waits after SIGTERM for commands that have no key, before it stops and they fail")
+	cmd.Flags().StringVar(&clientHost, "client-host", "", "the name at which every client can reach this machine; schedulers that have one tell their clients of each other")
 	cmd.Flags().DurationVar(&viewDelay, "view-delay", 0, "hold capacity digests back, to test placement on a stale view")
 	return cmd
 }

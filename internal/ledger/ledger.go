@@ -99,7 +99,8 @@ type ledger struct {
 	admission
 	cancels    cancels
 	killLoans  killLoans
-	collectors collectors
+	collectors roster
+	schedulers roster
 	digests    digests
 	demands    demands
 	identity   identity

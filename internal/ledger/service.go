@@ -160,6 +160,11 @@ func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*node
 	return resp, nil
 }
 
+func (l *ledger) Meet(_ context.Context, req *nodev1.MeetRequest) (*nodev1.MeetResponse, error) {
+	l.schedulers.hear(req.Address, "", l.env.Now())
+	return &nodev1.MeetResponse{Addresses: l.schedulers.list()}, nil
+}
+
 func (l *ledger) Commit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {
 	return write(ctx, l, &ledgerv1.Command{Commit: req}, func(s *state.State) *nodev1.CommitResponse { return s.Committed(req) })
 }

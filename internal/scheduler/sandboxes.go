@@ -98,7 +98,7 @@ func (s *Scheduler) GetBatch(ctx context.Context, req *apiv1.GetBatchRequest) (*
 	}
 	answers := &apiv1.Answers{Cells: uint32(s.directory.FirstCells()), WorkersSilent: len(req.Ids) == 0 && s.placer.silence.lasts(time.Now())}
 	if len(req.Ids) == 0 {
-		answers.Missing = s.absentCells()
+		answers.Missing, answers.Schedulers = s.absentCells(), s.clientAddresses()
 	}
 	if node := s.cfg.Network.Node; req.WithTagSecret && node != nil {
 		answers.TagSecret = node.TagSecret

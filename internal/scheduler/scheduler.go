@@ -49,6 +49,8 @@ type Config struct {
 	Ledgers topology.Ledgers
 	// AddedCells is how many of those come after the first map's.
 	AddedCells int
+	// ClientAddress, if set, is where clients are told that they can reach it.
+	ClientAddress string
 	// ViewDelay holds every digest back, to show how placement does with a stale view.
 	ViewDelay time.Duration
 	// PermitNetwork is what a create's allow_network may name.
@@ -71,6 +73,7 @@ type Scheduler struct {
 	snapshots snapshotCache
 	execPeers *rpc.Peers
 	placer    *placer
+	siblings  atomic.Pointer[[]string]
 	// watchErrors has, by cell, why its digests last stopped.
 	watchErrors sync.Map
 	keysKept    sync.Map // by cell
@@ -122,6 +125,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { s.carryOutKeptKills(ctx); return nil })
 	group.Go(func() error { s.keepSharing(ctx); return nil })
+	group.Go(func() error { s.meetSiblings(ctx); return nil })
 	group.Go(func() error { s.pauses.Run(ctx); return nil })
 	group.Go(func() error {
 		select {

@@ -2802,7 +2802,7 @@ func (x *Answer) GetAttempts() uint32 {
 type Answers struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
-	// How many cells the cluster has. Single creates are cheapest if all clients send those of one home
+	// How many cells the cluster was founded with. Single creates are cheapest if all clients send those of one home
 	// cell to the same scheduler; see docs/architecture.md.
 	Cells uint32 `protobuf:"varint,2,opt,name=cells,proto3" json:"cells,omitempty"`
 	// Set by a GetBatch of no IDs, if no worker is responding to this scheduler. If creates are being
@@ -2814,8 +2814,10 @@ type Answers struct {
 	Missing *Missing `protobuf:"bytes,640,opt,name=missing,proto3,oneof" json:"missing,omitempty"`
 	// Set by a GetBatch with ask_worker, if one responded promptly. That says as much as an accepted create.
 	WorkerResponded bool `protobuf:"varint,5,opt,name=worker_responded,json=workerResponded,proto3" json:"worker_responded,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by a GetBatch of no IDs, if this scheduler has a --client-host.
+	Schedulers    *Schedulers `protobuf:"bytes,820,opt,name=schedulers,proto3,oneof" json:"schedulers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answers) Reset() {
@@ -2890,6 +2892,59 @@ func (x *Answers) GetWorkerResponded() bool {
 	return false
 }
 
+func (x *Answers) GetSchedulers() *Schedulers {
+	if x != nil {
+		return x.Schedulers
+	}
+	return nil
+}
+
+// Schedulers says where clients can reach a cluster's schedulers.
+type Schedulers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is HOST:PORT.
+	Addresses     []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Schedulers) Reset() {
+	*x = Schedulers{}
+	mi := &file_api_v1_api_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Schedulers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Schedulers) ProtoMessage() {}
+
+func (x *Schedulers) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Schedulers.ProtoReflect.Descriptor instead.
+func (*Schedulers) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Schedulers) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // SomeAnswers are for the requests at these indexes. Each request is answered once.
 type SomeAnswers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2901,7 +2956,7 @@ type SomeAnswers struct {
 
 func (x *SomeAnswers) Reset() {
 	*x = SomeAnswers{}
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +2968,7 @@ func (x *SomeAnswers) String() string {
 func (*SomeAnswers) ProtoMessage() {}
 
 func (x *SomeAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +2981,7 @@ func (x *SomeAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeAnswers.ProtoReflect.Descriptor instead.
 func (*SomeAnswers) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SomeAnswers) GetIndexes() []uint32 {
@@ -2952,7 +3007,7 @@ type SandboxRequest struct {
 
 func (x *SandboxRequest) Reset() {
 	*x = SandboxRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[31]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3019,7 @@ func (x *SandboxRequest) String() string {
 func (*SandboxRequest) ProtoMessage() {}
 
 func (x *SandboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[31]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3032,7 @@ func (x *SandboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SandboxRequest.ProtoReflect.Descriptor instead.
 func (*SandboxRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SandboxRequest) GetId() string {
@@ -3001,7 +3056,7 @@ type GetBatchRequest struct {
 
 func (x *GetBatchRequest) Reset() {
 	*x = GetBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[32]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3068,7 @@ func (x *GetBatchRequest) String() string {
 func (*GetBatchRequest) ProtoMessage() {}
 
 func (x *GetBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[32]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3081,7 @@ func (x *GetBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatchRequest.ProtoReflect.Descriptor instead.
 func (*GetBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetBatchRequest) GetIds() []string {
@@ -3061,7 +3116,7 @@ type WaitRequest struct {
 
 func (x *WaitRequest) Reset() {
 	*x = WaitRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[33]
+	mi := &file_api_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3128,7 @@ func (x *WaitRequest) String() string {
 func (*WaitRequest) ProtoMessage() {}
 
 func (x *WaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[33]
+	mi := &file_api_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3141,7 @@ func (x *WaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
 func (*WaitRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WaitRequest) GetId() string {
@@ -3145,7 +3200,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_v1_api_proto_msgTypes[34]
+	mi := &file_api_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3212,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[34]
+	mi := &file_api_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3225,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Result) GetId() string {
@@ -3347,7 +3402,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_v1_api_proto_msgTypes[35]
+	mi := &file_api_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3359,7 +3414,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[35]
+	mi := &file_api_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3372,7 +3427,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Usage) GetCpuS() float64 {
@@ -3421,7 +3476,7 @@ type UnreadFile struct {
 
 func (x *UnreadFile) Reset() {
 	*x = UnreadFile{}
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3488,7 @@ func (x *UnreadFile) String() string {
 func (*UnreadFile) ProtoMessage() {}
 
 func (x *UnreadFile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3501,7 @@ func (x *UnreadFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreadFile.ProtoReflect.Descriptor instead.
 func (*UnreadFile) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UnreadFile) GetPath() string {
@@ -3496,7 +3551,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3563,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3576,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExecRequest) GetId() string {
@@ -3634,7 +3689,7 @@ type Terminal struct {
 
 func (x *Terminal) Reset() {
 	*x = Terminal{}
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +3701,7 @@ func (x *Terminal) String() string {
 func (*Terminal) ProtoMessage() {}
 
 func (x *Terminal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +3714,7 @@ func (x *Terminal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terminal.ProtoReflect.Descriptor instead.
 func (*Terminal) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Terminal) GetRows() uint32 {
@@ -3699,7 +3754,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3711,7 +3766,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3724,7 +3779,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ExecEvent) GetStdout() []byte {
@@ -3769,7 +3824,7 @@ type AttachExecRequest struct {
 
 func (x *AttachExecRequest) Reset() {
 	*x = AttachExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +3836,7 @@ func (x *AttachExecRequest) String() string {
 func (*AttachExecRequest) ProtoMessage() {}
 
 func (x *AttachExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +3849,7 @@ func (x *AttachExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachExecRequest.ProtoReflect.Descriptor instead.
 func (*AttachExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AttachExecRequest) GetId() string {
@@ -3841,7 +3896,7 @@ type CallID struct {
 
 func (x *CallID) Reset() {
 	*x = CallID{}
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +3908,7 @@ func (x *CallID) String() string {
 func (*CallID) ProtoMessage() {}
 
 func (x *CallID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +3921,7 @@ func (x *CallID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallID.ProtoReflect.Descriptor instead.
 func (*CallID) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CallID) GetSession() string {
@@ -3893,7 +3948,7 @@ type AbandonCallRequest struct {
 
 func (x *AbandonCallRequest) Reset() {
 	*x = AbandonCallRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3905,7 +3960,7 @@ func (x *AbandonCallRequest) String() string {
 func (*AbandonCallRequest) ProtoMessage() {}
 
 func (x *AbandonCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3918,7 +3973,7 @@ func (x *AbandonCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCallRequest.ProtoReflect.Descriptor instead.
 func (*AbandonCallRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AbandonCallRequest) GetId() string {
@@ -3958,7 +4013,7 @@ type WriteStdinRequest struct {
 
 func (x *WriteStdinRequest) Reset() {
 	*x = WriteStdinRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3970,7 +4025,7 @@ func (x *WriteStdinRequest) String() string {
 func (*WriteStdinRequest) ProtoMessage() {}
 
 func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3983,7 +4038,7 @@ func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinRequest.ProtoReflect.Descriptor instead.
 func (*WriteStdinRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WriteStdinRequest) GetId() string {
@@ -4047,7 +4102,7 @@ type WriteStdinResponse struct {
 
 func (x *WriteStdinResponse) Reset() {
 	*x = WriteStdinResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4059,7 +4114,7 @@ func (x *WriteStdinResponse) String() string {
 func (*WriteStdinResponse) ProtoMessage() {}
 
 func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4072,7 +4127,7 @@ func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinResponse.ProtoReflect.Descriptor instead.
 func (*WriteStdinResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WriteStdinResponse) GetOffset() uint64 {
@@ -4104,7 +4159,7 @@ type SignalExecRequest struct {
 
 func (x *SignalExecRequest) Reset() {
 	*x = SignalExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4171,7 @@ func (x *SignalExecRequest) String() string {
 func (*SignalExecRequest) ProtoMessage() {}
 
 func (x *SignalExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4184,7 @@ func (x *SignalExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalExecRequest.ProtoReflect.Descriptor instead.
 func (*SignalExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SignalExecRequest) GetId() string {
@@ -4172,7 +4227,7 @@ type ResizeTerminalRequest struct {
 
 func (x *ResizeTerminalRequest) Reset() {
 	*x = ResizeTerminalRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4239,7 @@ func (x *ResizeTerminalRequest) String() string {
 func (*ResizeTerminalRequest) ProtoMessage() {}
 
 func (x *ResizeTerminalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4252,7 @@ func (x *ResizeTerminalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeTerminalRequest.ProtoReflect.Descriptor instead.
 func (*ResizeTerminalRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ResizeTerminalRequest) GetId() string {
@@ -4248,7 +4303,7 @@ type CommandRecord struct {
 
 func (x *CommandRecord) Reset() {
 	*x = CommandRecord{}
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4260,7 +4315,7 @@ func (x *CommandRecord) String() string {
 func (*CommandRecord) ProtoMessage() {}
 
 func (x *CommandRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4273,7 +4328,7 @@ func (x *CommandRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRecord.ProtoReflect.Descriptor instead.
 func (*CommandRecord) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CommandRecord) GetNumber() uint32 {
@@ -4333,7 +4388,7 @@ type SetNetworkRequest struct {
 
 func (x *SetNetworkRequest) Reset() {
 	*x = SetNetworkRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4400,7 @@ func (x *SetNetworkRequest) String() string {
 func (*SetNetworkRequest) ProtoMessage() {}
 
 func (x *SetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4413,7 @@ func (x *SetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*SetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SetNetworkRequest) GetId() string {
@@ -4403,7 +4458,7 @@ type Network struct {
 
 func (x *Network) Reset() {
 	*x = Network{}
-	mi := &file_api_v1_api_proto_msgTypes[49]
+	mi := &file_api_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4415,7 +4470,7 @@ func (x *Network) String() string {
 func (*Network) ProtoMessage() {}
 
 func (x *Network) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[49]
+	mi := &file_api_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4428,7 +4483,7 @@ func (x *Network) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Network.ProtoReflect.Descriptor instead.
 func (*Network) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Network) GetAllowNetwork() []string {
@@ -4464,7 +4519,7 @@ type SetTimeoutRequest struct {
 
 func (x *SetTimeoutRequest) Reset() {
 	*x = SetTimeoutRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[50]
+	mi := &file_api_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4476,7 +4531,7 @@ func (x *SetTimeoutRequest) String() string {
 func (*SetTimeoutRequest) ProtoMessage() {}
 
 func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[50]
+	mi := &file_api_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4489,7 +4544,7 @@ func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*SetTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SetTimeoutRequest) GetId() string {
@@ -4537,7 +4592,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_api_v1_api_proto_msgTypes[51]
+	mi := &file_api_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4549,7 +4604,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[51]
+	mi := &file_api_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4562,7 +4617,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Details) GetStartedUs() int64 {
@@ -4644,7 +4699,7 @@ type ExecBatchRequest struct {
 
 func (x *ExecBatchRequest) Reset() {
 	*x = ExecBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4656,7 +4711,7 @@ func (x *ExecBatchRequest) String() string {
 func (*ExecBatchRequest) ProtoMessage() {}
 
 func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4669,7 +4724,7 @@ func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchRequest.ProtoReflect.Descriptor instead.
 func (*ExecBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ExecBatchRequest) GetRequests() []*ExecRequest {
@@ -4688,7 +4743,7 @@ type ExecBatchEvents struct {
 
 func (x *ExecBatchEvents) Reset() {
 	*x = ExecBatchEvents{}
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4700,7 +4755,7 @@ func (x *ExecBatchEvents) String() string {
 func (*ExecBatchEvents) ProtoMessage() {}
 
 func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4713,7 +4768,7 @@ func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ExecBatchEvents) GetEvents() []*ExecBatchEvents_Item {
@@ -4735,7 +4790,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4747,7 +4802,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4760,7 +4815,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReadFileRequest) GetId() string {
@@ -4797,7 +4852,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4809,7 +4864,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4822,7 +4877,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *WriteFileRequest) GetId() string {
@@ -4866,7 +4921,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4878,7 +4933,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4891,7 +4946,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Counts) GetRunning() uint64 {
@@ -4938,7 +4993,7 @@ type Missing struct {
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4950,7 +5005,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4963,7 +5018,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Missing) GetCells() []uint32 {
@@ -5004,7 +5059,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5016,7 +5071,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5029,7 +5084,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListRunsRequest) GetRun() string {
@@ -5082,7 +5137,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5094,7 +5149,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5107,7 +5162,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Run) GetName() string {
@@ -5158,7 +5213,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[60]
+	mi := &file_api_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5170,7 +5225,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[60]
+	mi := &file_api_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5183,7 +5238,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListRunsResponse) GetIncomplete() bool {
@@ -5248,7 +5303,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[61]
+	mi := &file_api_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5260,7 +5315,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[61]
+	mi := &file_api_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5273,7 +5328,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListRequest) GetRun() string {
@@ -5342,7 +5397,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[62]
+	mi := &file_api_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5354,7 +5409,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[62]
+	mi := &file_api_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5367,7 +5422,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListResponse) GetSandboxes() []*Sandbox {
@@ -5418,7 +5473,7 @@ type PauseRequest struct {
 
 func (x *PauseRequest) Reset() {
 	*x = PauseRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[63]
+	mi := &file_api_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5430,7 +5485,7 @@ func (x *PauseRequest) String() string {
 func (*PauseRequest) ProtoMessage() {}
 
 func (x *PauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[63]
+	mi := &file_api_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5443,7 +5498,7 @@ func (x *PauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRequest.ProtoReflect.Descriptor instead.
 func (*PauseRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *PauseRequest) GetId() string {
@@ -5481,7 +5536,7 @@ type PauseRunRequest struct {
 
 func (x *PauseRunRequest) Reset() {
 	*x = PauseRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[64]
+	mi := &file_api_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5493,7 +5548,7 @@ func (x *PauseRunRequest) String() string {
 func (*PauseRunRequest) ProtoMessage() {}
 
 func (x *PauseRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[64]
+	mi := &file_api_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5506,7 +5561,7 @@ func (x *PauseRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRunRequest.ProtoReflect.Descriptor instead.
 func (*PauseRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PauseRunRequest) GetRun() string {
@@ -5547,7 +5602,7 @@ type PauseRunResponse struct {
 
 func (x *PauseRunResponse) Reset() {
 	*x = PauseRunResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[65]
+	mi := &file_api_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5559,7 +5614,7 @@ func (x *PauseRunResponse) String() string {
 func (*PauseRunResponse) ProtoMessage() {}
 
 func (x *PauseRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[65]
+	mi := &file_api_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5572,7 +5627,7 @@ func (x *PauseRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRunResponse.ProtoReflect.Descriptor instead.
 func (*PauseRunResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *PauseRunResponse) GetMissing() *Missing {
@@ -5596,7 +5651,7 @@ type KillRunRequest struct {
 
 func (x *KillRunRequest) Reset() {
 	*x = KillRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[66]
+	mi := &file_api_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5608,7 +5663,7 @@ func (x *KillRunRequest) String() string {
 func (*KillRunRequest) ProtoMessage() {}
 
 func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[66]
+	mi := &file_api_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5621,7 +5676,7 @@ func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunRequest.ProtoReflect.Descriptor instead.
 func (*KillRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *KillRunRequest) GetRun() string {
@@ -5656,7 +5711,7 @@ type KillRunResponse struct {
 
 func (x *KillRunResponse) Reset() {
 	*x = KillRunResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[67]
+	mi := &file_api_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5668,7 +5723,7 @@ func (x *KillRunResponse) String() string {
 func (*KillRunResponse) ProtoMessage() {}
 
 func (x *KillRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[67]
+	mi := &file_api_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5681,7 +5736,7 @@ func (x *KillRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunResponse.ProtoReflect.Descriptor instead.
 func (*KillRunResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *KillRunResponse) GetMissing() *Missing {
@@ -5715,7 +5770,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[68]
+	mi := &file_api_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5727,7 +5782,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[68]
+	mi := &file_api_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5740,7 +5795,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ReadFeedRequest) GetRun() string {
@@ -5822,7 +5877,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[69]
+	mi := &file_api_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5834,7 +5889,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[69]
+	mi := &file_api_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5847,7 +5902,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReadFeedResponse) GetResults() []*Result {
@@ -5910,7 +5965,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_api_v1_api_proto_msgTypes[70]
+	mi := &file_api_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5922,7 +5977,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[70]
+	mi := &file_api_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5935,7 +5990,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Resources) GetSlots() int64 {
@@ -5981,7 +6036,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_api_v1_api_proto_msgTypes[71]
+	mi := &file_api_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5993,7 +6048,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[71]
+	mi := &file_api_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6006,7 +6061,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Tenant) GetName() string {
@@ -6075,7 +6130,7 @@ type Tenants struct {
 
 func (x *Tenants) Reset() {
 	*x = Tenants{}
-	mi := &file_api_v1_api_proto_msgTypes[72]
+	mi := &file_api_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6087,7 +6142,7 @@ func (x *Tenants) String() string {
 func (*Tenants) ProtoMessage() {}
 
 func (x *Tenants) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[72]
+	mi := &file_api_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6100,7 +6155,7 @@ func (x *Tenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenants.ProtoReflect.Descriptor instead.
 func (*Tenants) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Tenants) GetTenants() []*Tenant {
@@ -6128,7 +6183,7 @@ type SetTenantRequest struct {
 
 func (x *SetTenantRequest) Reset() {
 	*x = SetTenantRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[73]
+	mi := &file_api_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6140,7 +6195,7 @@ func (x *SetTenantRequest) String() string {
 func (*SetTenantRequest) ProtoMessage() {}
 
 func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[73]
+	mi := &file_api_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6153,7 +6208,7 @@ func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantRequest.ProtoReflect.Descriptor instead.
 func (*SetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *SetTenantRequest) GetName() string {
@@ -6207,7 +6262,7 @@ type RemoveTenantRequest struct {
 
 func (x *RemoveTenantRequest) Reset() {
 	*x = RemoveTenantRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[74]
+	mi := &file_api_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6219,7 +6274,7 @@ func (x *RemoveTenantRequest) String() string {
 func (*RemoveTenantRequest) ProtoMessage() {}
 
 func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[74]
+	mi := &file_api_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6232,7 +6287,7 @@ func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantRequest.ProtoReflect.Descriptor instead.
 func (*RemoveTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RemoveTenantRequest) GetName() string {
@@ -6252,7 +6307,7 @@ type GetFleetRequest struct {
 
 func (x *GetFleetRequest) Reset() {
 	*x = GetFleetRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[75]
+	mi := &file_api_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6264,7 +6319,7 @@ func (x *GetFleetRequest) String() string {
 func (*GetFleetRequest) ProtoMessage() {}
 
 func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[75]
+	mi := &file_api_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6277,7 +6332,7 @@ func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetFleetRequest) GetCellsOnly() bool {
@@ -6297,7 +6352,7 @@ type Fleet struct {
 
 func (x *Fleet) Reset() {
 	*x = Fleet{}
-	mi := &file_api_v1_api_proto_msgTypes[76]
+	mi := &file_api_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6309,7 +6364,7 @@ func (x *Fleet) String() string {
 func (*Fleet) ProtoMessage() {}
 
 func (x *Fleet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[76]
+	mi := &file_api_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6322,7 +6377,7 @@ func (x *Fleet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet.ProtoReflect.Descriptor instead.
 func (*Fleet) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Fleet) GetCells() []*Fleet_Cell {
@@ -6348,7 +6403,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[77]
+	mi := &file_api_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6360,7 +6415,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[77]
+	mi := &file_api_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6373,7 +6428,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *DrainRequest) GetWorker() string {
@@ -6392,7 +6447,7 @@ type AcceptKeyLossRequest struct {
 
 func (x *AcceptKeyLossRequest) Reset() {
 	*x = AcceptKeyLossRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[78]
+	mi := &file_api_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6404,7 +6459,7 @@ func (x *AcceptKeyLossRequest) String() string {
 func (*AcceptKeyLossRequest) ProtoMessage() {}
 
 func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[78]
+	mi := &file_api_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6417,7 +6472,7 @@ func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptKeyLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptKeyLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *AcceptKeyLossRequest) GetCell() uint32 {
@@ -6438,7 +6493,7 @@ type BuildPiece_Part struct {
 
 func (x *BuildPiece_Part) Reset() {
 	*x = BuildPiece_Part{}
-	mi := &file_api_v1_api_proto_msgTypes[87]
+	mi := &file_api_v1_api_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6450,7 +6505,7 @@ func (x *BuildPiece_Part) String() string {
 func (*BuildPiece_Part) ProtoMessage() {}
 
 func (x *BuildPiece_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[87]
+	mi := &file_api_v1_api_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6500,7 +6555,7 @@ type ExecEvent_Exit struct {
 
 func (x *ExecEvent_Exit) Reset() {
 	*x = ExecEvent_Exit{}
-	mi := &file_api_v1_api_proto_msgTypes[91]
+	mi := &file_api_v1_api_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6512,7 +6567,7 @@ func (x *ExecEvent_Exit) String() string {
 func (*ExecEvent_Exit) ProtoMessage() {}
 
 func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[91]
+	mi := &file_api_v1_api_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6525,7 +6580,7 @@ func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent_Exit.ProtoReflect.Descriptor instead.
 func (*ExecEvent_Exit) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{39, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *ExecEvent_Exit) GetExitCode() int32 {
@@ -6568,7 +6623,7 @@ type ExecEvent_Attached struct {
 
 func (x *ExecEvent_Attached) Reset() {
 	*x = ExecEvent_Attached{}
-	mi := &file_api_v1_api_proto_msgTypes[92]
+	mi := &file_api_v1_api_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6580,7 +6635,7 @@ func (x *ExecEvent_Attached) String() string {
 func (*ExecEvent_Attached) ProtoMessage() {}
 
 func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[92]
+	mi := &file_api_v1_api_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6593,7 +6648,7 @@ func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent_Attached.ProtoReflect.Descriptor instead.
 func (*ExecEvent_Attached) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{39, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{40, 1}
 }
 
 func (x *ExecEvent_Attached) GetPid() uint32 {
@@ -6627,7 +6682,7 @@ type Details_Command struct {
 
 func (x *Details_Command) Reset() {
 	*x = Details_Command{}
-	mi := &file_api_v1_api_proto_msgTypes[93]
+	mi := &file_api_v1_api_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6639,7 +6694,7 @@ func (x *Details_Command) String() string {
 func (*Details_Command) ProtoMessage() {}
 
 func (x *Details_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[93]
+	mi := &file_api_v1_api_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6652,7 +6707,7 @@ func (x *Details_Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details_Command.ProtoReflect.Descriptor instead.
 func (*Details_Command) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{51, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{52, 0}
 }
 
 func (x *Details_Command) GetKey() string {
@@ -6709,7 +6764,7 @@ type ExecBatchEvents_Item struct {
 
 func (x *ExecBatchEvents_Item) Reset() {
 	*x = ExecBatchEvents_Item{}
-	mi := &file_api_v1_api_proto_msgTypes[94]
+	mi := &file_api_v1_api_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6721,7 +6776,7 @@ func (x *ExecBatchEvents_Item) String() string {
 func (*ExecBatchEvents_Item) ProtoMessage() {}
 
 func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[94]
+	mi := &file_api_v1_api_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6734,7 +6789,7 @@ func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents_Item.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents_Item) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{53, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{54, 0}
 }
 
 func (x *ExecBatchEvents_Item) GetIndex() uint32 {
@@ -6780,7 +6835,7 @@ type Fleet_Worker struct {
 
 func (x *Fleet_Worker) Reset() {
 	*x = Fleet_Worker{}
-	mi := &file_api_v1_api_proto_msgTypes[95]
+	mi := &file_api_v1_api_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6792,7 +6847,7 @@ func (x *Fleet_Worker) String() string {
 func (*Fleet_Worker) ProtoMessage() {}
 
 func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[95]
+	mi := &file_api_v1_api_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6805,7 +6860,7 @@ func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Worker.ProtoReflect.Descriptor instead.
 func (*Fleet_Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{76, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{77, 0}
 }
 
 func (x *Fleet_Worker) GetName() string {
@@ -6926,7 +6981,7 @@ type Fleet_Cell struct {
 
 func (x *Fleet_Cell) Reset() {
 	*x = Fleet_Cell{}
-	mi := &file_api_v1_api_proto_msgTypes[96]
+	mi := &file_api_v1_api_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6938,7 +6993,7 @@ func (x *Fleet_Cell) String() string {
 func (*Fleet_Cell) ProtoMessage() {}
 
 func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[96]
+	mi := &file_api_v1_api_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6951,7 +7006,7 @@ func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Cell.ProtoReflect.Descriptor instead.
 func (*Fleet_Cell) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{76, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{77, 1}
 }
 
 func (x *Fleet_Cell) GetCell() uint32 {
@@ -7382,7 +7437,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06Answer\x12.\n" +
 	"\asandbox\x18\x01 \x01(\v2\x14.swarmbox.v1.SandboxR\asandbox\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12\x1a\n" +
-	"\battempts\x18\x03 \x01(\rR\battempts\"\x95\x02\n" +
+	"\battempts\x18\x03 \x01(\rR\battempts\"\xe3\x02\n" +
 	"\aAnswers\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.swarmbox.v1.AnswerR\aanswers\x12\x14\n" +
 	"\x05cells\x18\x02 \x01(\rR\x05cells\x12%\n" +
@@ -7390,10 +7445,17 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"tag_secret\x18\x04 \x01(\fH\x00R\ttagSecret\x88\x01\x01\x124\n" +
 	"\amissing\x18\x80\x05 \x01(\v2\x14.swarmbox.v1.MissingH\x01R\amissing\x88\x01\x01\x12)\n" +
-	"\x10worker_responded\x18\x05 \x01(\bR\x0fworkerRespondedB\r\n" +
+	"\x10worker_responded\x18\x05 \x01(\bR\x0fworkerResponded\x12=\n" +
+	"\n" +
+	"schedulers\x18\xb4\x06 \x01(\v2\x17.swarmbox.v1.SchedulersH\x02R\n" +
+	"schedulers\x88\x01\x01B\r\n" +
 	"\v_tag_secretB\n" +
 	"\n" +
-	"\b_missing\"V\n" +
+	"\b_missingB\r\n" +
+	"\v_schedulers\"*\n" +
+	"\n" +
+	"Schedulers\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"V\n" +
 	"\vSomeAnswers\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\rR\aindexes\x12-\n" +
 	"\aanswers\x18\x02 \x03(\v2\x13.swarmbox.v1.AnswerR\aanswers\" \n" +
@@ -7855,7 +7917,7 @@ func file_api_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
+var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
 var file_api_v1_api_proto_goTypes = []any{
 	(State)(0),                      // 0: swarmbox.v1.State
 	(Reason)(0),                     // 1: swarmbox.v1.Reason
@@ -7892,260 +7954,262 @@ var file_api_v1_api_proto_goTypes = []any{
 	(*Date)(nil),                    // 32: swarmbox.v1.Date
 	(*Answer)(nil),                  // 33: swarmbox.v1.Answer
 	(*Answers)(nil),                 // 34: swarmbox.v1.Answers
-	(*SomeAnswers)(nil),             // 35: swarmbox.v1.SomeAnswers
-	(*SandboxRequest)(nil),          // 36: swarmbox.v1.SandboxRequest
-	(*GetBatchRequest)(nil),         // 37: swarmbox.v1.GetBatchRequest
-	(*WaitRequest)(nil),             // 38: swarmbox.v1.WaitRequest
-	(*Result)(nil),                  // 39: swarmbox.v1.Result
-	(*Usage)(nil),                   // 40: swarmbox.v1.Usage
-	(*UnreadFile)(nil),              // 41: swarmbox.v1.UnreadFile
-	(*ExecRequest)(nil),             // 42: swarmbox.v1.ExecRequest
-	(*Terminal)(nil),                // 43: swarmbox.v1.Terminal
-	(*ExecEvent)(nil),               // 44: swarmbox.v1.ExecEvent
-	(*AttachExecRequest)(nil),       // 45: swarmbox.v1.AttachExecRequest
-	(*CallID)(nil),                  // 46: swarmbox.v1.CallID
-	(*AbandonCallRequest)(nil),      // 47: swarmbox.v1.AbandonCallRequest
-	(*WriteStdinRequest)(nil),       // 48: swarmbox.v1.WriteStdinRequest
-	(*WriteStdinResponse)(nil),      // 49: swarmbox.v1.WriteStdinResponse
-	(*SignalExecRequest)(nil),       // 50: swarmbox.v1.SignalExecRequest
-	(*ResizeTerminalRequest)(nil),   // 51: swarmbox.v1.ResizeTerminalRequest
-	(*CommandRecord)(nil),           // 52: swarmbox.v1.CommandRecord
-	(*SetNetworkRequest)(nil),       // 53: swarmbox.v1.SetNetworkRequest
-	(*Network)(nil),                 // 54: swarmbox.v1.Network
-	(*SetTimeoutRequest)(nil),       // 55: swarmbox.v1.SetTimeoutRequest
-	(*Details)(nil),                 // 56: swarmbox.v1.Details
-	(*ExecBatchRequest)(nil),        // 57: swarmbox.v1.ExecBatchRequest
-	(*ExecBatchEvents)(nil),         // 58: swarmbox.v1.ExecBatchEvents
-	(*ReadFileRequest)(nil),         // 59: swarmbox.v1.ReadFileRequest
-	(*WriteFileRequest)(nil),        // 60: swarmbox.v1.WriteFileRequest
-	(*Counts)(nil),                  // 61: swarmbox.v1.Counts
-	(*Missing)(nil),                 // 62: swarmbox.v1.Missing
-	(*ListRunsRequest)(nil),         // 63: swarmbox.v1.ListRunsRequest
-	(*Run)(nil),                     // 64: swarmbox.v1.Run
-	(*ListRunsResponse)(nil),        // 65: swarmbox.v1.ListRunsResponse
-	(*ListRequest)(nil),             // 66: swarmbox.v1.ListRequest
-	(*ListResponse)(nil),            // 67: swarmbox.v1.ListResponse
-	(*PauseRequest)(nil),            // 68: swarmbox.v1.PauseRequest
-	(*PauseRunRequest)(nil),         // 69: swarmbox.v1.PauseRunRequest
-	(*PauseRunResponse)(nil),        // 70: swarmbox.v1.PauseRunResponse
-	(*KillRunRequest)(nil),          // 71: swarmbox.v1.KillRunRequest
-	(*KillRunResponse)(nil),         // 72: swarmbox.v1.KillRunResponse
-	(*ReadFeedRequest)(nil),         // 73: swarmbox.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),        // 74: swarmbox.v1.ReadFeedResponse
-	(*Resources)(nil),               // 75: swarmbox.v1.Resources
-	(*Tenant)(nil),                  // 76: swarmbox.v1.Tenant
-	(*Tenants)(nil),                 // 77: swarmbox.v1.Tenants
-	(*SetTenantRequest)(nil),        // 78: swarmbox.v1.SetTenantRequest
-	(*RemoveTenantRequest)(nil),     // 79: swarmbox.v1.RemoveTenantRequest
-	(*GetFleetRequest)(nil),         // 80: swarmbox.v1.GetFleetRequest
-	(*Fleet)(nil),                   // 81: swarmbox.v1.Fleet
-	(*DrainRequest)(nil),            // 82: swarmbox.v1.DrainRequest
-	(*AcceptKeyLossRequest)(nil),    // 83: swarmbox.v1.AcceptKeyLossRequest
-	nil,                             // 84: swarmbox.v1.CreateRequest.EnvEntry
-	nil,                             // 85: swarmbox.v1.CreateRequest.LabelsEntry
-	nil,                             // 86: swarmbox.v1.ImageConfig.EnvEntry
-	nil,                             // 87: swarmbox.v1.ImageConfig.LabelsEntry
-	nil,                             // 88: swarmbox.v1.BuildRequest.BuildArgsEntry
-	nil,                             // 89: swarmbox.v1.BuildRequest.SecretsEntry
-	nil,                             // 90: swarmbox.v1.BuildRequest.RegistryAuthEntry
-	nil,                             // 91: swarmbox.v1.BuildRequest.ShownEntry
-	(*BuildPiece_Part)(nil),         // 92: swarmbox.v1.BuildPiece.Part
-	nil,                             // 93: swarmbox.v1.Sandbox.LabelsEntry
-	nil,                             // 94: swarmbox.v1.Result.LabelsEntry
-	nil,                             // 95: swarmbox.v1.ExecRequest.EnvEntry
-	(*ExecEvent_Exit)(nil),          // 96: swarmbox.v1.ExecEvent.Exit
-	(*ExecEvent_Attached)(nil),      // 97: swarmbox.v1.ExecEvent.Attached
-	(*Details_Command)(nil),         // 98: swarmbox.v1.Details.Command
-	(*ExecBatchEvents_Item)(nil),    // 99: swarmbox.v1.ExecBatchEvents.Item
-	(*Fleet_Worker)(nil),            // 100: swarmbox.v1.Fleet.Worker
-	(*Fleet_Cell)(nil),              // 101: swarmbox.v1.Fleet.Cell
+	(*Schedulers)(nil),              // 35: swarmbox.v1.Schedulers
+	(*SomeAnswers)(nil),             // 36: swarmbox.v1.SomeAnswers
+	(*SandboxRequest)(nil),          // 37: swarmbox.v1.SandboxRequest
+	(*GetBatchRequest)(nil),         // 38: swarmbox.v1.GetBatchRequest
+	(*WaitRequest)(nil),             // 39: swarmbox.v1.WaitRequest
+	(*Result)(nil),                  // 40: swarmbox.v1.Result
+	(*Usage)(nil),                   // 41: swarmbox.v1.Usage
+	(*UnreadFile)(nil),              // 42: swarmbox.v1.UnreadFile
+	(*ExecRequest)(nil),             // 43: swarmbox.v1.ExecRequest
+	(*Terminal)(nil),                // 44: swarmbox.v1.Terminal
+	(*ExecEvent)(nil),               // 45: swarmbox.v1.ExecEvent
+	(*AttachExecRequest)(nil),       // 46: swarmbox.v1.AttachExecRequest
+	(*CallID)(nil),                  // 47: swarmbox.v1.CallID
+	(*AbandonCallRequest)(nil),      // 48: swarmbox.v1.AbandonCallRequest
+	(*WriteStdinRequest)(nil),       // 49: swarmbox.v1.WriteStdinRequest
+	(*WriteStdinResponse)(nil),      // 50: swarmbox.v1.WriteStdinResponse
+	(*SignalExecRequest)(nil),       // 51: swarmbox.v1.SignalExecRequest
+	(*ResizeTerminalRequest)(nil),   // 52: swarmbox.v1.ResizeTerminalRequest
+	(*CommandRecord)(nil),           // 53: swarmbox.v1.CommandRecord
+	(*SetNetworkRequest)(nil),       // 54: swarmbox.v1.SetNetworkRequest
+	(*Network)(nil),                 // 55: swarmbox.v1.Network
+	(*SetTimeoutRequest)(nil),       // 56: swarmbox.v1.SetTimeoutRequest
+	(*Details)(nil),                 // 57: swarmbox.v1.Details
+	(*ExecBatchRequest)(nil),        // 58: swarmbox.v1.ExecBatchRequest
+	(*ExecBatchEvents)(nil),         // 59: swarmbox.v1.ExecBatchEvents
+	(*ReadFileRequest)(nil),         // 60: swarmbox.v1.ReadFileRequest
+	(*WriteFileRequest)(nil),        // 61: swarmbox.v1.WriteFileRequest
+	(*Counts)(nil),                  // 62: swarmbox.v1.Counts
+	(*Missing)(nil),                 // 63: swarmbox.v1.Missing
+	(*ListRunsRequest)(nil),         // 64: swarmbox.v1.ListRunsRequest
+	(*Run)(nil),                     // 65: swarmbox.v1.Run
+	(*ListRunsResponse)(nil),        // 66: swarmbox.v1.ListRunsResponse
+	(*ListRequest)(nil),             // 67: swarmbox.v1.ListRequest
+	(*ListResponse)(nil),            // 68: swarmbox.v1.ListResponse
+	(*PauseRequest)(nil),            // 69: swarmbox.v1.PauseRequest
+	(*PauseRunRequest)(nil),         // 70: swarmbox.v1.PauseRunRequest
+	(*PauseRunResponse)(nil),        // 71: swarmbox.v1.PauseRunResponse
+	(*KillRunRequest)(nil),          // 72: swarmbox.v1.KillRunRequest
+	(*KillRunResponse)(nil),         // 73: swarmbox.v1.KillRunResponse
+	(*ReadFeedRequest)(nil),         // 74: swarmbox.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),        // 75: swarmbox.v1.ReadFeedResponse
+	(*Resources)(nil),               // 76: swarmbox.v1.Resources
+	(*Tenant)(nil),                  // 77: swarmbox.v1.Tenant
+	(*Tenants)(nil),                 // 78: swarmbox.v1.Tenants
+	(*SetTenantRequest)(nil),        // 79: swarmbox.v1.SetTenantRequest
+	(*RemoveTenantRequest)(nil),     // 80: swarmbox.v1.RemoveTenantRequest
+	(*GetFleetRequest)(nil),         // 81: swarmbox.v1.GetFleetRequest
+	(*Fleet)(nil),                   // 82: swarmbox.v1.Fleet
+	(*DrainRequest)(nil),            // 83: swarmbox.v1.DrainRequest
+	(*AcceptKeyLossRequest)(nil),    // 84: swarmbox.v1.AcceptKeyLossRequest
+	nil,                             // 85: swarmbox.v1.CreateRequest.EnvEntry
+	nil,                             // 86: swarmbox.v1.CreateRequest.LabelsEntry
+	nil,                             // 87: swarmbox.v1.ImageConfig.EnvEntry
+	nil,                             // 88: swarmbox.v1.ImageConfig.LabelsEntry
+	nil,                             // 89: swarmbox.v1.BuildRequest.BuildArgsEntry
+	nil,                             // 90: swarmbox.v1.BuildRequest.SecretsEntry
+	nil,                             // 91: swarmbox.v1.BuildRequest.RegistryAuthEntry
+	nil,                             // 92: swarmbox.v1.BuildRequest.ShownEntry
+	(*BuildPiece_Part)(nil),         // 93: swarmbox.v1.BuildPiece.Part
+	nil,                             // 94: swarmbox.v1.Sandbox.LabelsEntry
+	nil,                             // 95: swarmbox.v1.Result.LabelsEntry
+	nil,                             // 96: swarmbox.v1.ExecRequest.EnvEntry
+	(*ExecEvent_Exit)(nil),          // 97: swarmbox.v1.ExecEvent.Exit
+	(*ExecEvent_Attached)(nil),      // 98: swarmbox.v1.ExecEvent.Attached
+	(*Details_Command)(nil),         // 99: swarmbox.v1.Details.Command
+	(*ExecBatchEvents_Item)(nil),    // 100: swarmbox.v1.ExecBatchEvents.Item
+	(*Fleet_Worker)(nil),            // 101: swarmbox.v1.Fleet.Worker
+	(*Fleet_Cell)(nil),              // 102: swarmbox.v1.Fleet.Cell
 }
 var file_api_v1_api_proto_depIdxs = []int32{
 	2,   // 0: swarmbox.v1.Eviction.short_of:type_name -> swarmbox.v1.Supply
-	40,  // 1: swarmbox.v1.Eviction.usage:type_name -> swarmbox.v1.Usage
+	41,  // 1: swarmbox.v1.Eviction.usage:type_name -> swarmbox.v1.Usage
 	3,   // 2: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
 	12,  // 3: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
-	84,  // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
+	85,  // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
 	8,   // 5: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
-	85,  // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
+	86,  // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
 	10,  // 7: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	32,  // 8: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
 	10,  // 9: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	17,  // 10: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
 	15,  // 11: swarmbox.v1.ListImagesResponse.images:type_name -> swarmbox.v1.StoredImage
 	10,  // 12: swarmbox.v1.RemoveImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	86,  // 13: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
-	87,  // 14: swarmbox.v1.ImageConfig.labels:type_name -> swarmbox.v1.ImageConfig.LabelsEntry
-	88,  // 15: swarmbox.v1.BuildRequest.build_args:type_name -> swarmbox.v1.BuildRequest.BuildArgsEntry
-	89,  // 16: swarmbox.v1.BuildRequest.secrets:type_name -> swarmbox.v1.BuildRequest.SecretsEntry
-	90,  // 17: swarmbox.v1.BuildRequest.registry_auth:type_name -> swarmbox.v1.BuildRequest.RegistryAuthEntry
+	87,  // 13: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
+	88,  // 14: swarmbox.v1.ImageConfig.labels:type_name -> swarmbox.v1.ImageConfig.LabelsEntry
+	89,  // 15: swarmbox.v1.BuildRequest.build_args:type_name -> swarmbox.v1.BuildRequest.BuildArgsEntry
+	90,  // 16: swarmbox.v1.BuildRequest.secrets:type_name -> swarmbox.v1.BuildRequest.SecretsEntry
+	91,  // 17: swarmbox.v1.BuildRequest.registry_auth:type_name -> swarmbox.v1.BuildRequest.RegistryAuthEntry
 	19,  // 18: swarmbox.v1.BuildRequest.files:type_name -> swarmbox.v1.ContextFile
-	91,  // 19: swarmbox.v1.BuildRequest.shown:type_name -> swarmbox.v1.BuildRequest.ShownEntry
+	92,  // 19: swarmbox.v1.BuildRequest.shown:type_name -> swarmbox.v1.BuildRequest.ShownEntry
 	21,  // 20: swarmbox.v1.BuildEvent.failure:type_name -> swarmbox.v1.BuildFailure
 	22,  // 21: swarmbox.v1.BuildEvent.need:type_name -> swarmbox.v1.BuildNeed
-	96,  // 22: swarmbox.v1.BuildFailure.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	97,  // 22: swarmbox.v1.BuildFailure.exit:type_name -> swarmbox.v1.ExecEvent.Exit
 	23,  // 23: swarmbox.v1.BuildNeed.upload:type_name -> swarmbox.v1.BuildPiece
-	92,  // 24: swarmbox.v1.BuildPiece.parts:type_name -> swarmbox.v1.BuildPiece.Part
+	93,  // 24: swarmbox.v1.BuildPiece.parts:type_name -> swarmbox.v1.BuildPiece.Part
 	29,  // 25: swarmbox.v1.ListSnapshotsResponse.snapshots:type_name -> swarmbox.v1.Snapshot
 	4,   // 26: swarmbox.v1.Snapshot.state:type_name -> swarmbox.v1.Snapshot.State
 	7,   // 27: swarmbox.v1.Snapshot.error:type_name -> swarmbox.v1.Error
 	9,   // 28: swarmbox.v1.Snapshot.fork:type_name -> swarmbox.v1.CreateRequest
 	0,   // 29: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
 	1,   // 30: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
-	93,  // 31: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
+	94,  // 31: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
 	6,   // 32: swarmbox.v1.Sandbox.eviction:type_name -> swarmbox.v1.Eviction
 	9,   // 33: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
 	32,  // 34: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
 	30,  // 35: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
 	7,   // 36: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
 	33,  // 37: swarmbox.v1.Answers.answers:type_name -> swarmbox.v1.Answer
-	62,  // 38: swarmbox.v1.Answers.missing:type_name -> swarmbox.v1.Missing
-	33,  // 39: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
-	1,   // 40: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
-	8,   // 41: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
-	94,  // 42: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
-	41,  // 43: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
-	40,  // 44: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
-	52,  // 45: swarmbox.v1.Result.commands:type_name -> swarmbox.v1.CommandRecord
-	95,  // 46: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
-	43,  // 47: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
-	46,  // 48: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
-	96,  // 49: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	97,  // 50: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
-	46,  // 51: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
-	46,  // 52: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
-	46,  // 53: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
-	43,  // 54: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
-	46,  // 55: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
-	96,  // 56: swarmbox.v1.CommandRecord.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	46,  // 57: swarmbox.v1.SetNetworkRequest.call:type_name -> swarmbox.v1.CallID
-	46,  // 58: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
-	98,  // 59: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
-	54,  // 60: swarmbox.v1.Details.network:type_name -> swarmbox.v1.Network
-	42,  // 61: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
-	99,  // 62: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
-	8,   // 63: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
-	46,  // 64: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
-	61,  // 65: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	64,  // 66: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
-	62,  // 67: swarmbox.v1.ListRunsResponse.missing:type_name -> swarmbox.v1.Missing
-	0,   // 68: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	30,  // 69: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	62,  // 70: swarmbox.v1.ListResponse.missing:type_name -> swarmbox.v1.Missing
-	62,  // 71: swarmbox.v1.PauseRunResponse.missing:type_name -> swarmbox.v1.Missing
-	62,  // 72: swarmbox.v1.KillRunResponse.missing:type_name -> swarmbox.v1.Missing
-	39,  // 73: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
-	62,  // 74: swarmbox.v1.ReadFeedResponse.missing:type_name -> swarmbox.v1.Missing
-	75,  // 75: swarmbox.v1.Tenant.cap:type_name -> swarmbox.v1.Resources
-	75,  // 76: swarmbox.v1.Tenant.reserve:type_name -> swarmbox.v1.Resources
-	75,  // 77: swarmbox.v1.Tenant.held:type_name -> swarmbox.v1.Resources
-	76,  // 78: swarmbox.v1.Tenants.tenants:type_name -> swarmbox.v1.Tenant
-	75,  // 79: swarmbox.v1.SetTenantRequest.cap:type_name -> swarmbox.v1.Resources
-	75,  // 80: swarmbox.v1.SetTenantRequest.reserve:type_name -> swarmbox.v1.Resources
-	101, // 81: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
-	100, // 82: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
-	10,  // 83: swarmbox.v1.BuildRequest.RegistryAuthEntry.value:type_name -> swarmbox.v1.RegistryAuth
-	1,   // 84: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
-	40,  // 85: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
-	44,  // 86: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
-	7,   // 87: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
-	75,  // 88: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
-	75,  // 89: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
-	2,   // 90: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
-	75,  // 91: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
-	75,  // 92: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
-	61,  // 93: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
-	9,   // 94: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
-	31,  // 95: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
-	31,  // 96: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
-	36,  // 97: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
-	37,  // 98: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
-	38,  // 99: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
-	36,  // 100: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
-	38,  // 101: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
-	42,  // 102: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
-	45,  // 103: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	48,  // 104: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	50,  // 105: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	51,  // 106: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	57,  // 107: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
-	59,  // 108: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	60,  // 109: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	36,  // 110: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	55,  // 111: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	53,  // 112: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
-	47,  // 113: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	68,  // 114: swarmbox.v1.Swarmbox.Pause:input_type -> swarmbox.v1.PauseRequest
-	68,  // 115: swarmbox.v1.Swarmbox.Resume:input_type -> swarmbox.v1.PauseRequest
-	69,  // 116: swarmbox.v1.Swarmbox.PauseRun:input_type -> swarmbox.v1.PauseRunRequest
-	69,  // 117: swarmbox.v1.Swarmbox.ResumeRun:input_type -> swarmbox.v1.PauseRunRequest
-	25,  // 118: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
-	26,  // 119: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
-	27,  // 120: swarmbox.v1.Swarmbox.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
-	63,  // 121: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	66,  // 122: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
-	71,  // 123: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	73,  // 124: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	73,  // 125: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
-	11,  // 126: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
-	13,  // 127: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
-	16,  // 128: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
-	18,  // 129: swarmbox.v1.Swarmbox.Build:input_type -> swarmbox.v1.BuildRequest
-	24,  // 130: swarmbox.v1.Swarmbox.UploadBuildPiece:input_type -> swarmbox.v1.UploadBuildPieceRequest
-	78,  // 131: swarmbox.v1.Swarmbox.SetTenant:input_type -> swarmbox.v1.SetTenantRequest
-	79,  // 132: swarmbox.v1.Swarmbox.RemoveTenant:input_type -> swarmbox.v1.RemoveTenantRequest
-	5,   // 133: swarmbox.v1.Swarmbox.ListTenants:input_type -> swarmbox.v1.Empty
-	80,  // 134: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	82,  // 135: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	83,  // 136: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	30,  // 137: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	34,  // 138: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	35,  // 139: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	30,  // 140: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	34,  // 141: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	30,  // 142: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	30,  // 143: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	39,  // 144: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	44,  // 145: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	44,  // 146: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	49,  // 147: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	5,   // 148: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
-	5,   // 149: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	58,  // 150: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
-	8,   // 151: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	5,   // 152: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	56,  // 153: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
-	56,  // 154: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
-	54,  // 155: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
-	5,   // 156: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
-	30,  // 157: swarmbox.v1.Swarmbox.Pause:output_type -> swarmbox.v1.Sandbox
-	30,  // 158: swarmbox.v1.Swarmbox.Resume:output_type -> swarmbox.v1.Sandbox
-	70,  // 159: swarmbox.v1.Swarmbox.PauseRun:output_type -> swarmbox.v1.PauseRunResponse
-	70,  // 160: swarmbox.v1.Swarmbox.ResumeRun:output_type -> swarmbox.v1.PauseRunResponse
-	29,  // 161: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
-	29,  // 162: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
-	28,  // 163: swarmbox.v1.Swarmbox.ListSnapshots:output_type -> swarmbox.v1.ListSnapshotsResponse
-	65,  // 164: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	67,  // 165: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	72,  // 166: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
-	74,  // 167: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	74,  // 168: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
-	12,  // 169: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
-	14,  // 170: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	5,   // 171: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
-	20,  // 172: swarmbox.v1.Swarmbox.Build:output_type -> swarmbox.v1.BuildEvent
-	5,   // 173: swarmbox.v1.Swarmbox.UploadBuildPiece:output_type -> swarmbox.v1.Empty
-	76,  // 174: swarmbox.v1.Swarmbox.SetTenant:output_type -> swarmbox.v1.Tenant
-	5,   // 175: swarmbox.v1.Swarmbox.RemoveTenant:output_type -> swarmbox.v1.Empty
-	77,  // 176: swarmbox.v1.Swarmbox.ListTenants:output_type -> swarmbox.v1.Tenants
-	81,  // 177: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	5,   // 178: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	5,   // 179: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	137, // [137:180] is the sub-list for method output_type
-	94,  // [94:137] is the sub-list for method input_type
-	94,  // [94:94] is the sub-list for extension type_name
-	94,  // [94:94] is the sub-list for extension extendee
-	0,   // [0:94] is the sub-list for field type_name
+	63,  // 38: swarmbox.v1.Answers.missing:type_name -> swarmbox.v1.Missing
+	35,  // 39: swarmbox.v1.Answers.schedulers:type_name -> swarmbox.v1.Schedulers
+	33,  // 40: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
+	1,   // 41: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
+	8,   // 42: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
+	95,  // 43: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
+	42,  // 44: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
+	41,  // 45: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
+	53,  // 46: swarmbox.v1.Result.commands:type_name -> swarmbox.v1.CommandRecord
+	96,  // 47: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
+	44,  // 48: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
+	47,  // 49: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
+	97,  // 50: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	98,  // 51: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
+	47,  // 52: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
+	47,  // 53: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
+	47,  // 54: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
+	44,  // 55: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
+	47,  // 56: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
+	97,  // 57: swarmbox.v1.CommandRecord.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	47,  // 58: swarmbox.v1.SetNetworkRequest.call:type_name -> swarmbox.v1.CallID
+	47,  // 59: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
+	99,  // 60: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
+	55,  // 61: swarmbox.v1.Details.network:type_name -> swarmbox.v1.Network
+	43,  // 62: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
+	100, // 63: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
+	8,   // 64: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
+	47,  // 65: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
+	62,  // 66: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	65,  // 67: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
+	63,  // 68: swarmbox.v1.ListRunsResponse.missing:type_name -> swarmbox.v1.Missing
+	0,   // 69: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	30,  // 70: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	63,  // 71: swarmbox.v1.ListResponse.missing:type_name -> swarmbox.v1.Missing
+	63,  // 72: swarmbox.v1.PauseRunResponse.missing:type_name -> swarmbox.v1.Missing
+	63,  // 73: swarmbox.v1.KillRunResponse.missing:type_name -> swarmbox.v1.Missing
+	40,  // 74: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
+	63,  // 75: swarmbox.v1.ReadFeedResponse.missing:type_name -> swarmbox.v1.Missing
+	76,  // 76: swarmbox.v1.Tenant.cap:type_name -> swarmbox.v1.Resources
+	76,  // 77: swarmbox.v1.Tenant.reserve:type_name -> swarmbox.v1.Resources
+	76,  // 78: swarmbox.v1.Tenant.held:type_name -> swarmbox.v1.Resources
+	77,  // 79: swarmbox.v1.Tenants.tenants:type_name -> swarmbox.v1.Tenant
+	76,  // 80: swarmbox.v1.SetTenantRequest.cap:type_name -> swarmbox.v1.Resources
+	76,  // 81: swarmbox.v1.SetTenantRequest.reserve:type_name -> swarmbox.v1.Resources
+	102, // 82: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
+	101, // 83: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
+	10,  // 84: swarmbox.v1.BuildRequest.RegistryAuthEntry.value:type_name -> swarmbox.v1.RegistryAuth
+	1,   // 85: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
+	41,  // 86: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
+	45,  // 87: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
+	7,   // 88: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
+	76,  // 89: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
+	76,  // 90: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
+	2,   // 91: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
+	76,  // 92: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
+	76,  // 93: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
+	62,  // 94: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
+	9,   // 95: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
+	31,  // 96: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
+	31,  // 97: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
+	37,  // 98: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
+	38,  // 99: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
+	39,  // 100: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
+	37,  // 101: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
+	39,  // 102: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
+	43,  // 103: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
+	46,  // 104: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	49,  // 105: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	51,  // 106: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	52,  // 107: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	58,  // 108: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
+	60,  // 109: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	61,  // 110: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	37,  // 111: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	56,  // 112: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	54,  // 113: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
+	48,  // 114: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	69,  // 115: swarmbox.v1.Swarmbox.Pause:input_type -> swarmbox.v1.PauseRequest
+	69,  // 116: swarmbox.v1.Swarmbox.Resume:input_type -> swarmbox.v1.PauseRequest
+	70,  // 117: swarmbox.v1.Swarmbox.PauseRun:input_type -> swarmbox.v1.PauseRunRequest
+	70,  // 118: swarmbox.v1.Swarmbox.ResumeRun:input_type -> swarmbox.v1.PauseRunRequest
+	25,  // 119: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	26,  // 120: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
+	27,  // 121: swarmbox.v1.Swarmbox.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
+	64,  // 122: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	67,  // 123: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
+	72,  // 124: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
+	74,  // 125: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
+	74,  // 126: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	11,  // 127: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
+	13,  // 128: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
+	16,  // 129: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
+	18,  // 130: swarmbox.v1.Swarmbox.Build:input_type -> swarmbox.v1.BuildRequest
+	24,  // 131: swarmbox.v1.Swarmbox.UploadBuildPiece:input_type -> swarmbox.v1.UploadBuildPieceRequest
+	79,  // 132: swarmbox.v1.Swarmbox.SetTenant:input_type -> swarmbox.v1.SetTenantRequest
+	80,  // 133: swarmbox.v1.Swarmbox.RemoveTenant:input_type -> swarmbox.v1.RemoveTenantRequest
+	5,   // 134: swarmbox.v1.Swarmbox.ListTenants:input_type -> swarmbox.v1.Empty
+	81,  // 135: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	83,  // 136: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	84,  // 137: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	30,  // 138: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	34,  // 139: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	36,  // 140: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	30,  // 141: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	34,  // 142: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	30,  // 143: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	30,  // 144: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	40,  // 145: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	45,  // 146: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	45,  // 147: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	50,  // 148: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	5,   // 149: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
+	5,   // 150: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	59,  // 151: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
+	8,   // 152: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	5,   // 153: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	57,  // 154: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
+	57,  // 155: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
+	55,  // 156: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
+	5,   // 157: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
+	30,  // 158: swarmbox.v1.Swarmbox.Pause:output_type -> swarmbox.v1.Sandbox
+	30,  // 159: swarmbox.v1.Swarmbox.Resume:output_type -> swarmbox.v1.Sandbox
+	71,  // 160: swarmbox.v1.Swarmbox.PauseRun:output_type -> swarmbox.v1.PauseRunResponse
+	71,  // 161: swarmbox.v1.Swarmbox.ResumeRun:output_type -> swarmbox.v1.PauseRunResponse
+	29,  // 162: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
+	29,  // 163: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
+	28,  // 164: swarmbox.v1.Swarmbox.ListSnapshots:output_type -> swarmbox.v1.ListSnapshotsResponse
+	66,  // 165: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	68,  // 166: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	73,  // 167: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
+	75,  // 168: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	75,  // 169: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	12,  // 170: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
+	14,  // 171: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	5,   // 172: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
+	20,  // 173: swarmbox.v1.Swarmbox.Build:output_type -> swarmbox.v1.BuildEvent
+	5,   // 174: swarmbox.v1.Swarmbox.UploadBuildPiece:output_type -> swarmbox.v1.Empty
+	77,  // 175: swarmbox.v1.Swarmbox.SetTenant:output_type -> swarmbox.v1.Tenant
+	5,   // 176: swarmbox.v1.Swarmbox.RemoveTenant:output_type -> swarmbox.v1.Empty
+	78,  // 177: swarmbox.v1.Swarmbox.ListTenants:output_type -> swarmbox.v1.Tenants
+	82,  // 178: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	5,   // 179: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	5,   // 180: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	138, // [138:181] is the sub-list for method output_type
+	95,  // [95:138] is the sub-list for method input_type
+	95,  // [95:95] is the sub-list for extension type_name
+	95,  // [95:95] is the sub-list for extension extendee
+	0,   // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_api_proto_init() }
@@ -8158,25 +8222,25 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[29].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[43].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[48].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[57].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[59].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[35].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[44].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[49].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[58].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[60].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[62].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[65].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[67].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[69].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[73].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[95].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[61].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[63].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[66].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[68].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[70].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[74].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[96].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_api_proto_rawDesc), len(file_api_v1_api_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   97,
+			NumMessages:   98,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

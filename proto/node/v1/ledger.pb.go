@@ -80,7 +80,7 @@ func (x AuditResponse_Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditResponse_Fate.Descriptor instead.
 func (AuditResponse_Fate) EnumDescriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type WorkerInfo struct {
@@ -1249,6 +1249,94 @@ func (x *DemandResponse) GetSchedulers() uint32 {
 	return 0
 }
 
+type MeetRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeetRequest) Reset() {
+	*x = MeetRequest{}
+	mi := &file_node_v1_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeetRequest) ProtoMessage() {}
+
+func (x *MeetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeetRequest.ProtoReflect.Descriptor instead.
+func (*MeetRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MeetRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type MeetResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeetResponse) Reset() {
+	*x = MeetResponse{}
+	mi := &file_node_v1_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeetResponse) ProtoMessage() {}
+
+func (x *MeetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeetResponse.ProtoReflect.Descriptor instead.
+func (*MeetResponse) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MeetResponse) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1257,7 +1345,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[8]
+	mi := &file_node_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1357,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[8]
+	mi := &file_node_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1370,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 // Digest is one cell's capacity. The first of a stream lists every worker as joined.
@@ -1329,7 +1417,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[9]
+	mi := &file_node_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1429,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[9]
+	mi := &file_node_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1442,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Digest) GetJoined() []*WorkerInfo {
@@ -1534,7 +1622,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[10]
+	mi := &file_node_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1634,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[10]
+	mi := &file_node_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1647,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StatusRequest) GetIds() []*ID {
@@ -1586,7 +1674,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_node_v1_ledger_proto_msgTypes[11]
+	mi := &file_node_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1686,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[11]
+	mi := &file_node_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1699,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Status) GetSandbox() *v1.Sandbox {
@@ -1663,7 +1751,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[12]
+	mi := &file_node_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1763,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[12]
+	mi := &file_node_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1776,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StatusResponse) GetStatuses() []*Status {
@@ -1738,7 +1826,7 @@ type KeptKill struct {
 
 func (x *KeptKill) Reset() {
 	*x = KeptKill{}
-	mi := &file_node_v1_ledger_proto_msgTypes[13]
+	mi := &file_node_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1838,7 @@ func (x *KeptKill) String() string {
 func (*KeptKill) ProtoMessage() {}
 
 func (x *KeptKill) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[13]
+	mi := &file_node_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1851,7 @@ func (x *KeptKill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptKill.ProtoReflect.Descriptor instead.
 func (*KeptKill) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeptKill) GetCell() uint32 {
@@ -1826,7 +1914,7 @@ type FoundKills struct {
 
 func (x *FoundKills) Reset() {
 	*x = FoundKills{}
-	mi := &file_node_v1_ledger_proto_msgTypes[14]
+	mi := &file_node_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1926,7 @@ func (x *FoundKills) String() string {
 func (*FoundKills) ProtoMessage() {}
 
 func (x *FoundKills) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[14]
+	mi := &file_node_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1939,7 @@ func (x *FoundKills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundKills.ProtoReflect.Descriptor instead.
 func (*FoundKills) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FoundKills) GetKills() []*KeptKill {
@@ -1877,7 +1965,7 @@ type KeptKills struct {
 
 func (x *KeptKills) Reset() {
 	*x = KeptKills{}
-	mi := &file_node_v1_ledger_proto_msgTypes[15]
+	mi := &file_node_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1977,7 @@ func (x *KeptKills) String() string {
 func (*KeptKills) ProtoMessage() {}
 
 func (x *KeptKills) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[15]
+	mi := &file_node_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1990,7 @@ func (x *KeptKills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptKills.ProtoReflect.Descriptor instead.
 func (*KeptKills) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeptKills) GetKills() []*KeptKill {
@@ -1921,7 +2009,7 @@ type TakeKillsRequest struct {
 
 func (x *TakeKillsRequest) Reset() {
 	*x = TakeKillsRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[16]
+	mi := &file_node_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2021,7 @@ func (x *TakeKillsRequest) String() string {
 func (*TakeKillsRequest) ProtoMessage() {}
 
 func (x *TakeKillsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[16]
+	mi := &file_node_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2034,7 @@ func (x *TakeKillsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeKillsRequest.ProtoReflect.Descriptor instead.
 func (*TakeKillsRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TakeKillsRequest) GetCell() uint32 {
@@ -1968,7 +2056,7 @@ type KeysKeptResponse struct {
 
 func (x *KeysKeptResponse) Reset() {
 	*x = KeysKeptResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[17]
+	mi := &file_node_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2068,7 @@ func (x *KeysKeptResponse) String() string {
 func (*KeysKeptResponse) ProtoMessage() {}
 
 func (x *KeysKeptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[17]
+	mi := &file_node_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2081,7 @@ func (x *KeysKeptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysKeptResponse.ProtoReflect.Descriptor instead.
 func (*KeysKeptResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeysKeptResponse) GetLongestMs() int64 {
@@ -2025,7 +2113,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[18]
+	mi := &file_node_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2125,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[18]
+	mi := &file_node_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2138,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRequest) GetForKill() *KeptKill {
@@ -2107,7 +2195,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[19]
+	mi := &file_node_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2207,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[19]
+	mi := &file_node_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2220,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListResponse) GetSandboxes() []*v1.Sandbox {
@@ -2168,7 +2256,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_node_v1_ledger_proto_msgTypes[20]
+	mi := &file_node_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2268,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[20]
+	mi := &file_node_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2281,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Moment) GetClockMs() int64 {
@@ -2223,7 +2311,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[21]
+	mi := &file_node_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2323,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[21]
+	mi := &file_node_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2336,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -2290,7 +2378,7 @@ type SetRunPausedRequest struct {
 
 func (x *SetRunPausedRequest) Reset() {
 	*x = SetRunPausedRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[22]
+	mi := &file_node_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2390,7 @@ func (x *SetRunPausedRequest) String() string {
 func (*SetRunPausedRequest) ProtoMessage() {}
 
 func (x *SetRunPausedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[22]
+	mi := &file_node_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2403,7 @@ func (x *SetRunPausedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRunPausedRequest.ProtoReflect.Descriptor instead.
 func (*SetRunPausedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetRunPausedRequest) GetRun() string {
@@ -2373,7 +2461,7 @@ type PauseDate struct {
 
 func (x *PauseDate) Reset() {
 	*x = PauseDate{}
-	mi := &file_node_v1_ledger_proto_msgTypes[23]
+	mi := &file_node_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2473,7 @@ func (x *PauseDate) String() string {
 func (*PauseDate) ProtoMessage() {}
 
 func (x *PauseDate) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[23]
+	mi := &file_node_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2486,7 @@ func (x *PauseDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseDate.ProtoReflect.Descriptor instead.
 func (*PauseDate) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PauseDate) GetClockMs() int64 {
@@ -2432,7 +2520,7 @@ type SetRunPausedResponse struct {
 
 func (x *SetRunPausedResponse) Reset() {
 	*x = SetRunPausedResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[24]
+	mi := &file_node_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2532,7 @@ func (x *SetRunPausedResponse) String() string {
 func (*SetRunPausedResponse) ProtoMessage() {}
 
 func (x *SetRunPausedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[24]
+	mi := &file_node_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2545,7 @@ func (x *SetRunPausedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRunPausedResponse.ProtoReflect.Descriptor instead.
 func (*SetRunPausedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetRunPausedResponse) GetHeldUp() bool {
@@ -2479,7 +2567,7 @@ type PausedRuns struct {
 
 func (x *PausedRuns) Reset() {
 	*x = PausedRuns{}
-	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	mi := &file_node_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2579,7 @@ func (x *PausedRuns) String() string {
 func (*PausedRuns) ProtoMessage() {}
 
 func (x *PausedRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	mi := &file_node_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2592,7 @@ func (x *PausedRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PausedRuns.ProtoReflect.Descriptor instead.
 func (*PausedRuns) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PausedRuns) GetVersion() uint64 {
@@ -2534,7 +2622,7 @@ type PauseProgress struct {
 
 func (x *PauseProgress) Reset() {
 	*x = PauseProgress{}
-	mi := &file_node_v1_ledger_proto_msgTypes[26]
+	mi := &file_node_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2634,7 @@ func (x *PauseProgress) String() string {
 func (*PauseProgress) ProtoMessage() {}
 
 func (x *PauseProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[26]
+	mi := &file_node_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2647,7 @@ func (x *PauseProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseProgress.ProtoReflect.Descriptor instead.
 func (*PauseProgress) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PauseProgress) GetVersion() uint64 {
@@ -2600,7 +2688,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[27]
+	mi := &file_node_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2700,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[27]
+	mi := &file_node_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2713,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DecideRequest) GetEpoch() uint32 {
@@ -2674,7 +2762,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[28]
+	mi := &file_node_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2774,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[28]
+	mi := &file_node_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2787,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DecideResponse) GetWinners() []*Binding {
@@ -2730,7 +2818,7 @@ type BindingsRequest struct {
 
 func (x *BindingsRequest) Reset() {
 	*x = BindingsRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[29]
+	mi := &file_node_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2830,7 @@ func (x *BindingsRequest) String() string {
 func (*BindingsRequest) ProtoMessage() {}
 
 func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[29]
+	mi := &file_node_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2843,7 @@ func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindingsRequest.ProtoReflect.Descriptor instead.
 func (*BindingsRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BindingsRequest) GetPublished() bool {
@@ -2797,7 +2885,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[30]
+	mi := &file_node_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2897,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[30]
+	mi := &file_node_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2910,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AuditRequest) GetIds() []*ID {
@@ -2855,7 +2943,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[31]
+	mi := &file_node_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2955,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[31]
+	mi := &file_node_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2968,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AuditResponse) GetFates() []AuditResponse_Fate {
@@ -2922,7 +3010,7 @@ type AdoptRequest struct {
 
 func (x *AdoptRequest) Reset() {
 	*x = AdoptRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[32]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3022,7 @@ func (x *AdoptRequest) String() string {
 func (*AdoptRequest) ProtoMessage() {}
 
 func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[32]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3035,7 @@ func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptRequest.ProtoReflect.Descriptor instead.
 func (*AdoptRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AdoptRequest) GetWinners() []*Binding {
@@ -2983,7 +3071,7 @@ type ReindexRequest struct {
 
 func (x *ReindexRequest) Reset() {
 	*x = ReindexRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[33]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3083,7 @@ func (x *ReindexRequest) String() string {
 func (*ReindexRequest) ProtoMessage() {}
 
 func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[33]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3096,7 @@ func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReindexRequest.ProtoReflect.Descriptor instead.
 func (*ReindexRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReindexRequest) GetLife() uint64 {
@@ -3064,7 +3152,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3164,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3177,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Damage) GetIds() []*ID {
@@ -3131,7 +3219,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[35]
+	mi := &file_node_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3231,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[35]
+	mi := &file_node_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3244,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AnnounceRequest) GetZone() string {
@@ -3271,7 +3359,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[36]
+	mi := &file_node_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3371,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[36]
+	mi := &file_node_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3384,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AnnounceResponse) GetDrawCellId() bool {
@@ -3422,7 +3510,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[37]
+	mi := &file_node_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3522,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[37]
+	mi := &file_node_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3447,7 +3535,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CommitRequest) GetSegment() *Segment {
@@ -3504,7 +3592,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[38]
+	mi := &file_node_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3604,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[38]
+	mi := &file_node_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3617,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CommitResponse) GetTooOld() bool {
@@ -3569,7 +3657,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[39]
+	mi := &file_node_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3669,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[39]
+	mi := &file_node_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3682,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FeedRequest) GetRun() string {
@@ -3670,7 +3758,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[40]
+	mi := &file_node_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +3770,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[40]
+	mi := &file_node_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +3783,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TailRequest) GetAfter() uint64 {
@@ -3748,7 +3836,7 @@ type FeedEntry struct {
 
 func (x *FeedEntry) Reset() {
 	*x = FeedEntry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[41]
+	mi := &file_node_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +3848,7 @@ func (x *FeedEntry) String() string {
 func (*FeedEntry) ProtoMessage() {}
 
 func (x *FeedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[41]
+	mi := &file_node_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3773,7 +3861,7 @@ func (x *FeedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEntry.ProtoReflect.Descriptor instead.
 func (*FeedEntry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FeedEntry) GetPosition() uint64 {
@@ -3839,7 +3927,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[42]
+	mi := &file_node_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +3939,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[42]
+	mi := &file_node_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +3952,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FeedResponse) GetEnds() []uint64 {
@@ -3955,7 +4043,7 @@ type IndexFile struct {
 
 func (x *IndexFile) Reset() {
 	*x = IndexFile{}
-	mi := &file_node_v1_ledger_proto_msgTypes[43]
+	mi := &file_node_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3967,7 +4055,7 @@ func (x *IndexFile) String() string {
 func (*IndexFile) ProtoMessage() {}
 
 func (x *IndexFile) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[43]
+	mi := &file_node_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3980,7 +4068,7 @@ func (x *IndexFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexFile.ProtoReflect.Descriptor instead.
 func (*IndexFile) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *IndexFile) GetAfter() uint64 {
@@ -4043,7 +4131,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_ledger_proto_msgTypes[44]
+	mi := &file_node_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4143,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[44]
+	mi := &file_node_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4156,7 @@ func (x *Digest_Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest_Column.ProtoReflect.Descriptor instead.
 func (*Digest_Column) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{9, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Digest_Column) GetUnit() int64 {
@@ -4096,7 +4184,7 @@ type Digest_Want struct {
 
 func (x *Digest_Want) Reset() {
 	*x = Digest_Want{}
-	mi := &file_node_v1_ledger_proto_msgTypes[45]
+	mi := &file_node_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4108,7 +4196,7 @@ func (x *Digest_Want) String() string {
 func (*Digest_Want) ProtoMessage() {}
 
 func (x *Digest_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[45]
+	mi := &file_node_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4121,7 +4209,7 @@ func (x *Digest_Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest_Want.ProtoReflect.Descriptor instead.
 func (*Digest_Want) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{9, 1}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *Digest_Want) GetShape() *v1.Resources {
@@ -4156,7 +4244,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[47]
+	mi := &file_node_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4168,7 +4256,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[47]
+	mi := &file_node_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4181,7 +4269,7 @@ func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Entry.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{37, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *CommitRequest_Entry) GetIncarnation() uint32 {
@@ -4245,7 +4333,7 @@ type FeedResponse_Chunk struct {
 
 func (x *FeedResponse_Chunk) Reset() {
 	*x = FeedResponse_Chunk{}
-	mi := &file_node_v1_ledger_proto_msgTypes[48]
+	mi := &file_node_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4257,7 +4345,7 @@ func (x *FeedResponse_Chunk) String() string {
 func (*FeedResponse_Chunk) ProtoMessage() {}
 
 func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[48]
+	mi := &file_node_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4270,7 +4358,7 @@ func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse_Chunk.ProtoReflect.Descriptor instead.
 func (*FeedResponse_Chunk) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{42, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{44, 0}
 }
 
 func (x *FeedResponse_Chunk) GetCopies() []*Extent {
@@ -4417,7 +4505,11 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x03own\x18\x02 \x03(\v2\x15.swarmbox.node.v1.UseR\x03own\x12\x1e\n" +
 	"\n" +
 	"schedulers\x18\x03 \x01(\rR\n" +
-	"schedulers\"\x1a\n" +
+	"schedulers\"'\n" +
+	"\vMeetRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\",\n" +
+	"\fMeetResponse\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x1a\n" +
 	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xd5\t\n" +
 	"\x06Digest\x124\n" +
 	"\x06joined\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06joined\x12\x12\n" +
@@ -4672,13 +4764,14 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
 	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
 	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
-	"\x04ends\x18\a \x03(\rR\x04ends2\x8d\x15\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends2\xd4\x15\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12>\n" +
 	"\x06Extend\x12 .swarmbox.node.v1.PublishRequest\x1a\x12.swarmbox.v1.Empty\x125\n" +
 	"\x05Clock\x12\x12.swarmbox.v1.Empty\x1a\x18.swarmbox.node.v1.Moment\x12C\n" +
-	"\x05Watch\x12\x1e.swarmbox.node.v1.WatchRequest\x1a\x18.swarmbox.node.v1.Digest0\x01\x12K\n" +
+	"\x05Watch\x12\x1e.swarmbox.node.v1.WatchRequest\x1a\x18.swarmbox.node.v1.Digest0\x01\x12E\n" +
+	"\x04Meet\x12\x1d.swarmbox.node.v1.MeetRequest\x1a\x1e.swarmbox.node.v1.MeetResponse\x12K\n" +
 	"\x06Demand\x12\x1f.swarmbox.node.v1.DemandRequest\x1a .swarmbox.node.v1.DemandResponse\x12K\n" +
 	"\x06Status\x12\x1f.swarmbox.node.v1.StatusRequest\x1a .swarmbox.node.v1.StatusResponse\x12E\n" +
 	"\x04List\x12\x1d.swarmbox.node.v1.ListRequest\x1a\x1e.swarmbox.node.v1.ListResponse\x12G\n" +
@@ -4728,7 +4821,7 @@ func file_node_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_node_v1_ledger_proto_goTypes = []any{
 	(AuditResponse_Fate)(0),      // 0: swarmbox.node.v1.AuditResponse.Fate
 	(*WorkerInfo)(nil),           // 1: swarmbox.node.v1.WorkerInfo
@@ -4739,219 +4832,223 @@ var file_node_v1_ledger_proto_goTypes = []any{
 	(*Use)(nil),                  // 6: swarmbox.node.v1.Use
 	(*DemandRequest)(nil),        // 7: swarmbox.node.v1.DemandRequest
 	(*DemandResponse)(nil),       // 8: swarmbox.node.v1.DemandResponse
-	(*WatchRequest)(nil),         // 9: swarmbox.node.v1.WatchRequest
-	(*Digest)(nil),               // 10: swarmbox.node.v1.Digest
-	(*StatusRequest)(nil),        // 11: swarmbox.node.v1.StatusRequest
-	(*Status)(nil),               // 12: swarmbox.node.v1.Status
-	(*StatusResponse)(nil),       // 13: swarmbox.node.v1.StatusResponse
-	(*KeptKill)(nil),             // 14: swarmbox.node.v1.KeptKill
-	(*FoundKills)(nil),           // 15: swarmbox.node.v1.FoundKills
-	(*KeptKills)(nil),            // 16: swarmbox.node.v1.KeptKills
-	(*TakeKillsRequest)(nil),     // 17: swarmbox.node.v1.TakeKillsRequest
-	(*KeysKeptResponse)(nil),     // 18: swarmbox.node.v1.KeysKeptResponse
-	(*ListRequest)(nil),          // 19: swarmbox.node.v1.ListRequest
-	(*ListResponse)(nil),         // 20: swarmbox.node.v1.ListResponse
-	(*Moment)(nil),               // 21: swarmbox.node.v1.Moment
-	(*CancelRunRequest)(nil),     // 22: swarmbox.node.v1.CancelRunRequest
-	(*SetRunPausedRequest)(nil),  // 23: swarmbox.node.v1.SetRunPausedRequest
-	(*PauseDate)(nil),            // 24: swarmbox.node.v1.PauseDate
-	(*SetRunPausedResponse)(nil), // 25: swarmbox.node.v1.SetRunPausedResponse
-	(*PausedRuns)(nil),           // 26: swarmbox.node.v1.PausedRuns
-	(*PauseProgress)(nil),        // 27: swarmbox.node.v1.PauseProgress
-	(*DecideRequest)(nil),        // 28: swarmbox.node.v1.DecideRequest
-	(*DecideResponse)(nil),       // 29: swarmbox.node.v1.DecideResponse
-	(*BindingsRequest)(nil),      // 30: swarmbox.node.v1.BindingsRequest
-	(*AuditRequest)(nil),         // 31: swarmbox.node.v1.AuditRequest
-	(*AuditResponse)(nil),        // 32: swarmbox.node.v1.AuditResponse
-	(*AdoptRequest)(nil),         // 33: swarmbox.node.v1.AdoptRequest
-	(*ReindexRequest)(nil),       // 34: swarmbox.node.v1.ReindexRequest
-	(*Damage)(nil),               // 35: swarmbox.node.v1.Damage
-	(*AnnounceRequest)(nil),      // 36: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),     // 37: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),        // 38: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),       // 39: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),          // 40: swarmbox.node.v1.FeedRequest
-	(*TailRequest)(nil),          // 41: swarmbox.node.v1.TailRequest
-	(*FeedEntry)(nil),            // 42: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),         // 43: swarmbox.node.v1.FeedResponse
-	(*IndexFile)(nil),            // 44: swarmbox.node.v1.IndexFile
-	(*Digest_Column)(nil),        // 45: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),          // 46: swarmbox.node.v1.Digest.Want
-	nil,                          // 47: swarmbox.node.v1.Digest.ShortOfEntry
-	(*CommitRequest_Entry)(nil),  // 48: swarmbox.node.v1.CommitRequest.Entry
-	(*FeedResponse_Chunk)(nil),   // 49: swarmbox.node.v1.FeedResponse.Chunk
-	(*v1.Resources)(nil),         // 50: swarmbox.v1.Resources
-	(*Panel)(nil),                // 51: swarmbox.node.v1.Panel
-	(*ClusterMap)(nil),           // 52: swarmbox.node.v1.ClusterMap
-	(*Change)(nil),               // 53: swarmbox.node.v1.Change
-	(*SeqSet)(nil),               // 54: swarmbox.node.v1.SeqSet
-	(v1.Supply)(0),               // 55: swarmbox.v1.Supply
-	(*v1.Counts)(nil),            // 56: swarmbox.v1.Counts
-	(*ID)(nil),                   // 57: swarmbox.node.v1.ID
-	(*v1.Sandbox)(nil),           // 58: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),             // 59: swarmbox.v1.Error
-	(*Extent)(nil),               // 60: swarmbox.node.v1.Extent
-	(v1.State)(0),                // 61: swarmbox.v1.State
-	(*Binding)(nil),              // 62: swarmbox.node.v1.Binding
-	(*Segment)(nil),              // 63: swarmbox.node.v1.Segment
-	(*Notes)(nil),                // 64: swarmbox.node.v1.Notes
-	(*v1.Empty)(nil),             // 65: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),   // 66: swarmbox.v1.ListRunsRequest
-	(*FoundRequest)(nil),         // 67: swarmbox.node.v1.FoundRequest
-	(*MapNews)(nil),              // 68: swarmbox.node.v1.MapNews
-	(*ClusterMap_Move)(nil),      // 69: swarmbox.node.v1.ClusterMap.Move
-	(*Segments)(nil),             // 70: swarmbox.node.v1.Segments
-	(*v1.ListRunsResponse)(nil),  // 71: swarmbox.v1.ListRunsResponse
-	(*CopyChunk)(nil),            // 72: swarmbox.node.v1.CopyChunk
-	(*CellDescription)(nil),      // 73: swarmbox.node.v1.CellDescription
-	(*ReplicaDescription)(nil),   // 74: swarmbox.node.v1.ReplicaDescription
+	(*MeetRequest)(nil),          // 9: swarmbox.node.v1.MeetRequest
+	(*MeetResponse)(nil),         // 10: swarmbox.node.v1.MeetResponse
+	(*WatchRequest)(nil),         // 11: swarmbox.node.v1.WatchRequest
+	(*Digest)(nil),               // 12: swarmbox.node.v1.Digest
+	(*StatusRequest)(nil),        // 13: swarmbox.node.v1.StatusRequest
+	(*Status)(nil),               // 14: swarmbox.node.v1.Status
+	(*StatusResponse)(nil),       // 15: swarmbox.node.v1.StatusResponse
+	(*KeptKill)(nil),             // 16: swarmbox.node.v1.KeptKill
+	(*FoundKills)(nil),           // 17: swarmbox.node.v1.FoundKills
+	(*KeptKills)(nil),            // 18: swarmbox.node.v1.KeptKills
+	(*TakeKillsRequest)(nil),     // 19: swarmbox.node.v1.TakeKillsRequest
+	(*KeysKeptResponse)(nil),     // 20: swarmbox.node.v1.KeysKeptResponse
+	(*ListRequest)(nil),          // 21: swarmbox.node.v1.ListRequest
+	(*ListResponse)(nil),         // 22: swarmbox.node.v1.ListResponse
+	(*Moment)(nil),               // 23: swarmbox.node.v1.Moment
+	(*CancelRunRequest)(nil),     // 24: swarmbox.node.v1.CancelRunRequest
+	(*SetRunPausedRequest)(nil),  // 25: swarmbox.node.v1.SetRunPausedRequest
+	(*PauseDate)(nil),            // 26: swarmbox.node.v1.PauseDate
+	(*SetRunPausedResponse)(nil), // 27: swarmbox.node.v1.SetRunPausedResponse
+	(*PausedRuns)(nil),           // 28: swarmbox.node.v1.PausedRuns
+	(*PauseProgress)(nil),        // 29: swarmbox.node.v1.PauseProgress
+	(*DecideRequest)(nil),        // 30: swarmbox.node.v1.DecideRequest
+	(*DecideResponse)(nil),       // 31: swarmbox.node.v1.DecideResponse
+	(*BindingsRequest)(nil),      // 32: swarmbox.node.v1.BindingsRequest
+	(*AuditRequest)(nil),         // 33: swarmbox.node.v1.AuditRequest
+	(*AuditResponse)(nil),        // 34: swarmbox.node.v1.AuditResponse
+	(*AdoptRequest)(nil),         // 35: swarmbox.node.v1.AdoptRequest
+	(*ReindexRequest)(nil),       // 36: swarmbox.node.v1.ReindexRequest
+	(*Damage)(nil),               // 37: swarmbox.node.v1.Damage
+	(*AnnounceRequest)(nil),      // 38: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),     // 39: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),        // 40: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),       // 41: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),          // 42: swarmbox.node.v1.FeedRequest
+	(*TailRequest)(nil),          // 43: swarmbox.node.v1.TailRequest
+	(*FeedEntry)(nil),            // 44: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),         // 45: swarmbox.node.v1.FeedResponse
+	(*IndexFile)(nil),            // 46: swarmbox.node.v1.IndexFile
+	(*Digest_Column)(nil),        // 47: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),          // 48: swarmbox.node.v1.Digest.Want
+	nil,                          // 49: swarmbox.node.v1.Digest.ShortOfEntry
+	(*CommitRequest_Entry)(nil),  // 50: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),   // 51: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.Resources)(nil),         // 52: swarmbox.v1.Resources
+	(*Panel)(nil),                // 53: swarmbox.node.v1.Panel
+	(*ClusterMap)(nil),           // 54: swarmbox.node.v1.ClusterMap
+	(*Change)(nil),               // 55: swarmbox.node.v1.Change
+	(*SeqSet)(nil),               // 56: swarmbox.node.v1.SeqSet
+	(v1.Supply)(0),               // 57: swarmbox.v1.Supply
+	(*v1.Counts)(nil),            // 58: swarmbox.v1.Counts
+	(*ID)(nil),                   // 59: swarmbox.node.v1.ID
+	(*v1.Sandbox)(nil),           // 60: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),             // 61: swarmbox.v1.Error
+	(*Extent)(nil),               // 62: swarmbox.node.v1.Extent
+	(v1.State)(0),                // 63: swarmbox.v1.State
+	(*Binding)(nil),              // 64: swarmbox.node.v1.Binding
+	(*Segment)(nil),              // 65: swarmbox.node.v1.Segment
+	(*Notes)(nil),                // 66: swarmbox.node.v1.Notes
+	(*v1.Empty)(nil),             // 67: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),   // 68: swarmbox.v1.ListRunsRequest
+	(*FoundRequest)(nil),         // 69: swarmbox.node.v1.FoundRequest
+	(*MapNews)(nil),              // 70: swarmbox.node.v1.MapNews
+	(*ClusterMap_Move)(nil),      // 71: swarmbox.node.v1.ClusterMap.Move
+	(*Segments)(nil),             // 72: swarmbox.node.v1.Segments
+	(*v1.ListRunsResponse)(nil),  // 73: swarmbox.v1.ListRunsResponse
+	(*CopyChunk)(nil),            // 74: swarmbox.node.v1.CopyChunk
+	(*CellDescription)(nil),      // 75: swarmbox.node.v1.CellDescription
+	(*ReplicaDescription)(nil),   // 76: swarmbox.node.v1.ReplicaDescription
 }
 var file_node_v1_ledger_proto_depIdxs = []int32{
-	50,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	52,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	1,   // 1: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	51,  // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
-	52,  // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
-	51,  // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
-	53,  // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	54,  // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
-	50,  // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	50,  // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	55,  // 9: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
-	27,  // 10: swarmbox.node.v1.PublishRequest.pauses:type_name -> swarmbox.node.v1.PauseProgress
+	53,  // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
+	54,  // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
+	53,  // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
+	55,  // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	56,  // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
+	52,  // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	52,  // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	57,  // 9: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
+	29,  // 10: swarmbox.node.v1.PublishRequest.pauses:type_name -> swarmbox.node.v1.PauseProgress
 	6,   // 11: swarmbox.node.v1.PublishRequest.uses:type_name -> swarmbox.node.v1.Use
-	51,  // 12: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	26,  // 13: swarmbox.node.v1.PublishResponse.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
-	50,  // 14: swarmbox.node.v1.Use.held:type_name -> swarmbox.v1.Resources
-	50,  // 15: swarmbox.node.v1.Use.freed_per_ks:type_name -> swarmbox.v1.Resources
-	50,  // 16: swarmbox.node.v1.Use.asked_per_ks:type_name -> swarmbox.v1.Resources
+	53,  // 12: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	28,  // 13: swarmbox.node.v1.PublishResponse.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
+	52,  // 14: swarmbox.node.v1.Use.held:type_name -> swarmbox.v1.Resources
+	52,  // 15: swarmbox.node.v1.Use.freed_per_ks:type_name -> swarmbox.v1.Resources
+	52,  // 16: swarmbox.node.v1.Use.asked_per_ks:type_name -> swarmbox.v1.Resources
 	6,   // 17: swarmbox.node.v1.DemandRequest.uses:type_name -> swarmbox.node.v1.Use
 	6,   // 18: swarmbox.node.v1.DemandResponse.uses:type_name -> swarmbox.node.v1.Use
 	6,   // 19: swarmbox.node.v1.DemandResponse.own:type_name -> swarmbox.node.v1.Use
 	1,   // 20: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	45,  // 21: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	45,  // 22: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	45,  // 23: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	51,  // 24: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	52,  // 25: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
-	56,  // 26: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	46,  // 27: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	47,  // 21: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	47,  // 22: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	47,  // 23: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	53,  // 24: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	54,  // 25: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
+	58,  // 26: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	48,  // 27: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
 	6,   // 28: swarmbox.node.v1.Digest.uses:type_name -> swarmbox.node.v1.Use
-	47,  // 29: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
+	49,  // 29: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
 	1,   // 30: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	57,  // 31: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	58,  // 32: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	59,  // 33: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	60,  // 34: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	12,  // 35: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	14,  // 36: swarmbox.node.v1.FoundKills.kills:type_name -> swarmbox.node.v1.KeptKill
-	14,  // 37: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
-	14,  // 38: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
-	61,  // 39: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	57,  // 40: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	58,  // 41: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	21,  // 42: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
-	62,  // 43: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	62,  // 44: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	51,  // 45: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	57,  // 46: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	59,  // 31: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	60,  // 32: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	61,  // 33: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	62,  // 34: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	14,  // 35: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	16,  // 36: swarmbox.node.v1.FoundKills.kills:type_name -> swarmbox.node.v1.KeptKill
+	16,  // 37: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
+	16,  // 38: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
+	63,  // 39: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	59,  // 40: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	60,  // 41: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	23,  // 42: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
+	64,  // 43: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	64,  // 44: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	53,  // 45: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	59,  // 46: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
 	0,   // 47: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	62,  // 48: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	63,  // 49: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	57,  // 50: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	57,  // 51: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	63,  // 52: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	48,  // 53: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	64,  // 54: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	60,  // 55: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	57,  // 56: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	57,  // 57: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	42,  // 58: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	49,  // 59: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	63,  // 60: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	50,  // 61: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	55,  // 62: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
-	53,  // 63: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	60,  // 64: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	64,  // 48: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	65,  // 49: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	59,  // 50: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	59,  // 51: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	65,  // 52: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	50,  // 53: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	66,  // 54: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	62,  // 55: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	59,  // 56: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	59,  // 57: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	44,  // 58: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	51,  // 59: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	65,  // 60: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	52,  // 61: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	57,  // 62: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
+	55,  // 63: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	62,  // 64: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
 	2,   // 65: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
 	4,   // 66: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
 	4,   // 67: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
-	65,  // 68: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	9,   // 69: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	7,   // 70: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
-	11,  // 71: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	19,  // 72: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	66,  // 73: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	65,  // 74: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	22,  // 75: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	23,  // 76: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	23,  // 77: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	16,  // 78: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
-	17,  // 79: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
-	16,  // 80: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
-	16,  // 81: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
-	65,  // 82: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
-	28,  // 83: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	30,  // 84: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	31,  // 85: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	33,  // 86: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	65,  // 87: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	65,  // 88: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	65,  // 89: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
-	67,  // 90: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	68,  // 91: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
-	52,  // 92: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
-	52,  // 93: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
-	69,  // 94: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
-	36,  // 95: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	38,  // 96: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	40,  // 97: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	41,  // 98: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	44,  // 99: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	35,  // 100: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	70,  // 101: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	34,  // 102: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	65,  // 103: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	3,   // 104: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	5,   // 105: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	65,  // 106: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
-	21,  // 107: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	10,  // 108: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	8,   // 109: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
-	13,  // 110: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	20,  // 111: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	71,  // 112: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	21,  // 113: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	65,  // 114: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	24,  // 115: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
-	25,  // 116: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
-	65,  // 117: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
-	16,  // 118: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
-	65,  // 119: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
-	15,  // 120: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
-	18,  // 121: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
-	29,  // 122: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	72,  // 123: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	32,  // 124: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	65,  // 125: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	65,  // 126: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	73,  // 127: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	74,  // 128: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
-	65,  // 129: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	68,  // 130: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
-	65,  // 131: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
-	65,  // 132: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
-	65,  // 133: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
-	37,  // 134: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	39,  // 135: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	43,  // 136: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	43,  // 137: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	65,  // 138: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	65,  // 139: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	70,  // 140: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	70,  // 141: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	64,  // 142: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	104, // [104:143] is the sub-list for method output_type
-	65,  // [65:104] is the sub-list for method input_type
+	67,  // 68: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	11,  // 69: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	9,   // 70: swarmbox.node.v1.Ledger.Meet:input_type -> swarmbox.node.v1.MeetRequest
+	7,   // 71: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
+	13,  // 72: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	21,  // 73: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	68,  // 74: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	67,  // 75: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	24,  // 76: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	25,  // 77: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	25,  // 78: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	18,  // 79: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
+	19,  // 80: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
+	18,  // 81: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
+	18,  // 82: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
+	67,  // 83: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
+	30,  // 84: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	32,  // 85: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	33,  // 86: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	35,  // 87: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	67,  // 88: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	67,  // 89: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	67,  // 90: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
+	69,  // 91: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	70,  // 92: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
+	54,  // 93: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
+	54,  // 94: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
+	71,  // 95: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
+	38,  // 96: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	40,  // 97: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	42,  // 98: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	43,  // 99: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	46,  // 100: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	37,  // 101: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	72,  // 102: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	36,  // 103: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	67,  // 104: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	3,   // 105: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	5,   // 106: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	67,  // 107: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
+	23,  // 108: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	12,  // 109: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	10,  // 110: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
+	8,   // 111: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
+	15,  // 112: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	22,  // 113: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	73,  // 114: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	23,  // 115: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	67,  // 116: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	26,  // 117: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
+	27,  // 118: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
+	67,  // 119: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	18,  // 120: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	67,  // 121: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	17,  // 122: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
+	20,  // 123: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	31,  // 124: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	74,  // 125: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	34,  // 126: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	67,  // 127: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	67,  // 128: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	75,  // 129: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	76,  // 130: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
+	67,  // 131: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	70,  // 132: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	67,  // 133: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
+	67,  // 134: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
+	67,  // 135: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
+	39,  // 136: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	41,  // 137: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	45,  // 138: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	45,  // 139: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	67,  // 140: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	67,  // 141: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	72,  // 142: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	72,  // 143: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	66,  // 144: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	105, // [105:145] is the sub-list for method output_type
+	65,  // [65:105] is the sub-list for method input_type
 	65,  // [65:65] is the sub-list for extension type_name
 	65,  // [65:65] is the sub-list for extension extendee
 	0,   // [0:65] is the sub-list for field type_name
@@ -4973,7 +5070,7 @@ func file_node_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_ledger_proto_rawDesc), len(file_node_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	Ledger_Extend_FullMethodName        = "/swarmbox.node.v1.Ledger/Extend"
 	Ledger_Clock_FullMethodName         = "/swarmbox.node.v1.Ledger/Clock"
 	Ledger_Watch_FullMethodName         = "/swarmbox.node.v1.Ledger/Watch"
+	Ledger_Meet_FullMethodName          = "/swarmbox.node.v1.Ledger/Meet"
 	Ledger_Demand_FullMethodName        = "/swarmbox.node.v1.Ledger/Demand"
 	Ledger_Status_FullMethodName        = "/swarmbox.node.v1.Ledger/Status"
 	Ledger_List_FullMethodName          = "/swarmbox.node.v1.Ledger/List"
@@ -78,6 +79,8 @@ type LedgerClient interface {
 	// Clock reads the cell's clock on one replica, without waiting for the others.
 	Clock(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*Moment, error)
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Digest], error)
+	// Meet is sent by schedulers to each replica. It returns where clients reach those that have sent it lately.
+	Meet(ctx context.Context, in *MeetRequest, opts ...grpc.CallOption) (*MeetResponse, error)
 	// Demand takes what tenants ask of one scheduler, and returns the sum for all that call this replica. Nothing is logged.
 	Demand(ctx context.Context, in *DemandRequest, opts ...grpc.CallOption) (*DemandResponse, error)
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
@@ -211,6 +214,16 @@ func (c *ledgerClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Ledger_WatchClient = grpc.ServerStreamingClient[Digest]
+
+func (c *ledgerClient) Meet(ctx context.Context, in *MeetRequest, opts ...grpc.CallOption) (*MeetResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MeetResponse)
+	err := c.cc.Invoke(ctx, Ledger_Meet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *ledgerClient) Demand(ctx context.Context, in *DemandRequest, opts ...grpc.CallOption) (*DemandResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -576,6 +589,8 @@ type LedgerServer interface {
 	// Clock reads the cell's clock on one replica, without waiting for the others.
 	Clock(context.Context, *v1.Empty) (*Moment, error)
 	Watch(*WatchRequest, grpc.ServerStreamingServer[Digest]) error
+	// Meet is sent by schedulers to each replica. It returns where clients reach those that have sent it lately.
+	Meet(context.Context, *MeetRequest) (*MeetResponse, error)
 	// Demand takes what tenants ask of one scheduler, and returns the sum for all that call this replica. Nothing is logged.
 	Demand(context.Context, *DemandRequest) (*DemandResponse, error)
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
@@ -665,6 +680,9 @@ func (UnimplementedLedgerServer) Clock(context.Context, *v1.Empty) (*Moment, err
 }
 func (UnimplementedLedgerServer) Watch(*WatchRequest, grpc.ServerStreamingServer[Digest]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
+}
+func (UnimplementedLedgerServer) Meet(context.Context, *MeetRequest) (*MeetResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Meet not implemented")
 }
 func (UnimplementedLedgerServer) Demand(context.Context, *DemandRequest) (*DemandResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Demand not implemented")
@@ -871,6 +889,24 @@ func _Ledger_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Ledger_WatchServer = grpc.ServerStreamingServer[Digest]
+
+func _Ledger_Meet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MeetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Meet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Meet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Meet(ctx, req.(*MeetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Ledger_Demand_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DemandRequest)
@@ -1499,6 +1535,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Clock",
 			Handler:    _Ledger_Clock_Handler,
+		},
+		{
+			MethodName: "Meet",
+			Handler:    _Ledger_Meet_Handler,
 		},
 		{
 			MethodName: "Demand",

@@ -30,6 +30,8 @@ _SECOND_CHANCE_S = 0.02  # for when it was this process that stalled
 _OVERTAKEN_BY_S = 0.25
 # One scheduler that is down is pinged this often, and is up again if it answers within this long.
 _REVIVE_EVERY_S, _REVIVE_WITHIN_S = 0.5, 0.2
+_LEARN_EVERY_S, _MAX_LEARNED = 5.0, 64
+_FORGET_AFTER_S = 120.0  # by when nothing is waiting to call a scheduler that has left
 # gRPC reports a cancelled call a moment later, and logs an error if the event loop has closed.
 _CLOSE_LINGER_S = 0.005
 
@@ -45,6 +47,9 @@ class Pool:
         self.missing = pb.Missing()
         """The cells that were out of reach, when a scheduler last said."""
         self._budget = budget
+        self._credentials = credentials
+        self._learned: list[Scheduler] = []
+        self._learning = False
         self._all = [Scheduler(address, credentials, self) for address in addresses]
         random.shuffle(self._all)
         self._up = list(self._all)
@@ -63,6 +68,21 @@ class Pool:
 
     def note_missing(self, missing: pb.Missing) -> None:
         self.missing.CopyFrom(missing)  # a reference would keep its whole page in memory
+
+    def learn(self, addresses: Sequence[str]) -> None:
+        """Take the cluster's list of schedulers, and ask for it again from now on."""
+        if not self._learning:
+            self._learning = True
+            self._spawn(self._keep_learning())
+        for gone in [s for s in self._learned if s.down and s.address not in addresses]:
+            self._learned.remove(gone)
+            self._all.remove(gone)
+            self._spawn(self._close_later(gone))
+        new = list(set(addresses) - {s.address for s in self._all})
+        for address in random.sample(new, min(len(new), _MAX_LEARNED - len(self._learned))):
+            scheduler = Scheduler(address, self._credentials, self)
+            for schedulers in self._learned, self._all, self._up:
+                schedulers.append(scheduler)
 
     def any_up(self) -> bool:
         return bool(self._up)
@@ -163,6 +183,17 @@ class Pool:
             await scheduler.close()
         await asyncio.sleep(_CLOSE_LINGER_S)
 
+    async def _keep_learning(self) -> None:
+        while True:
+            await asyncio.sleep(_LEARN_EVERY_S)
+            await self._ping(random.choice(self._up[:_MAX_IN_USE] or self._all), CALL_TIMEOUT_S)
+
+    async def _close_later(self, scheduler: Scheduler) -> None:
+        try:
+            await asyncio.sleep(_FORGET_AFTER_S)
+        finally:
+            await scheduler.close()
+
     async def _probe(self, suspect: Scheduler) -> None:
         """Ping a suspect and the others at once, and mark it down if it alone is slow."""
         await self._budget.take_next()
@@ -202,14 +233,16 @@ class Pool:
 
     async def _revive(self) -> None:
         """Ping those that are down, one at a time, until none is."""
-        for scheduler in itertools.cycle(self._all):
+        for turn in itertools.count():
             if len(self._up) == len(self._all):
                 return
+            scheduler = self._all[turn % len(self._all)]
             if scheduler.down:
                 await asyncio.sleep(_REVIVE_EVERY_S)
                 await self._budget.take_next()
                 error = await self._ping(scheduler, _REVIVE_WITHIN_S + 2 * self.round_trip_s)
-                if not error and not scheduler.workers_silent:
+                wanted = scheduler.down and scheduler in self._all  # it may have been forgotten
+                if wanted and not error and not scheduler.workers_silent:
                     scheduler.down = False
                     self._up.append(scheduler)
 

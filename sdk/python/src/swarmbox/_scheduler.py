@@ -81,6 +81,7 @@ class Judge(Protocol):
     missing: pb.Missing
 
     def any_up(self) -> bool: ...
+    def learn(self, addresses: Sequence[str]) -> None: ...
     def suspect(self, scheduler: "Scheduler") -> None: ...
     def mark_down(self, scheduler: "Scheduler") -> None: ...
     def timed_out(self, scheduler: "Scheduler") -> None: ...
@@ -131,6 +132,8 @@ class Scheduler:
             reply = await stub(b"", timeout=timeout_s, metadata=self._metadata)
             answers = pb.Answers.FromString(reply)
             self.workers_silent, self._judge.missing = answers.workers_silent, answers.missing
+            if answers.schedulers.addresses:
+                self._judge.learn(answers.schedulers.addresses)
         except grpc.aio.AioRpcError as error:
             failure = from_grpc(error)
             if isinstance(failure, Unavailable) and not from_scheduler(error):

@@ -596,20 +596,28 @@ class Answer(_message.Message):
     def __init__(self, sandbox: _Optional[_Union[Sandbox, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., attempts: _Optional[int] = ...) -> None: ...
 
 class Answers(_message.Message):
-    __slots__ = ("answers", "cells", "workers_silent", "tag_secret", "missing", "worker_responded")
+    __slots__ = ("answers", "cells", "workers_silent", "tag_secret", "missing", "worker_responded", "schedulers")
     ANSWERS_FIELD_NUMBER: _ClassVar[int]
     CELLS_FIELD_NUMBER: _ClassVar[int]
     WORKERS_SILENT_FIELD_NUMBER: _ClassVar[int]
     TAG_SECRET_FIELD_NUMBER: _ClassVar[int]
     MISSING_FIELD_NUMBER: _ClassVar[int]
     WORKER_RESPONDED_FIELD_NUMBER: _ClassVar[int]
+    SCHEDULERS_FIELD_NUMBER: _ClassVar[int]
     answers: _containers.RepeatedCompositeFieldContainer[Answer]
     cells: int
     workers_silent: bool
     tag_secret: bytes
     missing: Missing
     worker_responded: bool
-    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., cells: _Optional[int] = ..., workers_silent: bool = ..., tag_secret: _Optional[bytes] = ..., missing: _Optional[_Union[Missing, _Mapping]] = ..., worker_responded: bool = ...) -> None: ...
+    schedulers: Schedulers
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., cells: _Optional[int] = ..., workers_silent: bool = ..., tag_secret: _Optional[bytes] = ..., missing: _Optional[_Union[Missing, _Mapping]] = ..., worker_responded: bool = ..., schedulers: _Optional[_Union[Schedulers, _Mapping]] = ...) -> None: ...
+
+class Schedulers(_message.Message):
+    __slots__ = ("addresses",)
+    ADDRESSES_FIELD_NUMBER: _ClassVar[int]
+    addresses: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, addresses: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class SomeAnswers(_message.Message):
     __slots__ = ("indexes", "answers")

@@ -11,15 +11,15 @@ import (
 // dropped. The last one is never dropped, since workers have nowhere else to try.
 const collectorSilence = 5 * time.Second
 
-// collectors is who has announced themselves to this replica. It is not worth replicating.
-type collectors struct {
+// A roster is the nodes of one role that have announced themselves to this replica. It is not worth replicating.
+type roster struct {
 	mu      sync.Mutex
 	heardAt map[string]time.Time
 	zoneOf  map[string]string
 	sorted  []string
 }
 
-func (c *collectors) hear(address, zone string, now time.Time) {
+func (c *roster) hear(address, zone string, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.heardAt == nil {
@@ -31,13 +31,13 @@ func (c *collectors) hear(address, zone string, now time.Time) {
 	c.sorted = slices.Sorted(maps.Keys(c.heardAt))
 }
 
-func (c *collectors) list() []string {
+func (c *roster) list() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.sorted
 }
 
-func (c *collectors) zones() []string {
+func (c *roster) zones() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Collect(maps.Values(c.zoneOf))
