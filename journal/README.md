@@ -73,6 +73,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [restarting-a-full-host.md](restarting-a-full-host.md) | A restarted worker keeps its cgroups, once they are empty |
 | [starved-host.md](starved-host.md) | A host that is short of CPU refuses, keeps its leases and starts what it has accepted |
 | [freezing.md](freezing.md) | One sandbox is frozen by cgroup v2, even under v1, so that kills need no thaw |
+| [pausing.md](pausing.md) | A run's pause is a register that workers follow, a resume comes before creates, and swap is read back before the thaw |
 | [builds.md](builds.md) | A scheduler plans a build and keeps nothing, collectors copy files, and a snapshot proves that a step succeeded |
 | [snapshots.md](snapshots.md) | Most bytes are copied after the thaw, and no ledger keeps snapshots |
 | [frozen-hosts.md](frozen-hosts.md) | How a freeze, a signal or a bad disk of the host is kept out of a program's verdict |

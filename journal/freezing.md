@@ -21,6 +21,4 @@ A stop of one process, with 10 files to copy, takes 3 ms.
 
 The tracer sees these freezes as it sees the host's, which would have made any later timeout `lost`. The worker subtracts its own.
 
-## For a pause
-
-`whileFrozen` holds the gate for as long as its callback runs, so a pause can be a callback that waits for the resume. Calls would then wait at the gate with no deadline, and should be refused in its place.
+[pausing.md](pausing.md) has what a pause adds to this.

@@ -36,6 +36,20 @@ These send the sandbox no signal, so a program that needed 1 s of its 3 and was 
 
 The last two count as a stop that never ends, so later outcomes of that sandbox are delivered and not scored. That is too long, and never too short.
 
+## Can a freeze go unreported?
+
+A test once found no `frozen_s` on a command of 1.8 s that it had meant to stop. We stopped a worker's processes 40 times in that test's way, under commands that printed their own first and last times.
+Of 1,522, 729 spanned a stop, and each reported all of it. Listing and stopping the processes took up to 2.05 s, so that command could well have ended first.
+
+Reading the code found cases that the test could not have met.
+
+| case | |
+|---|---|
+| A command's sandbox ends under it | It had an empty usage. Mended. |
+| An outcome comes during the worker's own freeze, or just after the thaw | The worker had yet to note it, and the tracer misses some freezes. Mended. |
+| A process dies while the host has it stopped | The opposite: no SIGCONT came, so the sandbox seemed stopped for good. Mended. |
+| The host freezes one sandbox alone, while a thread waits for its broker | The kernel never calls that cgroup frozen. Mended: a stop now begins at `cgroup_freeze`, where the tracer walks from the cgroup to one of its threads. |
+
 ## A root's disk
 
 A program reads its root with no helper in between.

@@ -33,4 +33,11 @@ Three builds that were wrong on purpose then ran `testdata/small.json`, with see
 | evicts a third of rollouts, loses a third, and kills a third | `cold.answered`, `commands.errors`, `faults.lost-on-live-machines`, `verdicts.missing`, all three on evictions, and `images.fetched-over-read` |
 
 That is 14 gates. The other 11 have failed for a flaw only in a spoiled record: both on density, the store's size, forks on other workers, faults not done, and those on the pause and on tenants.
-The trainer's code for a pause has never run, since there is no pause to call.
+
+## The first pause
+
+The trainer's code for a pause first ran with 48 live, a pause of 12 s, commands' timeouts of 8 s and a retention of 10 s, on an overloaded machine with no swap.
+Every clock stopped within 0.8 s, the new trainer had every answer 1.4 s after the resume, every command that spanned the pause said so, and no verdict was wrong or missing.
+
+The oracle did not change. The trainer did, in two ways. Its successor waited for the old graders, which could take twice their timeout of the 30 s allowed.
+And in a small run the pause often found no rollout acting, so it now waits for one.

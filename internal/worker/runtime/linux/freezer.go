@@ -65,7 +65,7 @@ func takeFreezerTurn() (leave func()) {
 func (c *cgroups) wasLeftFrozen() bool { return c.v2 && isToldToFreeze(c.cpuDir()) }
 
 func isToldToFreeze(dir string) bool {
-	wanted, _ := os.ReadFile(dir + "/cgroup.freeze") // one that is gone holds nothing
+	wanted, _ := readAll(dir + "/cgroup.freeze") // one that is gone holds nothing
 	return string(wanted) == "1\n"
 }
 
@@ -149,7 +149,7 @@ func (f *freezer) gather(pids []int) error {
 }
 
 func (f *freezer) set(file string, value int) error {
-	return os.WriteFile(filepath.Join(f.dir, file), fmt.Append(nil, value), 0)
+	return writeValue(filepath.Join(f.dir, file), value)
 }
 
 func (f *freezer) outsiders(pids []int) []int {
@@ -166,7 +166,7 @@ func (f *freezer) holds(pids []int) bool {
 	if f.dir == "" || len(f.outsiders(pids)) > 0 || !isToldToFreeze(f.dir) {
 		return false
 	}
-	if events, _ := os.ReadFile(f.dir + "/cgroup.events"); strings.Contains(string(events), "frozen 1") {
+	if events, _ := readAll(f.dir + "/cgroup.events"); strings.Contains(string(events), "frozen 1") {
 		return true
 	}
 	threads, _ := readIDs(f.dir + "/cgroup.threads") // or else they are not known to be still

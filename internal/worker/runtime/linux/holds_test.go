@@ -48,6 +48,11 @@ func TestAFreezeOfOneSandboxByCgroupV1IsSeen(t *testing.T) {
 func TestAFreezeOfOneSandboxByCgroupV2IsSeen(t *testing.T) {
 	needTracing(t)
 	t.Parallel()
+	requireHoldIsSeen(t, newHostFreezer(t))
+}
+
+// newHostFreezer returns what holds a process for a while, with the freezer of cgroup v2.
+func newHostFreezer(t *testing.T) (hold func(pid int)) {
 	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("cgroup2"))
 	require.NoError(t, err)
 	require.NotEmpty(t, mounts)
@@ -59,12 +64,12 @@ func TestAFreezeOfOneSandboxByCgroupV2IsSeen(t *testing.T) {
 	set := func(file string, value int) {
 		require.NoError(t, os.WriteFile(freezer+"/"+file, fmt.Append(nil, value), 0))
 	}
-	requireHoldIsSeen(t, func(pid int) {
+	return func(pid int) {
 		set("cgroup.procs", pid)
 		set("cgroup.freeze", 1)
 		time.Sleep(2 * freeze) // it needs a CPU to freeze on
 		set("cgroup.freeze", 0)
-	})
+	}
 }
 
 func TestAHostsDebuggerIsSeen(t *testing.T) {

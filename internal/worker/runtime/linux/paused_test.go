@@ -142,3 +142,46 @@ print(held.count(b"x") >> 10)`, heldKiB, mark)))
 	require.GreaterOrEqual(t, linux.MemoryUsedBytes(s.Process), int64(heldKiB<<10), "it counts against its limit again, untouched")
 	require.Equal(t, fmt.Sprintln(heldKiB), string(letGo(t, s).Stdout))
 }
+
+// beginBrokered returns a sandbox, and its program, which is waiting for its broker to splice what is written to "fifo".
+func beginBrokered(t *testing.T) (_ *runtimetest.Sandbox, pid int) {
+	mark := marker()
+	s := enclose(t, linux.Config{Slots: 1}).Begin(runtimetest.Command("python3", "-c", `
+import os, subprocess
+os.mkfifo("fifo")
+source, (out, into) = os.open("fifo", os.O_RDWR), os.pipe()
+subprocess.Popen(["sleep", "`+mark+`"])
+print(os.read(out, os.splice(source, into, 100)))`))
+	pid = parent(awaitSleepers(t, mark, 1)[0])
+	require.Eventually(t, func() bool {
+		place, _ := os.ReadFile(fmt.Sprint("/proc/", pid, "/wchan"))
+		return regexp.MustCompile("seccomp").Match(place)
+	}, runtimetest.Patience, pollInterval)
+	s.Output(`python3 -c 'import os; (a, b), (c, d) = os.pipe(), os.pipe(); os.write(b, b"x"); os.splice(a, d, 1)'`) // brokers have come by then
+	return s, pid
+}
+
+// The kernel never calls such a sandbox frozen.
+func TestAPauseKeepsACallThatWaitsForItsBroker(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	s, _ := beginBrokered(t)
+	require.NoError(t, s.Pause(t.Context()))
+	time.Sleep(freeze)
+	s.Resume()
+	_ = execute(t, s, "printf spliced >fifo").Follow(func(*apiv1.ExecEvent) error { return nil }) // the sandbox may end first
+	result := s.Wait()
+	require.Equal(t, "b'spliced'\n", string(result.Stdout)+string(result.Stderr))
+	require.GreaterOrEqual(t, result.Usage.FrozenS, freeze.Seconds())
+}
+
+func TestAHostsFreezerIsSeenWhileACallWaitsForItsBroker(t *testing.T) {
+	needTracing(t)
+	t.Parallel()
+	hold := newHostFreezer(t)
+	s, pid := beginBrokered(t)
+	hold(pid)
+	require.True(t, sandbox.Scorable(usageOf(t, execute(t, s, "sleep 0.9"))), "it is over")
+	s.Kill()
+	require.GreaterOrEqual(t, s.Wait().Usage.FrozenS, freeze.Seconds())
+}

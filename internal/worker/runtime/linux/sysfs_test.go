@@ -30,6 +30,11 @@ func TestABerthIsUsedWithoutGoingThroughSys(t *testing.T) {
 
 func useBerth(t *testing.T, c *cgroups) {
 	require.True(t, c.reusable())
+	if c.v2 {
+		require.NoError(t, writeValue(c.cpuDir()+"/cgroup.freeze", 1))
+		require.False(t, c.reusable(), "as a worker leaves it that dies during a pause")
+		require.NoError(t, writeValue(c.cpuDir()+"/cgroup.freeze", 0))
+	}
 	require.NoError(t, c.limit(defaultLimits))
 	alarm, err := newMemoryAlarm(c)
 	require.NoError(t, err)

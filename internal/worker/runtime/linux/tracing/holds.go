@@ -17,7 +17,9 @@ import (
 
 func (l *links) attachForHolds(kernel layout, sandboxes Sandboxes, accounts, stopped int) error {
 	err := errors.Join(
-		l.attach("cgroup_notify_frozen", timeFreezes(kernel, sandboxes, accounts, stopped)),
+		l.attach("cgroup_notify_frozen", beginCompleteFreezes(kernel, sandboxes, accounts, stopped)),
+		l.attach("cgroup_freeze", beginFreezes(kernel, sandboxes, accounts, stopped)),
+		l.attach("cgroup_unfreeze", endFreezes(kernel, accounts, stopped)),
 		l.attach("signal_generate", noteDebuggers(kernel, sandboxes, accounts)))
 	if hierarchy := oldFreezerHierarchy(); hierarchy != 0 {
 		err = errors.Join(err, l.attach("cgroup_attach_task", noteOldFreezers(kernel, sandboxes, accounts, hierarchy)))
@@ -36,26 +38,69 @@ func oldFreezerHierarchy() (id uint32) {
 	return id
 }
 
-// timeFreezes runs as cgroup_notify_frozen(cgroup, path, frozen): in the last process to freeze, and later in the first to thaw.
-// Meanwhile stopped has the sandbox's key under the cgroup's address.
-func timeFreezes(kernel layout, sandboxes Sandboxes, accounts, stopped int) *program {
-	const cgroup, frozen, address = 0, 2, keyNumber - keyBytes
-	p := newProgram(kernel)
-	p.argument(cgroup)
-	p.emit(store|unix.BPF_DW, stack, value, address, 0)
+// While a cgroup is frozen, the map of stopped processes has its sandbox's key under its address, which has this place on the stack.
+const cgroupAddress = keyNumber - keyBytes
+
+// beginFreezes runs as cgroup_freeze(cgroup, path), in the freezer. It finds the sandbox by one of the cgroup's threads.
+// The kernel never calls a freeze complete while one of those waits for its broker.
+func beginFreezes(kernel layout, sandboxes Sandboxes, accounts, stopped int) *program {
+	// A cgroup's threads are in sets, by their other cgroups. A set that has only zombies lists none.
+	const setsTried, link, threads = 4, 8, 9 // the last two are registers that helpers keep
+	p := newCgroupProgram(kernel)
+	p.callOnMap(helperDelete, stopped, cgroupAddress) // of an earlier cgroup, which was removed while frozen
+	p.argument(0)
+	p.emit(add, value, 0, 0, p.offsetOf("cgroup.cset_links"))
+	var found []jump
+	for range setsTried {
+		p.read(0, 8)
+		p.emit(move, link, value, 0, 0)
+		p.read(p.offsetOf("cgrp_cset_link.cset")-p.offsetOf("cgrp_cset_link.cset_link"), 8)
+		p.emit(add, value, 0, 0, p.offsetOf("css_set.tasks"))
+		p.emit(move, threads, value, 0, 0)
+		p.read(0, 8)
+		found = append(found, p.emit(unix.BPF_JMP|unix.BPF_JNE|unix.BPF_X, value, threads, 0, 0))
+		p.emit(move, value, link, 0, 0)
+	}
+	p.leave()
+	p.land(found...)
+	p.emit(add, value, 0, 0, -p.offsetOf("task_struct.cg_list"))
+	p.emit(move, threads, value, 0, 0)
+	p.keepKeyOf(sandboxes, func() { p.emit(move, value, threads, 0, 0) })
+	return p.beginFreeze(accounts, stopped)
+}
+
+// beginCompleteFreezes runs as cgroup_notify_frozen(cgroup, path, frozen), in the last process to freeze. That may have entered the cgroup since it was frozen.
+func beginCompleteFreezes(kernel layout, sandboxes Sandboxes, accounts, stopped int) *program {
+	const frozen = 2
+	p := newCgroupProgram(kernel)
 	p.argument(frozen)
-	hasThawed := p.jumpIf(unix.BPF_JEQ, 0)
+	p.endIf(unix.BPF_JEQ, 0)
 	p.keepKeyOf(sandboxes, func() { p.call(helperCurrentTask) })
+	return p.beginFreeze(accounts, stopped)
+}
+
+// endFreezes runs as cgroup_unfreeze(cgroup, path).
+func endFreezes(kernel layout, accounts, stopped int) *program {
+	return newCgroupProgram(kernel).endStopUnder(cgroupAddress, accounts, stopped)
+}
+
+// newCgroupProgram keeps its first argument as cgroupAddress, and leaves that the value.
+func newCgroupProgram(kernel layout) *program {
+	p := newProgram(kernel)
+	p.argument(0)
+	p.emit(store|unix.BPF_DW, stack, value, cgroupAddress, 0)
+	return p
+}
+
+// beginFreeze ends the program. It begins a stop in the account of the key that has been kept, unless the cgroup has one.
+func (p *program) beginFreeze(accounts, stopped int) *program {
 	p.pointAt(third, keyNumber)
 	p.emit(set, fourth, 0, 0, unix.BPF_NOEXIST)
-	p.callOnMap(helperUpdate, stopped, address)
+	p.callOnMap(helperUpdate, stopped, cgroupAddress)
 	p.endIf(unix.BPF_JNE, 0)
 	p.findAccount(accounts)
 	p.beginStop()
-	p.leave()
-
-	p.land(hasThawed)
-	return p.endStopUnder(address, accounts, stopped)
+	return p.end()
 }
 
 // noteDebuggers runs at each signal. A process that stops for its tracer sends it SIGCHLD, and has it for a parent meanwhile.
