@@ -1,6 +1,7 @@
 package runtimetest
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -16,9 +17,15 @@ func testPause(t *testing.T, h *Harness) {
 	ctx, file := t.Context(), &apiv1.File{Path: "f", Content: []byte("kept")}
 	s := h.Begin(&sandbox.Spec{Idle: true, Files: []*apiv1.File{file}})
 	_, deadlineUs := s.Lifetime()
-	require.NoError(t, s.Pause(ctx))
+	err := s.Pause(ctx)
+	if err != nil && os.Geteuid() != 0 { // a runtime that has no cgroups says so, and the sandbox runs on
+		RequireCode(t, apiv1.Error_bad_request, err)
+		require.Equal(t, "kept", s.Output("cat f"))
+		return
+	}
+	require.NoError(t, err)
 	time.Sleep(length)
-	_, err := s.Process.Exec(ctx, &apiv1.ExecRequest{Command: []string{"true"}})
+	_, err = s.Process.Exec(ctx, &apiv1.ExecRequest{Command: []string{"true"}})
 	for _, err := range []error{err, s.WriteFile(ctx, file), s.SetTimeout(time.Hour)} {
 		RequireCode(t, apiv1.Error_refused, err)
 	}
