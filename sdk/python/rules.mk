@@ -45,7 +45,7 @@ PYTHON_312 = $(shell for python in python3 python3.13 python3.12 $$(ls -dr "$$(p
 	"$$python" -c 'import sys, ensurepip; sys.exit(sys.version_info < (3, 12))' 2>/dev/null && echo "$$python" && break; done)
 $(TOOLS)/harbor/installed: sdk/python/pyproject.toml
 	python='$(PYTHON_312)'; [ -z "$$python" ] || { "$$python" -m venv --clear $(@D) && \
-		$(@D)/bin/pip install -q --disable-pip-version-check harbor==0.25.0 -e sdk/python && touch $@; }
+		$(@D)/bin/pip install -q --disable-pip-version-check harbor==0.26.0 -e sdk/python && touch $@; }
 
 # The other frameworks that need it. NeMo Gym's sandboxes use none of its dependencies, which are large.
 $(TOOLS)/frameworks/installed: sdk/python/pyproject.toml

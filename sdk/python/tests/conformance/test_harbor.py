@@ -29,7 +29,13 @@ SMALL = OFFLINE + "memory_mb = 256\n"
 
 
 def trial(
-    cluster: Cluster, directory: Path, agent: str, image: str, settings: str = SMALL, test: str = ""
+    cluster: Cluster,
+    directory: Path,
+    agent: str,
+    image: str,
+    settings: str = SMALL,
+    test: str = "",
+    more: dict[str, str] | None = None,
 ) -> Any:
     """`image` may be a Dockerfile. `test` runs before the task's own, which gives 0 if it fails."""
     if not HARBOR.exists():
@@ -39,13 +45,17 @@ def trial(
     config = f"""[environment]\n{image_line}
 {settings}env = {{ WORD = "hello" }}\n"""
     files = TASK | {"task.toml": config} | ({"environment/Dockerfile": image} if is_built else {})
+    files |= more or {}
     if test:
         files["tests/test.sh"] = TASK["tests/test.sh"].replace("\n", f"\n{test} || rm sum.txt\n", 1)
     for name, content in files.items():
         (directory / "task" / name).parent.mkdir(parents=True, exist_ok=True)
         (directory / "task" / name).write_text(content)
     command = [str(HARBOR), "run", "--path=task", f"--agent={agent}", "--jobs-dir=jobs", "--quiet"]
-    command += ["--env=swarmbox.harbor_provider:SwarmboxEnvironment"]
+    command += [
+        f"--job-name={directory.name}",
+        "--env=swarmbox.harbor_provider:SwarmboxEnvironment",
+    ]
     env = {"SWARMBOX_URL": ",".join(cluster.urls), "HOME": str(directory)}
     env |= {"HARBOR_TELEMETRY": "0", "LITELLM_LOCAL_MODEL_COST_MAP": "True"}
     subprocess.run(command, cwd=directory, env=os.environ | env, check=True)
@@ -62,7 +72,7 @@ def test_a_trial(cluster: Cluster, registry: str, tmp_path: Path, agent: str, re
     )
     [log] = tmp_path.glob("jobs/*/*/verifier/test-stdout.txt")
     assert log.read_text().startswith("hello from root in /app\n")
-    eventually(lambda: counts(cluster, "harbor")["running"] == 0)
+    eventually(lambda: counts(cluster, f"harbor-{tmp_path.name}")["exited"] == 1)
 
 
 def verdict(result: Any) -> object:
@@ -74,6 +84,21 @@ def verdict(result: Any) -> object:
 def test_a_tasks_dockerfile_is_built(cluster: Cluster, registry: str, tmp_path: Path) -> None:
     dockerfile = f"FROM {registry}/debian:test\nWORKDIR /w\nCOPY *.txt n\nRUN mv n numbers.txt"
     assert verdict(trial(cluster, tmp_path, "oracle", dockerfile)) == 1
+
+
+@pytest.mark.parametrize(("agent", "reward"), [("oracle", 1), ("nop", 0)])
+def test_a_separate_grader_gets_only_the_artifacts(
+    cluster: Cluster, registry: str, tmp_path: Path, agent: str, reward: int
+) -> None:
+    image = f"{registry}/debian:test"
+    files = {
+        "task.toml": f"""artifacts = ["/app/sum.txt"]
+[environment]\ndocker_image = "{image}"\nworkdir = "/app"\n{SMALL}
+[verifier.environment]\n{SMALL}""",
+        "tests/Dockerfile": f"FROM {image}\nWORKDIR /app\nCOPY test.sh /tests/",
+    }
+    result = trial(cluster, tmp_path, agent, image, test="! ls numbers.txt", more=files)
+    assert verdict(result) == reward
 
 
 def test_the_entrypoint_has_run_and_a_log_grows(
