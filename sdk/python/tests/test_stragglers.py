@@ -6,7 +6,7 @@ IDS = [f"sb-{n}" for n in range(2 * MAX_STRAGGLERS)]
 ACCEPTED = pb.SomeAnswers(answers=[pb.Answer(sandbox=pb.Sandbox(id=i)) for i in IDS])
 
 
-def test_the_last_jobs_of_a_backlog_are_waited_for_once():
+def test_the_last_jobs_of_a_backlog_are_waited_for_once() -> None:
     stragglers = Stragglers()
     stragglers.on_answers(REFUSAL, 0)
     stragglers.on_answers(ACCEPTED, 0)
@@ -15,7 +15,7 @@ def test_the_last_jobs_of_a_backlog_are_waited_for_once():
     assert not stragglers.take()
 
 
-def test_results_stay_batched_without_a_recent_refusal():
+def test_results_stay_batched_without_a_recent_refusal() -> None:
     stragglers = Stragglers()
     stragglers.on_answers(ACCEPTED, 0)
     stragglers.on_answers(REFUSAL, 0)
