@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -49,27 +50,44 @@ func (s *Scheduler) ownStatuses(ctx context.Context, texts []string) []*nodev1.S
 	if caller == nil {
 		return statuses
 	}
-	var unpublished []*nodev1.ID
-	for _, status := range statuses {
-		if sb := status.Sandbox; sb != nil && sb.Run == "" && sb.State < apiv1.State_exited {
-			id, _ := sandbox.ParseID(sb.Id) // the ledger made it
-			unpublished = append(unpublished, id.Proto())
-		}
-	}
-	var told map[string]*nodev1.Status
-	if len(unpublished) > 0 {
-		told = s.askWorkers(ctx, unpublished, askFencedWithin, nodev1.WorkerClient.Runs)
-	}
-	for i, status := range statuses {
-		run := status.Sandbox.GetRun()
-		if run == "" {
-			run = told[texts[i]].GetSandbox().GetRun()
-		}
+	for i, run := range s.runsOf(ctx, statuses) {
 		if run != "" && sandbox.TenantOf(run) != caller.Tenant {
 			statuses[i] = &nodev1.Status{Error: errNoSandbox(texts[i])}
 		}
 	}
 	return statuses
+}
+
+func isUnpublished(sb *apiv1.Sandbox) bool {
+	return sb != nil && sb.Run == "" && sb.State < apiv1.State_exited
+}
+
+// runsOf asks the workers for the runs that statuses lack. A sandbox that its worker has forgotten has been published meanwhile.
+func (s *Scheduler) runsOf(ctx context.Context, statuses []*nodev1.Status) (runs []string) {
+	var unpublished []*nodev1.ID
+	for _, status := range statuses {
+		if runs = append(runs, status.Sandbox.GetRun()); isUnpublished(status.Sandbox) {
+			id, _ := sandbox.ParseID(status.Sandbox.Id) // the ledger made it
+			unpublished = append(unpublished, id.Proto())
+		}
+	}
+	if len(unpublished) == 0 {
+		return runs
+	}
+	told := s.askWorkers(ctx, unpublished, askFencedWithin, nodev1.WorkerClient.Runs)
+	var untold []string
+	for _, id := range unpublished {
+		if text := sandbox.IDOf(id).String(); told[text] == nil {
+			untold = append(untold, text)
+		}
+	}
+	for i, status := range s.statuses(ctx, untold, readPatience) {
+		told[untold[i]] = status
+	}
+	for i, status := range statuses {
+		runs[i] = cmp.Or(runs[i], told[status.Sandbox.GetId()].GetSandbox().GetRun())
+	}
+	return runs
 }
 
 // checkTenant returns nil only if a sandbox is known to be the caller's. One that is nobody's yet may be another's a moment later.
@@ -100,7 +118,7 @@ func (s *Scheduler) runOf(ctx context.Context, id sandbox.ID) (string, error) {
 		return told.Sandbox.Run, nil
 	}
 	status := s.statuses(ctx, []string{text}, readPatience)[0]
-	if sb := status.Sandbox; sb != nil && sb.Run == "" && sb.State < apiv1.State_exited { // its worker is slow, or not yet in view
+	if isUnpublished(status.Sandbox) { // its worker is slow, or not yet in view
 		ctx, cancel := context.WithTimeout(ctx, callTimeout+timing.SlowRoundTrip)
 		defer cancel()
 		told, err := s.workerOf(id, status).Runs(ctx, &nodev1.StatusRequest{Ids: []*nodev1.ID{id.Proto()}})

@@ -19,8 +19,8 @@ const (
 	// wait before it retries.
 	askedOver, askedFor = 500 * time.Millisecond, 5 * time.Second
 	// A paced class may save up so many seconds of its rate.
-	burstS                      = 0.1
-	soonestRetryS, latestRetryS = 0.1, 2
+	burstS                                         = 0.1
+	soonestRetryS, latestRetryS, cheapRefusalsPerS = 0.05, 2, 1000
 )
 
 // amounts has one number for each resource.
@@ -311,8 +311,7 @@ func (g *Gate) setBuckets(now time.Time, resource int, tenant string, s *stake) 
 		if b.paced = c.paced; b.paced {
 			b.perS, b.burst = c.perS*part, c.burst*part
 			b.tokens = min(b.tokens, b.burst)
-			b.refusal = sandbox.Refused("no room is left of tenant %s's share of %s, at this priority", sandbox.NameOfTenant(tenant), resourceNames[resource])
-			b.refusal.RetryAfterS = retryAfterS(c.askedPerS, max(c.perS, c.size))
+			b.refusal = g.refusal(c.class.askedPerS(0), "no room is left of tenant %s's share of %s, at this priority", sandbox.NameOfTenant(tenant), resourceNames[resource])
 		}
 	}
 }
@@ -320,14 +319,9 @@ func (g *Gate) setBuckets(now time.Time, resource int, tenant string, s *stake) 
 // setLimits gives this scheduler its part of what caps and reserves leave.
 func (g *Gate) setLimits(resource int, tenants []*nodev1.Tenancy_Tenant, p plan, lagS float64) {
 	var all flow
-	var size float64
-	limitTo := func(room float64, f flow, format string, args ...any) limit {
-		refusal := sandbox.Refused(format, args...)
-		refusal.RetryAfterS = retryAfterS(f.asked, max(f.freed, room, size, 1))
-		return newLimit(room, f, g.schedulers, refusal)
-	}
+	var allCreatesPerS float64
 	for i, s := range p.stakes {
-		a, own := g.accounts[tenants[i].Name], flow{}
+		a, own, createsPerS := g.accounts[tenants[i].Name], flow{}, 0.0
 		for _, c := range s.claims {
 			here, asked := c.class.steadyPerS[resource], c.class.askedPerS(resource)
 			if g.schedulers == 1 {
@@ -336,20 +330,26 @@ func (g *Gate) setLimits(resource int, tenants []*nodev1.Tenancy_Tenant, p plan,
 			for _, f := range []*flow{&own, &all} {
 				f.askedHere, f.asked, f.freed = f.askedHere+min(here, asked)*lagS, f.asked+asked*lagS, f.freed+c.freedPerS*lagS
 			}
-			size = max(size, c.size)
+			createsPerS += c.class.askedPerS(0)
 		}
+		allCreatesPerS += createsPerS
+		own.freed = min(own.freed, s.cap) // which bounds the overshoot if its sandboxes stop ending
 		a.cap[resource], a.reserve[resource] = limit{}, limit{}
 		if !math.IsInf(s.cap, 1) {
-			a.cap[resource] = limitTo(s.cap-s.held(), own, "tenant %s is at or near its cap of %.0f %s", sandbox.NameOfTenant(tenants[i].Name), s.cap, resourceNames[resource])
+			refusal := g.refusal(createsPerS, "tenant %s is at or near its cap of %.0f %s", sandbox.NameOfTenant(tenants[i].Name), s.cap, resourceNames[resource])
+			a.cap[resource] = newLimit(s.cap-s.held(), own, g.schedulers, refusal)
 		}
 		if p.reserved > s.unusedReserve() {
 			a.reserve[resource] = newLimit(s.unusedReserve(), own, g.schedulers, nil)
 		}
 	}
-	g.unreserved[resource] = limitTo(p.free-p.reserved, all, "the fleet's free room for %s is reserved for other tenants", resourceNames[resource])
+	refusal := g.refusal(allCreatesPerS, "the fleet's free room for %s is reserved for other tenants", resourceNames[resource])
+	g.unreserved[resource] = newLimit(p.free-p.reserved, all, g.schedulers, refusal)
 }
 
-// retryAfterS grows with the crowd that is being refused.
-func retryAfterS(askedPerS, grantedPerS float64) float64 {
-	return min(soonestRetryS*max(1, askedPerS/grantedPerS), latestRetryS)
+// refusal sends clients away for longer only when their retries load this scheduler. Room that comes free meanwhile lies idle.
+func (g *Gate) refusal(askedPerS float64, format string, args ...any) *apiv1.Error {
+	err := sandbox.Refused(format, args...)
+	err.RetryAfterS = min(soonestRetryS*max(1, askedPerS/g.schedulers/cheapRefusalsPerS), latestRetryS)
+	return err
 }

@@ -52,8 +52,7 @@ func (g *Gate) divideStarts(now time.Time, tenants []*nodev1.Tenancy_Tenant) {
 				b.perS = left * min(1, c.ownTalliesPerS[allowed]/wanted)
 				b.burst = b.perS * startsBurstS
 				b.tokens = min(max(b.tokens, -1), b.burst)
-				b.refusal = sandbox.Refused("the workers can start no more, and tenant %s has had its share of the starts, at this priority", sandbox.NameOfTenant(t.Name))
-				b.refusal.RetryAfterS = retryAfterS(wanted, max(left, 1))
+				b.refusal = g.refusal(c.askedPerS(0), "the workers can start no more, and tenant %s has had its share of the starts, at this priority", sandbox.NameOfTenant(t.Name))
 			}
 			left = max(0, left-c.wantedStarts())
 		}
