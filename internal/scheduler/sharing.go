@@ -51,6 +51,7 @@ func (s *Scheduler) holdToShares(creates []*dispatch.Create) []*dispatch.Create 
 			c.Blocked = s.sharing.gate.Admit(now, c.Spec)
 		}
 		if done := c.Done; c.Blocked == nil {
+			c.Light = s.sharing.gate.IsLight(c.Spec)
 			c.Done = func() {
 				s.sharing.gate.Settle(time.Now(), c.Spec, c.Fresh, c.Error)
 				done()

@@ -58,6 +58,8 @@ type Create struct {
 	FirstAttempt bool
 	// Blocked, if set, keeps the create from being offered. It is the answer, unless the key already has a sandbox.
 	Blocked *apiv1.Error
+	// Light says that its tenant asks for a small part of all that is coming, so it does not wait behind the others.
+	Light bool
 	// Done is called once, with Winner or Error set. The create is not changed after that.
 	Done func()
 
@@ -125,10 +127,14 @@ func (p *Placer) place(creates []*Create) {
 			continue
 		}
 		c.lane = p.lanes[c.Key.Home(p.homes)]
-		c.lane.queue = append(c.lane.queue, c)
 		if c.lane.out == 0 {
 			c.lane.decidedAt = now
 		}
+		if c.Light && !c.lane.stuck() {
+			c.lane.offer(p.view.Search(c.lane.home), []*Create{c})
+			continue
+		}
+		c.lane.queue = append(c.lane.queue, c)
 		if !c.lane.stuck() { // or they would pass for a surge
 			arrivals++
 			c.lane.arrived.add(now, time.Second, 1)

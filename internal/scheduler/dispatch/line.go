@@ -99,6 +99,7 @@ func (n *line) takeTurn() {
 	if n.load.flooded(now) {
 		slices.Reverse(creates)
 	}
+	slices.SortStableFunc(creates, lightFirst)
 	count := n.mayOffer(now)
 	n.creates, n.joined = nil, false
 	for i, c := range creates {
@@ -109,6 +110,16 @@ func (n *line) takeTurn() {
 	n.offer(n.view.Search(n.home), creates[:count])
 	n.backOff(creates[count:])
 	n.advance()
+}
+
+func lightFirst(a, b *Create) int {
+	switch {
+	case a.Light == b.Light:
+		return 0
+	case a.Light:
+		return -1
+	}
+	return 1
 }
 
 // mayOffer returns how many creates this turn offers.

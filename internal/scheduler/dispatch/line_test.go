@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -31,4 +32,25 @@ func TestNewCreatesWaitBehindOthersOnlyWhileTheHostsAreBusy(t *testing.T) {
 	require.True(t, second.Fresh)
 
 	require.EqualValues(t, 1, s.create().Attempts)
+}
+
+func TestALightCreateNeitherWaitsBehindAFloodNorIsShedWithIt(t *testing.T) {
+	s := newScript(1000)
+	busy := func() {
+		s.offers[len(s.offers)-1].answer(&nodev1.Placement{Refusal: "its starts are late"}, nodev1.PlaceResponse_STARTS, plenty)
+	}
+	s.create()
+	busy()
+	s.wait(turnEvery)
+	busy()
+	s.load.beginFlood(s.Now())
+
+	light := &Create{Spec: &sandbox.Spec{CpuMillis: 1, MemoryMib: 1}, Light: true, Done: func() {}}
+	s.Place([]*Create{light})
+	require.EqualValues(t, 1, light.Attempts)
+	light.cameAt = light.cameAt.Add(-patience / 2)
+	busy()
+	s.create()
+	s.wait(turnEvery)
+	require.Same(t, light.Spec, s.offers[len(s.offers)-1].Specs[0])
 }

@@ -84,6 +84,8 @@ func (l *load) sheds(c *Create, now time.Time) bool {
 	switch {
 	case waited < floodPatience:
 		return false
+	case c.Light:
+		return waited >= patience
 	case l.flooded(now):
 		if l.shed.over(now, time.Second) > floodExcess*l.arrived.count {
 			l.floodUntil = now.Add(floodLasts)

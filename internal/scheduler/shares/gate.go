@@ -18,6 +18,8 @@ const (
 	// The rate of asking is a mean over about askedOver. A class still counts as asking for askedFor, which outlasts a client's
 	// wait before it retries.
 	askedOver, askedFor = 500 * time.Millisecond, 5 * time.Second
+	// A tenant is light while it has no more than this part of a scheduler's creates, and so many in about half a second.
+	lightCreatesPart, maxLightCreates = 0.1, 50
 	// A paced class may save up so many seconds of its rate.
 	burstS                                         = 0.1
 	soonestRetryS, latestRetryS, cheapRefusalsPerS = 0.05, 2, 1000
@@ -61,6 +63,7 @@ type Gate struct {
 	reportedAt, heardAt time.Time
 	// These are for all tenants together.
 	unseen
+	admitted   float64
 	unreserved [len(amounts{})]limit
 	luck       float64
 	drawnAt    time.Time
@@ -70,6 +73,7 @@ type Gate struct {
 type account struct {
 	classes [sandbox.MaxPriority + 1]class
 	unseen
+	admitted     float64 // halved at each report
 	cap, reserve [len(amounts{})]limit
 }
 
@@ -135,11 +139,19 @@ func (g *Gate) Admit(now time.Time, spec *sandbox.Spec) *apiv1.Error {
 	if c.tallies[allowed]++; c.starts.paced && c.starts.tokens <= 0 {
 		return c.starts.refusal
 	}
-	c.starts.tokens--
+	c.starts.tokens, a.admitted, g.admitted = c.starts.tokens-1, a.admitted+1, g.admitted+1
 	a.total.add(size, 1)
 	g.total.add(size, 1)
 	c.spend(size, 1)
 	return nil
+}
+
+// IsLight reports whether a spec's tenant asks this scheduler for so little, beside the others, that it need not queue behind them.
+func (g *Gate) IsLight(spec *sandbox.Spec) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	a := g.account(sandbox.TenantOf(spec.Run))
+	return a.admitted <= maxLightCreates && a.admitted <= lightCreatesPart*g.admitted
 }
 
 // Settle takes the answer to a create that was admitted: a fresh sandbox, its key's earlier one, or an error.
@@ -187,8 +199,9 @@ func (g *Gate) Demand(now time.Time) (own []*nodev1.Use) {
 	defer g.mu.Unlock()
 	seconds := min(max(now.Sub(g.reportedAt), time.Millisecond), askedFor).Seconds()
 	weight := 1 - math.Exp(-seconds/askedOver.Seconds())
-	g.reportedAt = now
+	g.reportedAt, g.admitted = now, g.admitted/2
 	for tenant, a := range g.accounts {
+		a.admitted /= 2
 		for priority := range a.classes {
 			c := &a.classes[priority]
 			for i, old := range c.ownPerS {
