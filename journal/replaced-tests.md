@@ -827,3 +827,9 @@ The rule now orders them by when they returned. Its planted bug is still caught,
 | The traffic model's nodes report their waits for a CPU, on the same hops as real ones | The window now goes by those. No cost in the model changed. | |
 | Two traffic tests became `TestLinksThatGetSlowerInASurgeCauseNoRefusals` and `TestAFloodThatBeginsInAStallIsHeldBack` | They have the stricter limits of the known issues' tests, and the same loads. | |
 | Two tests of `dispatch` read a lane's count of creates | The scheduler's is gone. | |
+
+## Tenants
+
+| change | why | verdict of a non-author |
+|---|---|---|
+| `TestAWorkerMaySendOnlyWhatAnHonestOneCould` sends a run's name of 162 bytes, and not 129 | A tenant's name and its mark come before the 128. It is still one byte over the bound. | |
