@@ -63,3 +63,13 @@ One profile of the whole job: 2,200 single creates a second on 12 cores of a bus
 
 Nothing else is over 3% of the whole. Cheaper looks for stalls and debts would save about 25 µs each, and were left alone. At 10,000 a second, 32 cores allow 3.2 ms with none idle.
 Each start waits twice for every CPU: in the unmount, and, which was a surprise, in the remount of its overlay (`ovl_free_fs`).
+
+## On a machine of 32 cores
+
+`host-plain.json` at 5,500 a second for 10 s, in turns. The hypervisor decided these runs, so they do not say what the new tmpfs costs in rate. None lost a sandbox.
+That build also held no superblocks ahead for the new tmpfs, which was mended before it landed.
+
+| | started a second | ms of CPU | its CPUs waited for the host's, s | met every limit |
+|---|---|---|---|---|
+| `e80a91a` with `--keep-inits` | 1,263, 1,277, 5,469 | 13.5, 13.2, 3.0 | 334, 175, 7 | the third |
+| a new tmpfs for each | 3,042, 4,199, 1,312 | 6.0, 4.3, 12.3 | 158, 68, 230 | none |
