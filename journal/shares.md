@@ -53,3 +53,8 @@ Simulated sandboxes, one run each on a busy machine, with the small results at 1
 
 `tenants.json`, simulated, on 12 cores of a busy machine: every tenant was fair from its first window, and the worst window of any was 95% of its due. The small tenant had 617 of 617 creates accepted, with a p99 of 69 ms.
 At most 2,921 of the 3,000 slots were in use.
+
+## The cost
+
+The gate takes 0.33 µs a create (`BenchmarkGate`). A whole cluster's CPU for each simulated create, at 8,000 a second with TLS, timed in turn on a busy machine, was 337, 403 and 316 µs before tenants,
+and 351, 338 and 313 µs with one. That is 0.6% more at the median, which is far inside the noise.

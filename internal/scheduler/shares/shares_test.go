@@ -241,3 +241,13 @@ func TestOnASmallFleetALightTenantIsSeldomRefused(t *testing.T) {
 	t.Log(mean(flood.peak), mean(light.peak), mean(light.started)/mean(light.offered))
 	require.Greater(t, mean(light.started), 0.95*mean(light.offered))
 }
+
+// BenchmarkGate is what tenants add to a create at its scheduler.
+func BenchmarkGate(b *testing.B) {
+	g, spec := NewGate(rand.New(rand.NewPCG(1, 2))), &sandbox.Spec{Run: "a~r", CpuMillis: 1000, MemoryMib: 512}
+	for b.Loop() {
+		_ = g.Admit(time.Now(), spec)
+		g.IsLight(spec)
+		g.Settle(time.Now(), spec, true, nil)
+	}
+}
