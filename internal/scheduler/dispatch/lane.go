@@ -173,7 +173,7 @@ func (l *lane) room(now time.Time) int {
 	}
 	var unanswered time.Duration
 	if len(l.offers) > 0 {
-		unanswered = min(now.Sub(l.offers[0].sentAt), now.Sub(l.window.measuredAt))
+		unanswered = min(now.Sub(l.offers[0].sentAt), now.Sub(l.decidedAt))
 	}
 	return l.window.size(now, max(2, share*leastQueued), unanswered) - l.offered
 }

@@ -28,3 +28,16 @@ func TestOnlyTimeThatWasQueuedShutsTheWindow(t *testing.T) {
 	require.Equal(t, burst, offeredAfter(time.Millisecond))
 	require.Equal(t, leastQueued, offeredAfter(took))
 }
+
+// Witnesses that cannot vote still give the sandboxes that are published.
+func TestRetriesThatFindTheirSandboxesDoNotShutTheWindowInAStall(t *testing.T) {
+	const queued = 10 * time.Millisecond
+	s := newScript(1000)
+	s.create()
+	s.now += patience
+	s.create()
+	s.now += queued
+	found := []*nodev1.Placement{{Winner: winner}}
+	s.offers[1].replied(&nodev1.PlaceResponse{Placements: found, Free: plenty, Last: true, QueuedUs: uint32(queued.Microseconds())}, true)
+	require.Greater(t, s.lanes[0].room(s.Now()), 10*leastQueued)
+}
