@@ -102,10 +102,15 @@ type Placer struct {
 func New(world World, view *placement.View, cells int) *Placer {
 	p := &Placer{world: world, view: view, throttle: retry.Throttle{Reserve: retry.SharedReserve}}
 	p.homes = topology.FirstHomes(cells)
-	for home := range uint32(cells) {
-		p.lanes = append(p.lanes, &lane{Placer: p, home: home, lines: map[sandbox.Need]*line{}})
-	}
+	p.addLanes(cells)
 	return p
+}
+
+// addLanes gives the placer one for each of so many cells.
+func (p *Placer) addLanes(cells int) {
+	for home := len(p.lanes); home < cells; home++ {
+		p.lanes = append(p.lanes, &lane{Placer: p, home: uint32(home), lines: map[sandbox.Need]*line{}})
+	}
 }
 
 // Place queues the creates of one call. Each is answered when it is decided. The caller must GiveUp on any that take too long, because a

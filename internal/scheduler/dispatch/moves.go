@@ -15,9 +15,7 @@ func (p *Placer) Follow(m *nodev1.ClusterMap) {
 		return
 	}
 	p.homes = m
-	for home := len(p.lanes); home < len(m.Cells); home++ {
-		p.lanes = append(p.lanes, &lane{Placer: p, home: uint32(home)})
-	}
+	p.addLanes(len(m.Cells))
 	waiting := p.moving
 	p.moving = nil
 	p.place(slices.DeleteFunc(waiting, func(c *Create) bool { return c.state == answered }))
