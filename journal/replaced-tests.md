@@ -796,6 +796,7 @@ These followed a second failed run.
 | `examples/humaneval.py` prints as "lost and run again" only the reruns for `lost` and `result_lost`, as in 0.4.0, and the others apart. Its test is unchanged. It had counted 11 on a healthy cluster, beside other tests. | |
 | In the test of eviction for disk, the greedy sandbox ends if its write fails, and must still read as evicted. It had slept, and so was never judged. | |
 | `make test` runs conformance by itself, where it ran beside the Go tests. | |
+| The processes of `costly_death.py` keep to four CPUs. Without cgroups they once spun on all of them for 150 s. | |
 
 ## Kept inits as the default
 
