@@ -24,7 +24,7 @@ type base struct {
 const filesPerBase = 3
 
 // baseIdleFor is how long an unused base is kept. Its named root has superblocks, which slow the removal of any cgroup of the host.
-const baseIdleFor = 30 * time.Second
+const baseIdleFor = aheadLasts
 
 // A basePurpose is all that a base depends on, beside its berth.
 type basePurpose struct {

@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -28,7 +31,7 @@ type containers struct {
 	images     sync.Map // of *mountedImage, by SHA-256
 	scratch    scratchPool
 	bases      basePool
-	firstImage sync.Once
+	forecast   forecast
 	server     server.Server
 }
 
@@ -43,9 +46,10 @@ func (r *linuxRuntime) openContainers(config Config) {
 	c.scratch.dir, c.scratch.slots = config.Dir, config.Slots
 	c.scratch.maxFree, c.scratch.inUse = min(config.Slots+spareDisks, int(r.spareFiles.unusedDisks())), map[*container]uint32{}
 	c.bases.limit, c.bases.idle = c.scratch.maxFree, map[*berth]*base{}
-	c.scratch.ahead = min(config.Spares, config.Slots) / disksAheadFraction
 	c.lacksDisks = r.checkForDisks()
-	c.unable = cmp.Or(c.lacksDisks, r.checkForImages())
+	hostStarts, err := mapShared[atomic.Int64](filepath.Join(r.hostDir, "starts-in-images"))
+	c.forecast.hostStarts, c.forecast.began = hostStarts, make(chan struct{}, 1)
+	c.unable = cmp.Or(c.lacksDisks, r.checkForImages(), err)
 	r.undo = append(r.undo, c.close)
 }
 
@@ -91,15 +95,15 @@ type mountedImage struct {
 
 func (r *linuxRuntime) MountImage(source *server.Source) (*server.Mount, error) {
 	c, sum := &r.containers, string(source.Image.Sha256)
+	c.scratch.beginSpares()
 	// This shows that a container can be given all that it needs, before one is accepted.
-	if len(c.scratch.users()) == 0 {
+	if c.scratch.countInUse() == 0 {
 		disk, err := c.scratch.take(sandbox.DefaultDiskMiB, 0)
 		if err != nil {
 			return nil, err
 		}
 		c.scratch.keep(disk)
 	}
-	c.firstImage.Do(func() { go r.holdSuperblocksForImages() })
 	file, err := c.server.Open(source)
 	if err != nil {
 		return nil, err
@@ -143,6 +147,7 @@ func (c *containers) newContainer(spec *sandbox.Spec) (*container, error) {
 	if !ok {
 		return nil, errors.New("its image is not mounted")
 	}
+	c.forecast.noteStart(time.Now(), demand{diskMiB: sandbox.DiskMiB(spec)})
 	disk, err := c.scratch.takeFor(spec)
 	if err != nil {
 		return nil, err

@@ -36,7 +36,7 @@ func (diskSupply) usedBy(b *borrower) int64 {
 	d := b.container.disk
 	var file unix.Stat_t
 	_ = withFD(d.file, func(fd int) error { return unix.Fstat(fd, &file) }) // it may have been closed
-	return file.Blocks*512 - 2*d.bitmapBytes() - strayBytes
+	return file.Blocks*512 - 2*d.bitmapBytes() - d.skippableInodes()*inodeBytes - strayBytes
 }
 
 // reclaim gives back the free blocks of a scratch disk, but for those that are reserved.

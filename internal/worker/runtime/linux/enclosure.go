@@ -71,6 +71,7 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	e.users.Go(func() { e.guard.run(e.broken, r.berths.cgroups, &e.occupancy) })
 	e.users.Go(func() { e.changes.run(e.broken, &e.occupancy) })
 	e.users.Go(e.keepSpares)
+	e.users.Go(e.followForecast)
 	e.users.Go(e.sweepInits)
 	e.users.Go(e.favourLateRenewals)
 	e.users.Go(func() { r.berths.shared.watch(e.broken, r.berths.cgroups) })

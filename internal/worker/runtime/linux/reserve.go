@@ -118,7 +118,7 @@ func (d *scratchDisk) allocate(requestMiB uint32) error {
 		return take(0, size)
 	}
 	d.fillInOrder()
-	return errors.Join(take(0, d.bitmapBytes()+request/tablesFraction), take(d.firstData(requestMiB)),
+	return errors.Join(take(0, d.bitmapBytes()+d.skippableInodes()*inodeBytes+request/tablesFraction), take(d.firstData(requestMiB)),
 		d.withRoot(unix.Syncfs)) // the directories that it has already may be anywhere
 }
 
@@ -145,7 +145,7 @@ func (d *scratchDisk) withRoot(use func(fd int) error) error {
 
 // fillInOrder has ext4 give each file the first free blocks. By default large files move on through the disk, and each CPU keeps 2 MiB.
 func (d *scratchDisk) fillInOrder() {
-	_ = apply("/sys/fs/ext4/"+filepath.Base(d.device), // under a read-only /sys it is only roughly in order
+	_ = apply(d.settingsDir(), // under a read-only /sys it is only roughly in order
 		setting{file: "mb_stream_req", value: math.MaxInt32}, setting{file: "mb_group_prealloc", value: 64})
 	// It also passes over groups whose bitmaps it has yet to load. Listing them loads them, and two pages reach the first with data.
 	if groups, err := os.Open("/proc/fs/ext4/" + filepath.Base(d.device) + "/mb_groups"); err == nil {

@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -19,19 +20,13 @@ import (
 )
 
 // A sandbox with an image writes to a scratch disk: an ext4 filesystem of its own, in a sparse file whose size
-// is the quota. Making one takes far longer than a start, so some are made ahead, and one that has hardly
-// been used is emptied and used again. See journal/scratch-disks.md.
+// is the quota. Making one takes far longer than a start, so some are made ahead, and
+// some are used again (scratchreuse.go). See journal/scratch-disks.md.
 
 const (
-	// spareDisks of the default size are kept ready, from when the worker first has an image.
+	// spareDisks are kept ready, from when the worker first has an image. forecast.go asks for more.
 	spareDisks = 8
-	// With --spare-slots, a worker then also makes disks until it has one for this fraction of those. Each has a superblock and a device.
-	disksAheadFraction = 4
-	// A disk is used again if it has no more files than this, and its file takes no more of the host's disk than was reserved, and this.
-	maxReusedFiles, maxReusedBytes = 256, 16 << 20
-	// Nor may its files take more than this fraction of it.
-	maxReusedFraction = 256
-	maxBlanks         = 16
+	maxBlanks  = 16
 )
 
 // mkfsOptions leave out all that would be written up front. Nothing on a scratch disk outlives a crash.
@@ -50,6 +45,8 @@ type scratchDisk struct {
 	pool        *scratchPool
 	reservedMiB uint32 // of its file, from the start
 	timesKept   int    // guarded by the pool's mu
+
+	skippedInodes int64 // those below its window
 }
 
 // scratchDirectory has all of a sandbox's files on the disk. ext4 would spread directories at the top over its groups of blocks.
@@ -61,41 +58,8 @@ func (d *scratchDisk) checkMetadata() error {
 	return unix.SyncFileRange(int(d.loop.Fd()), int64(d.sizeMiB)<<20, 1, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
 }
 
-// empty reports whether the disk can be used again.
-func (d *scratchDisk) empty() bool {
-	var inside unix.Statfs_t
-	var outside unix.Stat_t
-	if unix.Fstatfs(int(d.root.Fd()), &inside) != nil || unix.Fstat(int(d.file.Fd()), &outside) != nil {
-		return false
-	}
-	if inside.Files-inside.Ffree > maxReusedFiles || outside.Blocks*512 > int64(d.reservedMiB)<<20+maxReusedBytes {
-		return false
-	}
-	// A removed file keeps its blocks until the last overlay is gone, and a sandbox can make that slow.
-	if inside.Blocks-inside.Bfree > inside.Blocks/maxReusedFraction {
-		return false
-	}
-	// What overlayfs itself leaves is removed by name, which costs a third as much as finding it.
-	_ = unix.Unlinkat(int(d.root.Fd()), scratchDirectory+"/work/work/incompat/volatile/dirty", 0)
-	for _, name := range []string{"/work/work/incompat/volatile", "/work/work/incompat", "/work/work", "/work", "/upper/mnt", "/upper/sys", "/upper"} {
-		_ = unix.Unlinkat(int(d.root.Fd()), scratchDirectory+name, unix.AT_REMOVEDIR)
-	}
-	left, err := os.ReadDir(d.path())
-	for _, entry := range left {
-		err = errors.Join(err, os.RemoveAll(d.path()+"/"+entry.Name()))
-	}
-	return err == nil && d.prepare() == nil
-}
-
 func (d *scratchDisk) path() string {
 	return fmt.Sprintf("/proc/self/fd/%d/%s", d.root.Fd(), scratchDirectory)
-}
-
-// prepare makes the directories of the next sandbox's overlay, whose root gets the mode of the upper one. They are
-// new each time, since the kernel may still be taking the last sandbox's overlay apart.
-func (d *scratchDisk) prepare() error {
-	root, upper := int(d.root.Fd()), scratchDirectory+"/upper"
-	return errors.Join(unix.Mkdirat(root, scratchDirectory+"/work", 0o700), unix.Mkdirat(root, upper, 0o700), unix.Fchmodat(root, upper, 0o755, 0))
 }
 
 func (d *scratchDisk) close() {
@@ -110,7 +74,6 @@ type scratchPool struct {
 	dir     string
 	slots   int
 	maxFree int
-	ahead   int            // see disksAheadFraction
 	busy    sync.WaitGroup // disks that are being made or emptied
 
 	device      uint64       // of dir
@@ -122,6 +85,8 @@ type scratchPool struct {
 	mu         sync.Mutex
 	free       []*scratchDisk        // oldest first
 	inUse      map[*container]uint32 // with their requests, in MiB
+	ready      int                   // how many are to be free, of readyMiB each
+	readyMiB   uint32                // 0 until the worker has an image
 	restocking bool
 	closed     bool
 	blanks     map[uint32]func() (blank, error) // by size
@@ -149,6 +114,12 @@ func (p *scratchPool) endUse(c *container) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.inUse, c)
+}
+
+func (p *scratchPool) countInUse() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.inUse)
 }
 
 func (p *scratchPool) users() []*container {
@@ -217,7 +188,7 @@ func (p *scratchPool) keep(d *scratchDisk) {
 	defer p.mu.Unlock()
 	p.free = append(p.free, d)
 	d.timesKept++
-	if kept := d.timesKept; d.reservedMiB > 0 {
+	if kept := d.timesKept; d.reservedMiB > 0 || d.sizeMiB != p.readyMiB {
 		time.AfterFunc(reservationLasts, func() { p.expire(d, kept) })
 	}
 	if len(p.free) > p.maxFree {
@@ -226,22 +197,50 @@ func (p *scratchPool) keep(d *scratchDisk) {
 	}
 }
 
+// keepReady sets how many disks restock aims for. It does nothing before beginSpares.
+func (p *scratchPool) keepReady(count int, sizeMiB uint32) {
+	defer p.restock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.readyMiB != 0 {
+		p.ready, p.readyMiB = count, sizeMiB
+	}
+}
+
+func (p *scratchPool) beginSpares() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.readyMiB = cmp.Or(p.readyMiB, sandbox.DefaultDiskMiB)
+}
+
+// trim leaves only the spares of an idle worker.
+func (p *scratchPool) trim() {
+	spares := 0
+	p.discardFreeIf(func(d *scratchDisk) bool {
+		if d.sizeMiB == p.readyMiB {
+			spares++
+		}
+		return d.sizeMiB != p.readyMiB || spares > spareDisks
+	})
+}
+
 // restock makes spares in the background, one at a time.
 func (p *scratchPool) restock() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	spares := 0
+	spares, sizeMiB := 0, p.readyMiB
 	for _, d := range p.free {
-		if d.sizeMiB == sandbox.DefaultDiskMiB {
+		if d.sizeMiB == sizeMiB {
 			spares++
 		}
 	}
-	if p.restocking || p.closed || spares >= min(max(spareDisks, p.ahead-len(p.inUse)), p.slots, p.maxFree) {
+	isShort := spares < min(spareDisks, p.slots, p.maxFree) || len(p.free) < min(p.ready, p.maxFree)
+	if p.restocking || p.closed || sizeMiB == 0 || !isShort {
 		return
 	}
 	p.restocking = true
 	p.busy.Go(func() {
-		d, err := p.make(sandbox.DefaultDiskMiB)
+		d, err := p.make(sizeMiB)
 		p.mu.Lock()
 		p.restocking = false
 		p.mu.Unlock()

@@ -1,10 +1,6 @@
 package linux
 
-import (
-	"time"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 // Every memory cgroup has a table with a place for each superblock that the host has ever had at
 // once. Each 64 more make the kernel enlarge all of those tables, under a lock that every mount
@@ -25,13 +21,6 @@ func (r *linuxRuntime) holdSuperblocks() (release func()) {
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
 	return makeSuperblocks(min(count, int(limit.Cur)-r.berths.slots-reservedFiles))
-}
-
-// holdSuperblocksForImages does the same for the scratch disks that are made ahead, when the worker first has an image.
-func (r *linuxRuntime) holdSuperblocksForImages() {
-	const perContainer = 7 // its overlay, /proc, /dev, terminals and message queues, and two for a named root
-	const lasts = 5 * time.Second
-	time.AfterFunc(lasts, makeSuperblocks(min(perContainer*r.containers.scratch.ahead, int(r.spareFiles)/keptViewsFraction)))
 }
 
 func makeSuperblocks(count int) (release func()) {

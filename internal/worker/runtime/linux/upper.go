@@ -34,7 +34,7 @@ func (q *request) upper(c *container) error {
 	mount, err := c.disk.mount()
 	if err == nil {
 		q.file(mount)
-		q.text(scratchDirectory)
+		q.text(scratchDirectory + "/upper")
 	}
 	return err
 }
