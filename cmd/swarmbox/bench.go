@@ -94,10 +94,10 @@ history. It fails on a broken promise, a missed expectation or a fault that it c
 }
 
 // addSpareSlots has workers make their slots before the load, if that would come faster than one
-// kernel can make them. A --node-flag comes later, and so overrides this.
+// kernel can make them. Those for images follow the load by themselves. A --node-flag comes later, and so overrides this.
 func addSpareSlots(config *cluster.Config, w *workload.Workload) {
 	const newSlotsPerS, maxSpares = 1500, 10_000
-	if peak, _ := w.PeakPhase(); config.Runtime != "simulated" && peak.CreatesPerS > newSlotsPerS {
+	if peak, _ := w.PeakPhase(); config.Runtime != "simulated" && w.Images == nil && peak.CreatesPerS > newSlotsPerS {
 		flag := fmt.Sprint("--spare-slots=", maxSpares/w.Fleet.WorkerCount())
 		config.Flags[cluster.Worker] = append([]string{flag, "--spare-wait=50s"}, config.Flags[cluster.Worker]...)
 	}

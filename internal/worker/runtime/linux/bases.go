@@ -121,7 +121,7 @@ func (q *request) base(p *process, spec *sandbox.Spec) {
 	}
 	c.base = c.bases.take(p.berth, basePurpose{p.enclosure, p.root.root, p.berth.processRlimit(p.maxProcesses)})
 	c.base.serve(spec.Run)
-	q.flag(spec.Root != "")
+	q.flag(p.root.root != p.enclosure.roots[""])
 	q.number(c.base.madeNs)
 	for _, namespace := range c.base.namespaces {
 		q.file(duplicate(namespace))

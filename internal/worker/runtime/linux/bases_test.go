@@ -47,11 +47,12 @@ func TestUserNamespacesServeOnlyOneRun(t *testing.T) {
 	h := runtimetest.Enclose(t, r, time.Hour)
 	usersOf := func(run string) os.FileInfo {
 		mark := marker()
-		spec := runtimetest.Command("sleep", mark)
-		spec.Image, spec.Run = "busybox", run
+		spec := &sandbox.Spec{Idle: true, Image: "busybox", Run: run} // an init that may stay has its own
 		require.NoError(t, sandbox.Normalize(spec))
 		spec.PinnedImage = pinned
 		s, err := h.TryNormalized(spec)
+		require.NoError(t, err)
+		_, err = s.Process.Exec(t.Context(), &apiv1.ExecRequest{Command: []string{"sleep", mark}})
 		require.NoError(t, err)
 		namespace, err := os.Open(fmt.Sprint("/proc/", awaitSleepers(t, mark, 1)[0], "/ns/user"))
 		require.NoError(t, err)

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -131,7 +130,6 @@ type container struct {
 	disk       *scratchDisk
 	bases      *basePool
 	base       *base // once it has a berth
-	pass       pass
 	user       string
 	workingDir string
 	overlay    *os.File // its root, from when that is mounted until its result is known
@@ -147,7 +145,6 @@ func (c *containers) newContainer(spec *sandbox.Spec) (*container, error) {
 	if !ok {
 		return nil, errors.New("its image is not mounted")
 	}
-	c.forecast.noteStart(time.Now(), demand{diskMiB: sandbox.DiskMiB(spec)})
 	disk, err := c.scratch.takeFor(spec)
 	if err != nil {
 		return nil, err
@@ -229,7 +226,12 @@ var takesDetachedLayers = kernelIsAtLeast(6, 15)
 // container writes what enter_container reads, after a flag that says whether to call it.
 func (q *request) container(c *container) error {
 	q.flag(c != nil)
-	if c == nil {
+	return q.image(c)
+}
+
+// image writes what enter_image reads. A spare init's container has none yet.
+func (q *request) image(c *container) error {
+	if c == nil || c.image == nil {
 		return nil
 	}
 	image, err := c.image.mount()

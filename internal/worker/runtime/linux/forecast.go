@@ -41,6 +41,7 @@ type forecast struct {
 // A demand is what a start wanted.
 type demand struct {
 	diskMiB uint32
+	root    *root // nil unless its init could stay
 }
 
 func (f *forecast) noteStart(now time.Time, d demand) {
@@ -71,19 +72,30 @@ func (f *forecast) wanted(now time.Time, inUse int) (ready int, _ demand, isOver
 func (e *enclosure) followForecast() {
 	c := &e.containers
 	for {
-		inUse := c.scratch.countInUse()
-		ready, demand, isOver := c.forecast.wanted(time.Now(), inUse)
-		ready = min(ready, c.scratch.slots-inUse)
-		c.scratch.keepReady(ready, demand.diskMiB)
-		if isOver {
-			c.scratch.trim()
-			select {
-			case <-c.forecast.began:
-			case <-e.broken.Done():
-			}
-		}
-		if !ctxtime.Sleep(e.broken, forecastEvery) {
+		select {
+		case <-c.forecast.began:
+		case <-e.broken.Done():
 			return
 		}
+		for next := time.Now(); e.prepareSlots(next.Add(forecastEvery)); next = time.Now() {
+			if !ctxtime.Sleep(e.broken, time.Until(next.Add(forecastEvery))) {
+				return
+			}
+		}
+		c.scratch.trim()
+		e.dropContainerInits()
 	}
+}
+
+// prepareSlots reports whether any more starts are expected.
+func (e *enclosure) prepareSlots(until time.Time) bool {
+	c := &e.containers
+	inUse := c.scratch.countInUse()
+	ready, demand, isOver := c.forecast.wanted(time.Now(), inUse)
+	ready = min(ready, c.scratch.slots-inUse)
+	c.scratch.keepReady(ready, demand.diskMiB)
+	if demand.root != nil {
+		e.addContainerInits(demand.root, ready, until)
+	}
+	return !isOver
 }

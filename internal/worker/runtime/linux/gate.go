@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 )
 
@@ -80,12 +81,20 @@ func mapShared[T any](path string) (*T, error) {
 
 func (g *gate) enter() pass { return g.enterAmong(maxStartsInFlight, passTime) }
 
-func (g *gate) enterFor(c *container) pass {
-	if c == nil {
-		return g.enter()
+// passGate lets a start by if all that it needs is ready, since it will then take few of the host's locks.
+// Any other makes nothing until its turn, by when a sandbox may have ended and left what it lacks.
+func (e *enclosure) passGate(spec *sandbox.Spec, init initKey) pass {
+	hasImage, diskMiB := len(spec.PinnedImage) > 0, sandbox.DiskMiB(spec)
+	if hasImage {
+		e.containers.forecast.noteStart(time.Now(), demand{diskMiB, init.root})
 	}
-	c.pass = g.enterAmong(imagePasses, imagePassTime)
-	return c.pass
+	switch {
+	case e.berths.hasInitFor(init) && (!hasImage || e.containers.scratch.hasDiskFor(spec)):
+		return pass{}
+	case hasImage:
+		return e.gate.enterAmong(imagePasses, imagePassTime)
+	}
+	return e.gate.enter()
 }
 
 func (g *gate) enterAmong(passes int, lasts time.Duration) pass {

@@ -33,6 +33,13 @@ const (
 type initKey struct {
 	root *root
 	run  string // empty for a spare, which has had no sandbox
+
+	forImages bool // see keptcontainer.go
+}
+
+func (k initKey) ofSpare() initKey {
+	k.run = ""
+	return k
 }
 
 // A keptInit is idle, and belongs to whoever has its berth.
@@ -51,8 +58,8 @@ type initThread struct{ pid, tid int } // on the host
 const maxThreadArguments = 4096
 
 // mayKeepInit is false of a sandbox that can change its root or its network, or that is there for visitors.
-func (e *enclosure) mayKeepInit(spec *sandbox.Spec, root *root, c *container) bool {
-	return e.keepsInits(root) && c == nil && !spec.WritableRoot && !spec.Idle && len(spec.AllowNetwork) == 0 && spec.Run != ""
+func (e *enclosure) mayKeepInit(spec *sandbox.Spec, root *root, hasImage bool) bool {
+	return e.keepsInits(root) && (!hasImage && !spec.WritableRoot || hasImage && e.mayKeepContainersInit()) && !spec.Idle && len(spec.AllowNetwork) == 0 && spec.Run != ""
 }
 
 func (e *enclosure) keepsInits(root *root) bool {
@@ -135,7 +142,7 @@ func (p *process) takeKeptInit(watch *startWatch) *keptInit {
 		e.dismiss(kept)
 		kept = nil
 		if !watch.initLeft && e.recentRuns.isWorthStaying(p.initKey) {
-			kept = e.makeSpareInit(p.berth, p.initKey.root)
+			kept = e.makeSpareInit(p.berth, p.initKey.ofSpare())
 		}
 	}
 	p.berth.cgroups.noteInit(kept)
@@ -143,13 +150,14 @@ func (p *process) takeKeptInit(watch *startWatch) *keptInit {
 }
 
 // describeNext writes what stay reads.
-func (p *process) describeNext(q *request, spec *sandbox.Spec) {
+func (p *process) describeNext(q *request, spec *sandbox.Spec) error {
 	e := p.enclosure
 	q.followsOrderNext = true
 	for _, file := range []*os.File{e.dirLock, e.dock.file, e.lastPID} {
 		q.lend(file)
 	}
 	p.describeLimits(q, spec)
+	return q.image(p.container)
 }
 
 // awaitNext is awaitStart for an init that has stayed.
@@ -159,6 +167,8 @@ func (p *process) awaitNext(q *request) (started frame, err error) {
 	}
 	started, err = p.init.receive()
 	switch {
+	case started.kind == frameOverlay:
+		return p.takeFiles(started, err)
 	case started.kind == frameGone || errors.Is(err, unix.ECONNRESET): // its root has changed, or it died with the request unread
 		p.enclosure.giveNetwork(started.file)
 		return frame{}, errInitLeft
@@ -172,7 +182,7 @@ func (p *process) awaitNext(q *request) (started frame, err error) {
 func (k *keptInit) suits(key initKey) bool { return k != nil && k.key == key && k.usesLeft > 0 }
 
 func (k *keptInit) mayServe(key initKey) bool {
-	return k.suits(key) || k.suits(initKey{root: key.root})
+	return k.suits(key) || k.suits(key.ofSpare())
 }
 
 // noteInit says which init, if any, the cgroups' next sandbox shares them with.
@@ -268,16 +278,17 @@ func (e *enclosure) addSpareInit() bool {
 		names = names[1:]
 	}
 	return e.berths.equip(e.views.ahead, func(b *berth, number int) {
-		b.kept = e.makeSpareInit(b, e.roots[names[number%len(names)]])
+		b.kept = e.makeSpareInit(b, initKey{root: e.roots[names[number%len(names)]]})
 	})
 }
 
 // makeSpareInit returns nil if it fails, and a start will say why.
-func (e *enclosure) makeSpareInit(b *berth, root *root) *keptInit {
-	p, q := &process{enclosure: e, berth: b, root: newRootWatch(root), initKey: initKey{root: root}}, newRequest()
+func (e *enclosure) makeSpareInit(b *berth, key initKey) *keptInit {
+	p, q := &process{enclosure: e, berth: b, root: newRootWatch(key.root), initKey: key}, newRequest()
 	defer q.close()
 	q.number(forSpare)
-	err := p.describeNamespaces(q, &sandbox.Spec{MemoryMib: sandbox.DefaultMemoryMiB}, int64(b.uid))
+	err := p.describeSpare(q)
+	defer p.container.leaveBase()
 	q.lend(e.lastPID)
 	if err == nil {
 		err = q.cgroups(b.cgroups)

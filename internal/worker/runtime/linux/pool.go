@@ -107,7 +107,7 @@ func readiest(free []*berth, init initKey) int {
 	isContainer := init.root == nil && init.run != ""
 	for _, suits := range []func(*berth) bool{
 		func(b *berth) bool { return b.kept.suits(init) },
-		func(b *berth) bool { return b.kept.suits(initKey{root: init.root}) },
+		func(b *berth) bool { return b.kept.suits(init.ofSpare()) },
 		func(b *berth) bool { return isContainer && b.baseRun == init.run && hasRested(b) },
 		hasRested,
 		func(b *berth) bool { return !b.hasInit() && isSpare(b) },

@@ -27,6 +27,7 @@ type process struct {
 	container      *container // nil unless it has an image
 	upper          *container // nil unless its writable root has a disk
 	init           channel
+	pass           pass
 	initKey        initKey
 	initUsesLeft   int
 	probe          probe

@@ -271,12 +271,14 @@ func (p *scratchPool) make(sizeMiB uint32) (*scratchDisk, error) {
 	d := &scratchDisk{file: file, sizeMiB: sizeMiB, pool: p}
 	err = errors.Join(os.Remove(file.Name()), file.Truncate(int64(sizeMiB)<<20), p.format(file, sizeMiB))
 	if err == nil {
-		d.volume, err = openVolume(file, "ext4", "nobarrier", "noinit_itable", "mb_optimize_scan=0")
+		d.volume, err = openVolume(file, "ext4", "nobarrier", "noinit_itable", "mb_optimize_scan=0", "nombcache", "no_prefetch_block_bitmaps")
 	}
 	if err != nil {
 		file.Close()
 		return nil, fmt.Errorf("make a scratch disk: %w", err)
 	}
+	// By default its first directory would load the bitmaps of every group, which is a fifth of the making. It works either way.
+	_ = writeValue(d.settingsDir()+"/mb_prefetch", 4)
 	d.loop, err = os.Open(d.device)
 	if err == nil {
 		err = errors.Join(os.Mkdir(d.path(), 0o700), d.prepare())

@@ -87,6 +87,11 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 	if e.lean && len(spec.AllowNetwork) > 0 {
 		return errLeanHasNoNetwork
 	}
+	if hasImage := len(spec.PinnedImage) > 0; e.mayKeepInit(spec, root, hasImage) {
+		p.initKey = initKey{root, spec.Run, hasImage}
+	}
+	p.pass = e.passGate(spec, p.initKey)
+	defer e.gate.leave(p.pass)
 	p.container, err = e.containers.newContainer(spec)
 	if err == nil {
 		p.upper, err = e.containers.newUpper(spec, e.rootDirs[spec.Root])
@@ -96,15 +101,8 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 	}
 	p.standing.delays = p.delays()
 	p.maxProcesses = e.maxProcesses(spec)
-	if e.mayKeepInit(spec, root, p.container) {
-		p.initKey = initKey{root, spec.Run}
-	}
-	var pass pass
-	if !e.berths.hasInitFor(p.initKey) { // or else it will take few of the host's locks
-		pass = e.gate.enterFor(p.container)
-	}
 	wanted := p.initKey
-	if p.container != nil {
+	if p.container != nil && wanted.root == nil {
 		wanted = initKey{run: spec.Run}
 	}
 	p.berth, err = e.berths.take(limitsOf(spec, p.maxProcesses), wanted)
@@ -114,7 +112,7 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 	if err == nil {
 		err = p.launch(ctx, spec, root, watch)
 	}
-	e.gate.leave(pass)
+	e.gate.leave(p.pass)
 	e.forks.excuse(err)
 	failed, _ := errors.AsType[*failure](err)
 	hasNotRun := p.init.File == nil || failed != nil
@@ -169,7 +167,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	p.earlierBuffers = p.berth.cgroups.bufferBytes()
 	p.root = newRootWatch(root)
 	if kept != nil {
-		p.describeNext(q, spec)
+		err = p.describeNext(q, spec)
 	} else {
 		q.number(forSandbox)
 		err = p.describeNamespaces(q, spec, uid)
@@ -211,7 +209,10 @@ func (p *process) awaitStart(q *request) (started frame, err error) {
 		started, err = p.awaitNext(q)
 		return started, err
 	}
-	f, err := p.init.call(q)
+	return p.takeFiles(p.init.call(q))
+}
+
+func (p *process) takeFiles(f frame, err error) (frame, error) {
 	for ; err == nil && f.kind != frameOK; f, err = p.init.receive() {
 		switch {
 		case f.kind == frameView:
@@ -224,7 +225,7 @@ func (p *process) awaitStart(q *request) (started frame, err error) {
 			p.container.base.replace(f, p.root.beganNs)
 		case f.kind == frameOverlay && p.container != nil:
 			p.container.overlay = f.file
-			p.enclosure.gate.leave(p.container.pass)
+			p.enclosure.gate.leave(p.pass)
 		default:
 			f.file.Close()
 			return frame{}, errBadFrame

@@ -29,7 +29,7 @@ static void make_user_namespaces(pid_t makers[NAMESPACES]) {
     must(syscall(SYS_setresuid, sandbox.uid, sandbox.uid, 0), "setresuid");
     for (int i = 0; i < NAMESPACES; i++)
         makers[i] = must(clone(end_at_once, stacks[i] + MAKER_STACK_BYTES,
-                               CLONE_NEWUSER | CLONE_VM | CLONE_FILES | SIGCHLD, NULL),
+                               CLONE_NEWUSER | CLONE_VM | CLONE_FILES, NULL),
                          "make a user namespace");
     must(syscall(SYS_setresuid, 0, 0, 0), "setresuid");
     must(prctl(PR_SET_SECUREBITS, 0), "restore securebits");
@@ -53,9 +53,13 @@ static int map_users(pid_t maker) {
 static void make_users(void) {
     pid_t makers[NAMESPACES];
     make_user_namespaces(makers);
-    send_parts(FRAME_BASE, PROGRAM_USERS, NULL, 0, sandbox.program_users = map_users(makers[0]));
-    send_parts(FRAME_BASE, CLERK_USERS, NULL, 0, sandbox.clerk_users = map_users(makers[1]));
-    for (int i = 0; i < NAMESPACES; i++) waitpid(makers[i], NULL, 0);
+    sandbox.program_users = map_users(makers[0]);
+    sandbox.clerk_users = map_users(makers[1]);
+    if (!sandbox.may_stay) { // or else they end with us, since the worker does not yet know which run they will serve
+        send_parts(FRAME_BASE, PROGRAM_USERS, NULL, 0, sandbox.program_users);
+        send_parts(FRAME_BASE, CLERK_USERS, NULL, 0, sandbox.clerk_users);
+    }
+    for (int i = 0; i < NAMESPACES; i++) waitpid(makers[i], NULL, __WALL); // they send no signal, which would pass for an orphan's
 }
 
 void take_base(int root, const char *berth, struct request *request) {
@@ -92,14 +96,16 @@ static const char *mount_point(const char *path) {
     return path;
 }
 
+static bool has_attached_scratch; // as a layer must be before Linux 6.15
+
 // The overlay is volatile: nothing in it outlives the sandbox, so fsync has nothing to do.
-static void mount_overlay(int image, int scratch, bool attaches_scratch, const char *directory) {
+static void mount_overlay(int image, int scratch, const char *directory) {
     struct mount_attr owners = {.attr_set = MOUNT_ATTR_IDMAP, .userns_fd = sandbox.program_users};
     must(syscall(SYS_mount_setattr, image, "", AT_EMPTY_PATH, &owners, sizeof owners),
          "map the image's owners");
     attach(image, IMAGE);
     must(fchdir(scratch), "enter the scratch disk");
-    if (attaches_scratch)
+    if (has_attached_scratch)
         attach(scratch, SCRATCH);
     else
         close(scratch);
@@ -156,30 +162,92 @@ static void make_working_dir_in_memory(void) {
 
 static void mount_writable_proc(void) { must(mount_on("proc", "proc", "proc", MS_NOSUID | MS_NODEV | MS_NOEXEC, NULL), "mount /proc"); }
 
+// What an init that stays carries from one root to the next. It holds them by descriptors, and so follows no path of a sandbox's.
+static struct {
+    const char *in_base;
+    int mount;
+} carried[] = {{"/proc", 0}, {"/dev/pts", 0}, {"/sys", 0}, {WORK_DIR, 0}};
+static int base_root;
+
+static size_t carried_count(void) { return COUNT(carried) - !sandbox.shows_template; }
+
+static void move_from_base(const char *from, const char *to) { must(mount_on(to, from, NULL, MS_MOVE, NULL), from); }
+
 // Until the chroot, a relative path is the container's, and an absolute one is the base's.
-void enter_container(struct request *request, int root) {
+static void enter_image(struct request *request) {
     int image = take_fd(request), scratch = take_fd(request);
-    bool attaches_scratch = take_number(request);
+    has_attached_scratch = take_number(request);
     const char *scratch_directory = take_string(request);
     sandbox.working_dir = take_string(request);
-    if (sandbox.program_users < 0 || sandbox.clerk_users < 0) {
-        mount_writable_proc();
-        make_users();
-    }
-    if (sandbox.shows_template) begin_view(root);
 
     // The converter has made /dev and /proc plain directories: see package convert.
-    mount_overlay(image, scratch, attaches_scratch, scratch_directory);
-    if (sandbox.shows_template) must(mount_on(mount_point("mnt"), WORK_DIR, NULL, MS_MOVE, NULL), "move the named root");
-    must(mount_on(mount_point("sys"), "/sys", NULL, MS_MOVE, NULL), "move /sys");
-    must(chroot("."), "enter the root"); // what it covers cannot be reached, even by leaving a chroot
-    mount_writable_proc();
+    mount_overlay(image, scratch, scratch_directory);
     make_devices();
     make_working_dir_in_memory();
-    must(chdir("/"), "enter the root");
-    sandbox.proc = must(open("/proc", O_PATH | O_CLOEXEC), "/proc");
+    must(chdir(".."), "enter the root");
+    // The moves come together, so that most find the host's lock on mounts as the last has left it.
+    mount_point("sys");
+    if (sandbox.shows_template) move_from_base(WORK_DIR, mount_point("mnt"));
+    move_from_base("/sys", "sys");
+    if (sandbox.may_stay) {
+        move_from_base("/proc", "proc");
+        move_from_base("/dev/pts", "dev/pts");
+    } else {
+        mount_writable_proc();
+    }
+    must(chroot("."), "enter the root"); // what it covers cannot be reached, even by leaving a chroot
     // The worker asks the overlay whether any write to the scratch disk has failed.
     int overlay = must(open("/", O_RDONLY | O_CLOEXEC), "open the root");
     send_parts(FRAME_OVERLAY, 0, NULL, 0, overlay);
     close(overlay);
+}
+
+// Until its first sandbox, an init holds two superblocks in place of the overlay's and /dev's: see ../../superblocks.go.
+static int placeholders[2];
+
+static void hold_superblocks(void) {
+    for (size_t i = 0; i < COUNT(placeholders); i++) {
+        placeholders[i] = syscall(SYS_fsopen, "ramfs", FSOPEN_CLOEXEC);
+        syscall(SYS_fsconfig, placeholders[i], FSCONFIG_CMD_CREATE, NULL, NULL, 0); // it is only a saving
+    }
+}
+
+void enter_container(struct request *request, int root) {
+    if (sandbox.may_stay || sandbox.program_users < 0 || sandbox.clerk_users < 0) {
+        mount_writable_proc();
+        make_users();
+    }
+    if (sandbox.shows_template) begin_view(root);
+    if (sandbox.may_stay)
+        hold_superblocks();
+    else
+        enter_image(request);
+    sandbox.proc = must(open("/proc", O_PATH | O_CLOEXEC), "/proc");
+}
+
+void enter_next_container(struct request *request) {
+    if (!base_root) {
+        for (size_t i = 0; i < COUNT(placeholders); i++) close(placeholders[i]);
+        base_root = must(open("/", O_PATH | O_CLOEXEC), "open the base");
+        for (size_t i = 0; i < carried_count(); i++)
+            carried[i].mount = must(open(carried[i].in_base, O_PATH | O_CLOEXEC), carried[i].in_base);
+    }
+    // These times are all that a devpts keeps once its terminals are closed.
+    must(utimensat(AT_FDCWD, "/dev/pts", NULL, 0), "/dev/pts");
+    must(utimensat(AT_FDCWD, "/dev/pts/ptmx", NULL, 0), "/dev/pts/ptmx");
+    enter_image(request);
+    open_empty_stdin();
+}
+
+bool leave_container(void) {
+    int overlay = open("/", O_PATH | O_CLOEXEC);
+    bool is_out = overlay >= 0 && fchdir(base_root) == 0 && chroot(".") == 0 && fchdir(overlay) == 0;
+    close(overlay);
+    if (!is_out) return false;
+    open_empty_stdin(); // the old one is in the container's /dev
+    for (size_t i = 0; i < carried_count(); i++)
+        if (syscall(SYS_move_mount, carried[i].mount, "", AT_FDCWD, carried[i].in_base, MOVE_MOUNT_F_EMPTY_PATH) < 0) return false;
+    // Each unmount waits for every CPU, so the layers go with the overlay. No sandbox can replace a mount point.
+    return mount_on("sys", IMAGE, NULL, MS_MOVE, NULL) == 0 && (!has_attached_scratch || mount_on("proc", SCRATCH, NULL, MS_MOVE, NULL) == 0) &&
+           syscall(SYS_umount2, ".", UMOUNT_DETACH) == 0 && chdir("/") == 0;
 }

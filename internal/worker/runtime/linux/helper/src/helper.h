@@ -262,7 +262,9 @@ void cover_root(const char *new_root);
 // ---- container.c ----
 
 void take_base(int root, const char *berth, struct request *); // whose mount namespace the caller must then copy
-void enter_container(struct request *, int root);
+void enter_container(struct request *, int root); // an init that may stay only prepares to
+void enter_next_container(struct request *);
+bool leave_container(void); // once it has no processes
 
 // ---- network.c ----
 

@@ -185,7 +185,7 @@ static bool run_sandbox(struct request *request, const int locks[2]) {
     finish_reading(&output);
     program.usage = children_usage(&program.children);
     // A container's clerk has to enter a user namespace, which a process with threads cannot. And no clerk can stay.
-    bool needs_child = in_container() ? program.children.has_reaper : sandbox.may_stay && has_output_files;
+    bool needs_child = (in_container() && program.children.has_reaper) || (sandbox.may_stay && has_output_files);
     pid_t clerk = needs_child ? must(fork(), "fork") : 0;
     if (clerk == 0) {
         send_output_files(&output_files);
@@ -223,7 +223,7 @@ void run_init(void) {
     }
     int network = take_fd(&request);
     prepare_for_brokers(); // whose sockets would keep the sandbox's network from being used again
-    if (!lean) network = enter_network(network, purpose == FOR_NETWORK);
+    if (!lean) network = enter_network(network, purpose != FOR_SANDBOX);
     if (purpose == FOR_NETWORK) {
         send_parts(FRAME_OK, 0, NULL, 0, network);
         _exit(0);
@@ -240,6 +240,7 @@ void run_init(void) {
     if (sandbox.may_stay) {
         for (prepare_to_stay(&request); stay(&request, locks);) {
             budget_bytes = take_number(&request);
+            if (in_container()) enter_next_container(&request);
             if (!run_sandbox(&request, locks) || !clear_for_next()) break;
         }
     } else {

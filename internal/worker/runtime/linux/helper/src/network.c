@@ -48,16 +48,16 @@ static int open_own_network(void *fd) { return (*(int *)fd = open("/proc/self/ns
 
 // The kernel offers each event of a device, such as a loop device, to every network namespace of the first user namespace,
 // under one lock. So where the host allows it, a spare belongs to a user namespace that has no process.
-// Its maker takes a pid, which a sandbox's own init cannot spare. See journal/starts-in-images.md.
+// Its maker takes a pid, which an init that serves only one sandbox cannot spare. See journal/starts-in-images.md.
 static int make_network(bool is_spare) {
     static char stack[4096] __attribute__((aligned(16)));
-    int flags = CLONE_NEWUSER | CLONE_NEWNET | CLONE_VM | CLONE_FILES | CLONE_VFORK | SIGCHLD, network = -1;
+    int flags = CLONE_NEWUSER | CLONE_NEWNET | CLONE_VM | CLONE_FILES | CLONE_VFORK, network = -1;
     pid_t maker = rootless || !is_spare ? -1 : clone(open_own_network, stack + sizeof stack, flags, &network);
     if (maker < 0) {
         must(unshare(CLONE_NEWNET), "make a network namespace");
         open_own_network(&network);
     } else {
-        waitpid(maker, NULL, 0);
+        waitpid(maker, NULL, __WALL);
     }
     must(setns(must(network, "open the network namespace"), 0), "enter a network namespace");
     return network;

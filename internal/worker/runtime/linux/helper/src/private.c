@@ -187,6 +187,7 @@ void begin_view(int root) {
 
 bool refresh_view(void) {
     const struct view *view = own.view;
+    if (!view) return true; // a container need have none
     if (!is_current(view, own.made_ns)) return false;
     for (const struct view_step *step = view->steps; step < view->steps + view->step_count; step++)
         if (step->is_watched && forget_names(path_of(view, step)) < 0) return false;
@@ -198,7 +199,8 @@ void close_views(void) {
 }
 
 bool mount_containers_view(int root) {
-    const struct view *view = &views[root];
+    const struct view *view = own.view = &views[root];
+    own.made_ns = now_us(CLOCK_REALTIME) * 1000;
     bool is_whole = true;
     for (int i = 0; i < view->step_count; i++) is_whole &= follow(&view->steps[i]);
     must(chdir(view->steps[0].target), "enter the root");
@@ -211,7 +213,7 @@ bool mount_containers_view(int root) {
 
 bool find_containers_view(int root, int64_t made_ns) {
     view_at = WORK_DIR;
-    return is_current(&views[root], made_ns);
+    return is_current(own.view = &views[root], own.made_ns = made_ns);
 }
 
 // pivot_root would look at every thread of the host. What is covered here cannot be reached, even by leaving a chroot.

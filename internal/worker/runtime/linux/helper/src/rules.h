@@ -23,6 +23,7 @@ enum { CACHESTAT = 451, FCHMODAT2, LAST_REVIEWED_CALL = FCHMODAT2 };
 enum { SOCKET_TYPE_MASK = 0xf, ICMP_TYPES = 1, OLD_SETOPTIONS = 21 };
 enum { MAX_ATTRIBUTE_BYTES = 4064 }; // a little more than ext4 has room for
 #define ASK_PERSONALITY 0xffffffff
+#define MAP_EXTENTS 0xc020660b // FS_IOC_FIEMAP
 #define GET_NAMESPACE_ID _IOR(0xb7, 13, __u64)
 #define GET_MOUNT_NAMESPACE_ID _IOR(0xb7, 5, __u64)
 
@@ -89,7 +90,8 @@ static size_t write_main_rules(struct filter_options options, struct sock_filter
 
         // A terminal's other line disciplines are drivers that few have looked at.
         // The serial numbers of namespaces, which a kernel may lack, would show how old an init is.
-        IF_EQUAL(__NR_ioctl, LOAD(args[1]), IF_EQUAL(TIOCSETD, REFUSE(EPERM)),
+        // Where a file lies on its scratch disk would show how much the last sandbox wrote. Not every filesystem tells.
+        IF_EQUAL(__NR_ioctl, LOAD(args[1]), IF_EQUAL(TIOCSETD, REFUSE(EPERM)), IF_EQUAL(MAP_EXTENTS, REFUSE(EOPNOTSUPP)),
                  IF_NOT(GET_NAMESPACE_ID, IF_NOT(GET_MOUNT_NAMESPACE_ID, ALLOW)), REFUSE(ENOTTY)),
 #ifdef FOR_I386
         KEEP_CACHE(fadvise64, 4), KEEP_CACHE(fadvise64_64, 5),

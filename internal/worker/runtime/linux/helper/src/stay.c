@@ -68,8 +68,8 @@ static bool remove_scratch(void) {
 }
 
 bool clear_for_next(void) {
-    open_empty_stdin(); // the old one has the flags and locks that the sandbox gave it
-    return peak_kib() <= fixed_peak_kib && has_had_no_broker() && network_is_unused() && remove_scratch();
+    if (!in_container()) open_empty_stdin(); // the old one has the flags and locks that the sandbox gave it
+    return peak_kib() <= fixed_peak_kib && has_had_no_broker() && network_is_unused() && (in_container() ? leave_container() : remove_scratch());
 }
 
 // A file of /proc has the time of its first look-up, for as long as its name is cached. A remount drops all but three names.
@@ -77,7 +77,7 @@ static void renew_proc(void) {
     const char *lasting[] = {".", "self", "thread-self"};
     must(mount_on("/proc", NULL, NULL, MS_REMOUNT | (PROC_FLAGS & ~MS_RDONLY), NULL), "renew /proc");
     for (size_t i = 0; i < COUNT(lasting); i++) must(utimensat(sandbox.proc, lasting[i], NULL, AT_SYMLINK_NOFOLLOW), "renew /proc");
-    must(mount_on("/proc", NULL, NULL, MS_REMOUNT | PROC_FLAGS, NULL), "renew /proc");
+    if (!in_container()) must(mount_on("/proc", NULL, NULL, MS_REMOUNT | PROC_FLAGS, NULL), "renew /proc");
 }
 
 bool stay(struct request *request, int locks[2]) {
@@ -94,6 +94,6 @@ bool stay(struct request *request, int locks[2]) {
     sandbox.cpu_millis = take_number(request);
     note_sandbox_began();
     renew_proc();
-    mount_private_directories();
+    if (!in_container()) mount_private_directories();
     return true;
 }
