@@ -220,7 +220,7 @@ func (p *process) uidOf(b *berth) (uid int64, err error) {
 	return b.firstID, err
 }
 
-// takesDetachedLayers says that an overlay's layer need not be in the caller's mount namespace, which saves each start a mount.
+// takesDetachedLayers says that an overlay's layer need not be in the caller's mount namespace, which saves each start a mount and a wait for the host's lock on them.
 var takesDetachedLayers = kernelIsAtLeast(6, 15)
 
 // container writes what enter_container reads, after a flag that says whether to call it.

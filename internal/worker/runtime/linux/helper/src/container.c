@@ -87,38 +87,49 @@ void take_base(int root, const char *berth, struct request *request) {
 }
 
 // The image may have a link or a file there, which is replaced and never followed.
-static const char *mount_point(const char *path) {
+static void make_mount_point(const char *path) {
     struct stat found;
     bool exists = lstat(path, &found) == 0;
-    if (exists && S_ISDIR(found.st_mode)) return path;
+    if (exists && S_ISDIR(found.st_mode)) return;
     if (exists) must(unlink(path), path);
     must(mkdir(path, 0755), path);
-    return path;
 }
 
-static bool has_attached_scratch; // as a layer must be before Linux 6.15
+static bool attaches_layers; // first, as they must be before Linux 6.15
 
-// The overlay is volatile: nothing in it outlives the sandbox, so fsync has nothing to do.
-static void mount_overlay(int image, int scratch, const char *directory) {
+static void set_option(int context, const char *name, const char *value) {
+    must(syscall(SYS_fsconfig, context, value ? FSCONFIG_SET_STRING : FSCONFIG_SET_FLAG, name, value, 0), name);
+}
+
+// Returns a mount that is attached nowhere. It is volatile: nothing in it outlives the sandbox, so fsync has nothing to do.
+static int make_overlay(int image, int scratch, const char *directory) {
     struct mount_attr owners = {.attr_set = MOUNT_ATTR_IDMAP, .userns_fd = sandbox.program_users};
     must(syscall(SYS_mount_setattr, image, "", AT_EMPTY_PATH, &owners, sizeof owners),
          "map the image's owners");
-    attach(image, IMAGE);
+    struct stat lower;
+    must(fstat(image, &lower), "look at the image");
+    int context = must(syscall(SYS_fsopen, "overlay", FSOPEN_CLOEXEC), "mount an overlay");
     must(fchdir(scratch), "enter the scratch disk");
-    if (has_attached_scratch)
+    if (attaches_layers) {
+        attach(image, IMAGE);
         attach(scratch, SCRATCH);
-    else
+        set_option(context, "lowerdir", IMAGE);
+    } else {
         close(scratch);
+        must(syscall(SYS_fsconfig, context, FSCONFIG_SET_FD, "lowerdir+", NULL, image), "add the image's layer");
+    }
     must(chdir(directory), directory);
     // An overlay's root is its upper directory. Only a snapshot's is not root's, or has another mode.
-    struct stat lower;
-    must(stat(IMAGE, &lower), "look at the image");
     must(chown("upper", lower.st_uid, lower.st_gid), "give the root to the sandbox");
     if ((lower.st_mode & 07777) != 0755) must(chmod("upper", lower.st_mode & 07777), "set the root's mode");
     // A directory keeps its inode number only with xino. Package convert spaces the image's numbers to suit it.
-    const char *options = "upperdir=upper,workdir=work,volatile,redirect_dir=on,metacopy=off,index=off,xino=on,lowerdir=" IMAGE;
-    must(mount_on("/", "overlay", "overlay", MS_NODEV, options), "mount an overlay");
-    must(chdir("/.."), "enter the overlay"); // "/" alone is still what it covers
+    static const char *options[][2] = {{"source", "overlay"},  {"upperdir", "upper"}, {"workdir", "work"}, {"volatile", NULL},
+                                       {"redirect_dir", "on"}, {"metacopy", "off"},   {"index", "off"},    {"xino", "on"}};
+    for (size_t i = 0; i < COUNT(options); i++) set_option(context, options[i][0], options[i][1]);
+    must(syscall(SYS_fsconfig, context, FSCONFIG_CMD_CREATE, NULL, NULL, 0), "mount an overlay");
+    int overlay = must(syscall(SYS_fsmount, context, FSMOUNT_CLOEXEC, MOUNT_ATTR_NODEV), "mount an overlay");
+    close(context);
+    return overlay;
 }
 
 // /dev is in memory. The container's root may add to it, as syslog does, but the devices belong to the host's root.
@@ -131,7 +142,6 @@ static void make_devices(void) {
     static const char *links[][2] = {{"ptmx", "pts/ptmx"},         {"fd", "/proc/self/fd"},
                                      {"stdin", "/proc/self/fd/0"}, {"stdout", "/proc/self/fd/1"},
                                      {"stderr", "/proc/self/fd/2"}};
-    mount_scratch("dev", 0);
     must(chdir("dev"), "/dev");
     for (size_t i = 0; i < COUNT(devices); i++)
         must(mknod(devices[i].name, S_IFCHR | 0666, makedev(devices[i].major, devices[i].minor)),
@@ -139,7 +149,6 @@ static void make_devices(void) {
     for (size_t i = 0; i < COUNT(links); i++) must(symlink(links[i][1], links[i][0]), links[i][0]);
     must(chown(".", sandbox.uid, sandbox.uid), "/dev");
     must(mkdir("shm", 01777), "/dev/shm");
-    must(mkdir("pts", 0755), "/dev/pts");
 }
 
 // /dev covers what the converter has made there. The path is clean, and nothing has run yet. It never goes through
@@ -176,26 +185,34 @@ static void move_from_base(const char *from, const char *to) { must(mount_on(to,
 // Until the chroot, a relative path is the container's, and an absolute one is the base's.
 static void enter_image(struct request *request) {
     int image = take_fd(request), scratch = take_fd(request);
-    has_attached_scratch = take_number(request);
+    attaches_layers = take_number(request);
     const char *scratch_directory = take_string(request);
     sandbox.working_dir = take_string(request);
 
+    int root = make_overlay(image, scratch, scratch_directory);
+    must(fchdir(root), "enter the overlay");
     // The converter has made /dev and /proc plain directories: see package convert.
-    mount_overlay(image, scratch, scratch_directory);
-    make_devices();
-    make_working_dir_in_memory();
-    must(chdir(".."), "enter the root");
-    // The moves come together, so that most find the host's lock on mounts as the last has left it.
-    mount_point("sys");
-    if (sandbox.shows_template) move_from_base(WORK_DIR, mount_point("mnt"));
+    make_mount_point("sys");
+    if (sandbox.shows_template) make_mount_point("mnt");
+
+    // These come together, so that they queue for the host's lock on mounts only once.
+    attach(root, "/");
+    if (!attaches_layers) attach(image, IMAGE); // closing it would wait for every CPU
     move_from_base("/sys", "sys");
+    if (sandbox.shows_template) move_from_base(WORK_DIR, "mnt");
+    mount_scratch("dev", 0);
+    must(mkdir("dev/pts", 0755), "/dev/pts");
     if (sandbox.may_stay) {
         move_from_base("/proc", "proc");
         move_from_base("/dev/pts", "dev/pts");
     } else {
         mount_writable_proc();
     }
+
     must(chroot("."), "enter the root"); // what it covers cannot be reached, even by leaving a chroot
+    make_devices();
+    make_working_dir_in_memory();
+    must(chdir("/"), "enter the root");
     // The worker asks the overlay whether any write to the scratch disk has failed.
     int overlay = must(open("/", O_RDONLY | O_CLOEXEC), "open the root");
     send_parts(FRAME_OVERLAY, 0, NULL, 0, overlay);
@@ -248,6 +265,6 @@ bool leave_container(void) {
     for (size_t i = 0; i < carried_count(); i++)
         if (syscall(SYS_move_mount, carried[i].mount, "", AT_FDCWD, carried[i].in_base, MOVE_MOUNT_F_EMPTY_PATH) < 0) return false;
     // Each unmount waits for every CPU, so the layers go with the overlay. No sandbox can replace a mount point.
-    return mount_on("sys", IMAGE, NULL, MS_MOVE, NULL) == 0 && (!has_attached_scratch || mount_on("proc", SCRATCH, NULL, MS_MOVE, NULL) == 0) &&
+    return mount_on("sys", IMAGE, NULL, MS_MOVE, NULL) == 0 && (!attaches_layers || mount_on("proc", SCRATCH, NULL, MS_MOVE, NULL) == 0) &&
            syscall(SYS_umount2, ".", UMOUNT_DETACH) == 0 && chdir("/") == 0;
 }
