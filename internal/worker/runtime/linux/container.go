@@ -48,7 +48,9 @@ func (r *linuxRuntime) openContainers(config Config) {
 	c.lacksDisks = r.checkForDisks()
 	hostStarts, err := mapShared[atomic.Int64](filepath.Join(r.hostDir, "starts-in-images"))
 	c.forecast.hostStarts, c.forecast.began = hostStarts, make(chan struct{}, 1)
-	c.unable = cmp.Or(c.lacksDisks, r.checkForImages(), err)
+	passes, gateErr := mapShared[sharedGate](filepath.Join(r.hostDir, "spares-gate"))
+	c.scratch.sparesGate = &gate{shared: passes}
+	c.unable = cmp.Or(c.lacksDisks, r.checkForImages(), err, gateErr)
 	r.undo = append(r.undo, c.close)
 }
 
@@ -119,7 +121,7 @@ func (r *linuxRuntime) MountImage(source *server.Source) (*server.Mount, error) 
 	c.images.Store(sum, mounted)
 	return &server.Mount{Root: volume.root, Waits: file.Waits, Failure: file.Failure, Unmount: func() {
 		c.images.CompareAndDelete(sum, mounted)
-		mounted.root.Close()
+		mounted.close()
 		file.Forget()
 	}}, nil
 }

@@ -1,12 +1,9 @@
 package linux
 
 import (
-	"fmt"
+	"os"
 	"strconv"
-	"strings"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // A scratch disk shares the host's disk with its neighbours'. While it has requests waiting there, the others' share of
@@ -16,10 +13,9 @@ import (
 type queueTimes struct{ busy, queued time.Duration }
 
 // readQueueTimes returns zeros for a filesystem that is not on one block device.
-func readQueueTimes(device uint64) queueTimes {
+func readQueueTimes(statistics *os.File) queueTimes {
 	const busyMs, queuedMs = 9, 10 // in Documentation/block/stat.rst of Linux
-	text, _ := readStart(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device)))
-	fields := strings.Fields(text)
+	fields := readStatistics(statistics)
 	if len(fields) <= queuedMs {
 		return queueTimes{}
 	}
@@ -30,7 +26,7 @@ func readQueueTimes(device uint64) queueTimes {
 
 // A diskWait measures the stalls of one sandbox's scratch disk. It is nil for a sandbox that has none.
 type diskWait struct {
-	ownDevice, hostDevice uint64
+	ownDevice, hostDevice *os.File // their statistics
 	own, host             queueTimes
 }
 
@@ -38,7 +34,7 @@ func (c *container) newDiskWait() *diskWait {
 	if c == nil {
 		return nil
 	}
-	w := &diskWait{ownDevice: c.disk.number, hostDevice: c.pool.device}
+	w := &diskWait{ownDevice: c.disk.statistics, hostDevice: c.pool.statistics}
 	w.stall()
 	return w
 }

@@ -23,7 +23,9 @@ const (
 	passTime = 10 * time.Millisecond
 	// A start in an image takes the mount lock ten times, and a long queue for that lock moves more slowly than a short one.
 	// So such starts share fewer passes, which last longer, and give them back once their mounts are made.
-	imagePasses, imagePassTime = 16, 50 * time.Millisecond
+	imagePasses, imagePassTime = 16, 200 * time.Millisecond
+	// What is made ahead has a gate of its own, with so many passes.
+	sparePasses = 4
 )
 
 // A gate limits the starts in flight of all the workers of a host, through a page that they share.

@@ -34,9 +34,14 @@ func (c *container) leaveBase() {
 
 // addContainerInits makes spare inits until so many are idle, or until it is time for the next forecast.
 func (e *enclosure) addContainerInits(root *root, enough int, until time.Time) {
-	for time.Now().Before(until) && !e.fenced() && e.berths.equip(enough, func(b *berth, _ int) {
-		b.kept = e.makeSpareInit(b, initKey{root: root, forImages: true})
-	}) {
+	gate := e.containers.scratch.sparesGate
+	for added := true; added && e.berths.freeCount()-e.berths.withoutInit() < enough && time.Now().Before(until) && !e.fenced(); {
+		pass := gate.enterAmong(sparePasses, imagePassTime)
+		if e.berths.withoutInit() == 0 {
+			e.berths.addSpare()
+		}
+		added = e.berths.equip(enough, func(b *berth, _ int) { b.kept = e.makeSpareInit(b, initKey{root: root, forImages: true}) })
+		gate.leave(pass)
 	}
 }
 

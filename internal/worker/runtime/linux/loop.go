@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -25,6 +24,7 @@ type volume struct {
 	options      []string
 	root         *os.File // keeps the filesystem open between sandboxes
 	number       uint64   // the device's
+	statistics   *os.File
 
 	stalls   atomic.Int64
 	overdue  atomic.Int64 // how much longer its requests have taken than the slowest sound disk's would
@@ -44,11 +44,33 @@ type deviceWork struct {
 	waiting           bool // requests are in flight
 }
 
+// openStatistics returns nil for a filesystem that is not on one block device. The file is kept open, since any path
+// through /sys takes a lock for which the making of disks and networks would queue: see sysfs.go.
+func openStatistics(device uint64) *os.File {
+	file, _ := os.Open(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device)))
+	return file
+}
+
+// readStatistics returns no fields if the file is nil, or has been closed.
+func readStatistics(file *os.File) (fields []string) {
+	_ = withFD(file, func(fd int) error {
+		var text [256]byte
+		size, err := unix.Pread(fd, text[:], 0)
+		fields = strings.Fields(string(text[:max(size, 0)]))
+		return err
+	})
+	return fields
+}
+
+func (v *volume) close() {
+	v.root.Close()
+	v.statistics.Close()
+}
+
 func (v *volume) measure() {
 	// Documentation/block/stat.rst of Linux has the fields.
 	const reads, readSectors, writes, writtenSectors, inFlight, busyMs = 0, 2, 4, 6, 8, 9
-	text, _ := readStart("/sys/block/" + filepath.Base(v.device) + "/stat")
-	fields := strings.Fields(text)
+	fields := readStatistics(v.statistics)
 	if len(fields) <= busyMs {
 		return
 	}
@@ -89,9 +111,12 @@ func openVolume(file *os.File, kind string, options ...string) (*volume, error) 
 		return nil, err
 	}
 	v := &volume{kind: kind, device: device.Name(), number: stat.Rdev, options: options}
-	v.root, err = v.mount()
+	if v.root, err = v.mount(); err != nil {
+		return nil, err
+	}
+	v.statistics = openStatistics(v.number)
 	v.measure() // the device's counts include those of its earlier files
-	return v, err
+	return v, nil
 }
 
 // attachLoop returns a device that lets go of the file when it is last closed. It bypasses the file's page

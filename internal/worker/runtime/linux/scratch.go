@@ -46,7 +46,8 @@ type scratchDisk struct {
 	reservedMiB uint32 // of its file, from the start
 	timesKept   int    // guarded by the pool's mu
 
-	skippedInodes int64 // those below its window
+	skippedInodes int64    // those below its window
+	inodeGoal     *os.File // the setting that moves that; nil under a read-only /sys
 }
 
 // scratchDirectory has all of a sandbox's files on the disk. ext4 would spread directories at the top over its groups of blocks.
@@ -63,7 +64,8 @@ func (d *scratchDisk) path() string {
 }
 
 func (d *scratchDisk) close() {
-	d.root.Close()
+	d.volume.close()
+	d.inodeGoal.Close()
 	d.loop.Close()
 	d.file.Close()
 	d.pool.reservedMiB.Add(-int64(d.reservedMiB))
@@ -71,12 +73,13 @@ func (d *scratchDisk) close() {
 
 // A scratchPool is one worker's unused disks.
 type scratchPool struct {
-	dir     string
-	slots   int
-	maxFree int
-	busy    sync.WaitGroup // disks that are being made or emptied
+	dir        string
+	slots      int
+	maxFree    int
+	sparesGate *gate
+	busy       sync.WaitGroup // disks that are being made or emptied
 
-	device      uint64       // of dir
+	statistics  *os.File     // of dir's device
 	reserves    bool         // see canReserve
 	reserving   sync.Mutex   // held from a look at the free room until it has been taken
 	reservedMiB atomic.Int64 // by all its disks
@@ -240,7 +243,9 @@ func (p *scratchPool) restock() {
 	}
 	p.restocking = true
 	p.busy.Go(func() {
+		pass := p.sparesGate.enterAmong(sparePasses, imagePassTime)
 		d, err := p.make(sizeMiB)
+		p.sparesGate.leave(pass)
 		p.mu.Lock()
 		p.restocking = false
 		p.mu.Unlock()
@@ -260,6 +265,7 @@ func (p *scratchPool) close() error {
 		p.busy.Go(d.close)
 	}
 	p.busy.Wait()
+	p.statistics.Close()
 	return nil
 }
 
@@ -279,6 +285,7 @@ func (p *scratchPool) make(sizeMiB uint32) (*scratchDisk, error) {
 	}
 	// By default its first directory would load the bitmaps of every group, which is a fifth of the making. It works either way.
 	_ = writeValue(d.settingsDir()+"/mb_prefetch", 4)
+	d.inodeGoal, _ = os.OpenFile(d.settingsDir()+"/inode_goal", os.O_WRONLY, 0)
 	d.loop, err = os.Open(d.device)
 	if err == nil {
 		err = errors.Join(os.Mkdir(d.path(), 0o700), d.prepare())

@@ -3,6 +3,7 @@ package linux
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -54,7 +55,8 @@ func (d *scratchDisk) nextWindow() bool {
 		d.skippedInodes = window * rand.N(1+d.skippableInodes()/window/2)
 	}
 	d.skippedInodes += window
-	return d.skippedInodes <= d.skippableInodes() && writeValue(d.settingsDir()+"/inode_goal", d.skippedInodes+1) == nil
+	_, err := d.inodeGoal.WriteAt(fmt.Append(nil, d.skippedInodes+1), 0)
+	return err == nil && d.skippedInodes <= d.skippableInodes()
 }
 
 func (d *scratchDisk) settingsDir() string { return "/sys/fs/ext4/" + filepath.Base(d.device) }

@@ -26,7 +26,7 @@ const (
 	// ownProcesses are left for the worker's threads and its spawners.
 	ownProcesses = 128
 
-	filesPerDisk      = 3 // its file, its loop device and its root
+	filesPerDisk      = 5 // its file, its loop device, its root, and two in /sys
 	filesPerContainer = filesPerDisk + filesPerBase + 1
 
 	// A worker leaves this fraction of its host's memory for itself and the kernel, and at least ownMemoryMiB.
@@ -102,7 +102,7 @@ func (r *linuxRuntime) findSupplies(config Config) (err error) {
 	_, cpus := cpuLimit()
 	r.sources = admission.Sources{CPU: r.source(cpus), Memory: r.source(identify(memoryCgroup))}
 	scratch := &r.containers.scratch
-	scratch.device, scratch.reserves = dir.Dev, canReserve(config.Dir, &disk)
+	scratch.statistics, scratch.reserves = openStatistics(dir.Dev), canReserve(config.Dir, &disk)
 	if !scratch.reserves { // or else the free room shows what others have promised
 		r.sources.Disk = r.source(fmt.Sprint(dir.Dev))
 	}

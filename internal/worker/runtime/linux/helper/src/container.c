@@ -97,10 +97,6 @@ static void make_mount_point(const char *path) {
 
 static bool attaches_layers; // first, as they must be before Linux 6.15
 
-static void set_option(int context, const char *name, const char *value) {
-    must(syscall(SYS_fsconfig, context, value ? FSCONFIG_SET_STRING : FSCONFIG_SET_FLAG, name, value, 0), name);
-}
-
 // Returns a mount that is attached nowhere. It is volatile: nothing in it outlives the sandbox, so fsync has nothing to do.
 static int make_overlay(int image, int scratch, const char *directory) {
     struct mount_attr owners = {.attr_set = MOUNT_ATTR_IDMAP, .userns_fd = sandbox.program_users};
@@ -113,7 +109,7 @@ static int make_overlay(int image, int scratch, const char *directory) {
     if (attaches_layers) {
         attach(image, IMAGE);
         attach(scratch, SCRATCH);
-        set_option(context, "lowerdir", IMAGE);
+        set_mount_option(context, "lowerdir", IMAGE);
     } else {
         close(scratch);
         must(syscall(SYS_fsconfig, context, FSCONFIG_SET_FD, "lowerdir+", NULL, image), "add the image's layer");
@@ -125,15 +121,13 @@ static int make_overlay(int image, int scratch, const char *directory) {
     // A directory keeps its inode number only with xino. Package convert spaces the image's numbers to suit it.
     static const char *options[][2] = {{"source", "overlay"},  {"upperdir", "upper"}, {"workdir", "work"}, {"volatile", NULL},
                                        {"redirect_dir", "on"}, {"metacopy", "off"},   {"index", "off"},    {"xino", "on"}};
-    for (size_t i = 0; i < COUNT(options); i++) set_option(context, options[i][0], options[i][1]);
-    must(syscall(SYS_fsconfig, context, FSCONFIG_CMD_CREATE, NULL, NULL, 0), "mount an overlay");
-    int overlay = must(syscall(SYS_fsmount, context, FSMOUNT_CLOEXEC, MOUNT_ATTR_NODEV), "mount an overlay");
-    close(context);
-    return overlay;
+    for (size_t i = 0; i < COUNT(options); i++) set_mount_option(context, options[i][0], options[i][1]);
+    return make_mount(context, MOUNT_ATTR_NODEV, "mount an overlay");
 }
 
-// /dev is in memory. The container's root may add to it, as syslog does, but the devices belong to the host's root.
-static void make_devices(void) {
+// Returns /dev, attached nowhere, and leaves us in it. It is in memory.
+// The container's root may add to it, as syslog does, but the devices belong to the host's root.
+static int make_devices(void) {
     static const struct {
         const char *name;
         int major, minor;
@@ -142,13 +136,16 @@ static void make_devices(void) {
     static const char *links[][2] = {{"ptmx", "pts/ptmx"},         {"fd", "/proc/self/fd"},
                                      {"stdin", "/proc/self/fd/0"}, {"stdout", "/proc/self/fd/1"},
                                      {"stderr", "/proc/self/fd/2"}};
-    must(chdir("dev"), "/dev");
+    int dev = make_scratch();
+    must(fchdir(dev), "/dev");
     for (size_t i = 0; i < COUNT(devices); i++)
         must(mknod(devices[i].name, S_IFCHR | 0666, makedev(devices[i].major, devices[i].minor)),
              "make a device");
     for (size_t i = 0; i < COUNT(links); i++) must(symlink(links[i][1], links[i][0]), links[i][0]);
     must(chown(".", sandbox.uid, sandbox.uid), "/dev");
     must(mkdir("shm", 01777), "/dev/shm");
+    must(mkdir("pts", 0755), "/dev/pts");
+    return dev;
 }
 
 // /dev covers what the converter has made there. The path is clean, and nothing has run yet. It never goes through
@@ -189,6 +186,8 @@ static void enter_image(struct request *request) {
     const char *scratch_directory = take_string(request);
     sandbox.working_dir = take_string(request);
 
+    int dev = make_devices();
+    make_working_dir_in_memory();
     int root = make_overlay(image, scratch, scratch_directory);
     must(fchdir(root), "enter the overlay");
     // The converter has made /dev and /proc plain directories: see package convert.
@@ -200,8 +199,7 @@ static void enter_image(struct request *request) {
     if (!attaches_layers) attach(image, IMAGE); // closing it would wait for every CPU
     move_from_base("/sys", "sys");
     if (sandbox.shows_template) move_from_base(WORK_DIR, "mnt");
-    mount_scratch("dev", 0);
-    must(mkdir("dev/pts", 0755), "/dev/pts");
+    attach(dev, "dev");
     if (sandbox.may_stay) {
         move_from_base("/proc", "proc");
         move_from_base("/dev/pts", "dev/pts");
@@ -210,9 +208,6 @@ static void enter_image(struct request *request) {
     }
 
     must(chroot("."), "enter the root"); // what it covers cannot be reached, even by leaving a chroot
-    make_devices();
-    make_working_dir_in_memory();
-    must(chdir("/"), "enter the root");
     // The worker asks the overlay whether any write to the scratch disk has failed.
     int overlay = must(open("/", O_RDONLY | O_CLOEXEC), "open the root");
     send_parts(FRAME_OVERLAY, 0, NULL, 0, overlay);

@@ -232,7 +232,9 @@ void mount_private_directories(void);
 void enter_user_namespace(int self);
 void write_text(int directory, const char *path, const char *text);
 int mount_on(const char *target, const char *source, const char *type, long flags, const char *data);
-void mount_scratch(const char *path, long more_flags);
+void set_mount_option(int context, const char *name, const char *value); // a flag has no value
+int make_mount(int context, int attributes, const char *what);     // which is attached nowhere; it closes the context
+int make_scratch(void);                                            // likewise, and it may hold devices
 
 // ---- sysfs.c ----
 

@@ -69,11 +69,33 @@ static void add_device(const char *source, const char *path) {
     bind_read_only(is_own ? own : source, path, 0);
 }
 
-void mount_scratch(const char *path, long more_flags) {
-    char options[96];
+void set_mount_option(int context, const char *name, const char *value) {
+    must(syscall(SYS_fsconfig, context, value ? FSCONFIG_SET_STRING : FSCONFIG_SET_FLAG, name, value, 0), name);
+}
+
+int make_mount(int context, int attributes, const char *what) {
+    must(syscall(SYS_fsconfig, context, FSCONFIG_CMD_CREATE, NULL, NULL, 0), what);
+    int mount = must(syscall(SYS_fsmount, context, FSMOUNT_CLOEXEC, attributes), what);
+    close(context);
+    return mount;
+}
+
+static char *scratch_options(void) {
+    static char options[96];
     snprintf(options, sizeof options, "mode=755,huge=never,size=%ld,nr_inodes=%ld",
              sandbox.scratch_bytes, sandbox.scratch_bytes / BYTES_PER_INODE);
-    must(mount_on(path, "scratch", "tmpfs", MS_NOSUID | more_flags, options), "mount scratch space");
+    return options;
+}
+
+static void mount_scratch(const char *path) {
+    must(mount_on(path, "scratch", "tmpfs", MS_NOSUID | MS_NODEV, scratch_options()), "mount scratch space");
+}
+
+int make_scratch(void) {
+    int context = must(syscall(SYS_fsopen, "tmpfs", FSOPEN_CLOEXEC), "mount scratch space");
+    set_mount_option(context, "source", "scratch");
+    for (char *rest = scratch_options(), *name; (name = strsep(&rest, "="));) set_mount_option(context, name, strsep(&rest, ","));
+    return make_mount(context, MOUNT_ATTR_NOSUID, "mount scratch space");
 }
 
 // Returns a user namespace for an idmapped mount in which root's files are the sandbox user's.
@@ -154,7 +176,7 @@ void build_root(struct request *recipe, bool writable) {
     const char *stage = take_string(recipe);
     must(mount_on("/", NULL, NULL, MS_PRIVATE | MS_REC, NULL), "make mounts private");
     if (writable)
-        mount_scratch(stage, MS_NODEV);
+        mount_scratch(stage);
     else
         must(mount_on(stage, "root", "tmpfs", MS_NOSUID, "mode=755"), stage);
     must(chdir(stage), stage);
@@ -226,7 +248,7 @@ void open_empty_stdin(void) {
 
 // One tmpfs holds all three writable directories, so they share one limit.
 void mount_private_directories(void) {
-    mount_scratch("/tmp", MS_NODEV);
+    mount_scratch("/tmp");
     make_directory("/tmp/work", 0755);
     make_directory("/tmp/shm", 01777);
     make_directory("/tmp/tmp", 01777);
