@@ -834,3 +834,8 @@ The rule now orders them by when they returned. Its planted bug is still caught,
 | change | why | verdict of a non-author |
 |---|---|---|
 | `TestAWorkerMaySendOnlyWhatAnHonestOneCould` sends a run's name of 162 bytes, and not 129 | A tenant's name and its mark come before the 128. It is still one byte over the bound. | |
+
+## `TestUserNamespacesServeOnlyOneRun`
+
+Its sandboxes are now idle, with `sleep` as a command, and its two assertions are the same. A sandbox with a program may now get an init that stays, whose user namespaces are its own and not its slot's.
+`TestOneInitServesARunsImagesAndNoOtherRun` checks that such an init serves no other run.

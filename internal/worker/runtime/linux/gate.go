@@ -23,7 +23,7 @@ const (
 	passTime = 10 * time.Millisecond
 	// A start in an image takes the mount lock ten times, and a long queue for that lock moves more slowly than a short one.
 	// So such starts share fewer passes, which last longer, and give them back once their mounts are made.
-	imagePasses, imagePassTime = 16, 200 * time.Millisecond
+	imagePasses, imagePassTime = 20, 50 * time.Millisecond
 	// What is made ahead has a gate of its own, with so many passes.
 	sparePasses = 4
 )
@@ -83,18 +83,15 @@ func mapShared[T any](path string) (*T, error) {
 
 func (g *gate) enter() pass { return g.enterAmong(maxStartsInFlight, passTime) }
 
-// passGate lets a start by if all that it needs is ready, since it will then take few of the host's locks.
-// Any other makes nothing until its turn, by when a sandbox may have ended and left what it lacks.
+// passGate comes before a start takes anything, so that a queue of them holds no scratch disks. One with no image skips the gate
+// if an init is ready for it, since it will then take few of the host's locks.
 func (e *enclosure) passGate(spec *sandbox.Spec, init initKey) pass {
-	hasImage, diskMiB := len(spec.PinnedImage) > 0, sandbox.DiskMiB(spec)
-	if hasImage {
-		e.containers.forecast.noteStart(time.Now(), demand{diskMiB, init.root})
-	}
 	switch {
-	case e.berths.hasInitFor(init) && (!hasImage || e.containers.scratch.hasDiskFor(spec)):
-		return pass{}
-	case hasImage:
+	case len(spec.PinnedImage) > 0:
+		e.containers.forecast.noteStart(time.Now(), demand{sandbox.DiskMiB(spec), init.root})
 		return e.gate.enterAmong(imagePasses, imagePassTime)
+	case e.berths.hasInitFor(init):
+		return pass{}
 	}
 	return e.gate.enter()
 }

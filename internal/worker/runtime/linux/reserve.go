@@ -70,15 +70,6 @@ func (p *scratchPool) takeFor(spec *sandbox.Spec) (*scratchDisk, error) {
 	return p.take(sandbox.DiskMiB(spec), 0)
 }
 
-func (p *scratchPool) hasDiskFor(spec *sandbox.Spec) bool {
-	if d, _ := p.held.Load(spec); d != nil {
-		return true
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return slices.ContainsFunc(p.free, func(d *scratchDisk) bool { return d.sizeMiB == sandbox.DiskMiB(spec) })
-}
-
 func (p *scratchPool) takeReserved(spec *sandbox.Spec) (*scratchDisk, error) {
 	requestMiB := sandbox.DiskRequestMiB(spec)
 	d, err := p.take(sandbox.DiskMiB(spec), requestMiB)
