@@ -50,10 +50,12 @@ It needs `--client-host`, because a scheduler cannot know whether its clients re
 The model uses one set of variables for both cells, and has no repairs. The simulation has both: 200 seeds began 1,303 drains among their faults.
 
 A copy of reshape.json cut to 45 s ran once, with simulated sandboxes on 12 cores of a busy machine. At 1,500 creates a second, a fourth cell had its keys 10 s after its nodes started, a leader moved in under 2 s, and a cell was drained in 7 s.
-All 67,552 creates were accepted and none was lost. A second's p99 to accept was 20 ms otherwise, and up to 504 ms while keys moved. That cluster held under 50,000 keys. A step in one that holds a full retention's has not been timed.
+All 67,552 creates were accepted and none was lost. A second's p99 to accept was 20 ms otherwise, and up to 504 ms while keys moved.
+In one run at 12,000 a second, a third cell was added to a cluster of about 450,000 keys in 14 s, with 15,000 keys in a step. That p99 was at most 393 ms. A cluster that holds a full retention's millions has not been timed.
 
 ## Wrong guesses
 
 - A relay whose whole batch had moved away ran a round with no claims, and a missing vote then counted as a complete one. The simulation's second seed crashed on it.
 - A command that lost a race took the winner for another operator. In one seed it was its own earlier try.
 - Every test passed without TLS, and with it no key moved: a ledger was not allowed to read another's panel. Only the test of the document's commands showed it.
+- A scheduler made an added cell's lane in a second place. Lanes then gained a field, which only the first place set, and every scheduler crashed.

@@ -820,6 +820,7 @@ The rule now orders them by when they returned. Its planted bug is still caught,
 | `TestAKillIsKeptUntilItOrALaterOneHasBeenCarriedOut` is now `TestACallKeepsItsEarliestTime...`. The end-to-end test of a kept kill has three cells, and three late attempts. | It required that a later attempt's time replace an earlier one's, which was the bug. | |
 | In a history with `add_cell` or `drain_cell`, the checker lets a fault in any cell explain an abandoned candidate. Those two and `move_replica` excuse nothing themselves. | A history does not show which cell had the key. Other histories are judged as before. | |
 | The simulation goes by a cell's own map when it excuses the keys that the cell's witnesses have lost, and its addresses have a port | Keys can move. In the earlier tests that map is the first. | |
+| The independent check has a new plan, *keys-move*, and no new rule | Its judge still takes each key's home from the first map, so the plan has no fault that needs an excuse by cell. | |
 | In `claim.pml` a panel with no seats cannot open the fast path | The code's cannot either. No earlier size reached that state. | |
 ## Measured queues
 
