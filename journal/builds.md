@@ -39,6 +39,29 @@ Keys last for 15 minutes, so the cache is in the store. A step's key has its par
 each `FROM` was replaced by busybox or Debian, and in Debian `apt-get`, `pip`, `git` and the like only logged their arguments. So no real installation has been compared.
 
 It found three bugs of ours. A link in an `ADD` archive could lead out of the destination. An archive could not replace a directory with a file, or the reverse. `VOLUME` made no directory.
+A `RUN` heredoc that was saved with CRLF also wrote to files whose names ended in a carriage return.
+
+| after those mends | same | neither builds on the stand-in base | differ |
+|---|---|---|---|
+| 227 tasks of Terminal-Bench | 143 | 62 | 22: in 20, buildah makes no directory for a last `WORKDIR`; one makes a random key; one has a heredoc, which that buildah cannot read |
+| 90 of buildah's own conformance cases | 59 | 19 | 12: four copy a directory onto a link or the reverse, which BuildKit refuses; three have a wildcard in an exception of `.dockerignore`; two write to a `VOLUME`; that buildah fails three |
+
+Docker itself was not run. Its behaviour was taken from BuildKit's source.
+
+All times are from a machine that others were using, with a load from 25 to 350. **They need repeating on a quiet one.** The two builders ran in turn.
+
+| | here | buildah |
+|---|---|---|
+| those 143 tasks, cold (median, worst) | 0.28 s, 8.7 s | 1.22 s, 41.7 s |
+| the same, cached | 0.02 s, 0.14 s | 0.48 s, 10.9 s |
+| two stages, a virtual environment and 200 modules, cold | 6.0, 4.9, 6.3 s | 8.5, 7.4, 8.7 s |
+| the same, cached | 0.16, 0.05, 0.06 s | 8.9, 8.7, 9.2 s, so its cache did not help |
+
+138 of the 143 were at least twice as fast, but their installers did nothing. The last Dockerfile is only 1.4 to 1.5 times as fast, and its commands alone use 3.5 to 4.5 s of CPU, which is about half of buildah's time.
+The other 2 s are over eight steps, and were not profiled.
+
+A cached build of 12,800 files and 157 MB takes 0.6 s, and 0.25 s of schedulers' CPU. The client hashes every file each time, since it keeps nothing either.
+1,000 builds at once, from one Python process, of a Dockerfile with two `RUN`s, made two sandboxes and one image in 4.7 s. Cached, they took 3.0 s.
 
 ## Left out
 
