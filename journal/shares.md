@@ -38,6 +38,10 @@ With no bound, instant jobs could earn a tenant the credit for any number of lon
 A fleet can also refuse while it has room, when its hosts can start no more. No digest says what it could take, so the gates let through 8% more than it is starting, and divide that.
 With 15%, a tenant that always came second to the same hosts got 40% and not 50%. With 8%, and a smaller floor, it gets 45%.
 
+That is less good on real hosts. In one run on 4 busy cores, offered 8,000 starts a second, two light tenants had every create accepted, but the second heavy one got only 82% of its due in its worst 5 s.
+Starts also swung between 210 and 1,490 a second: the gates open slowly after a dip, then open altogether, and the flood's rush causes the next dip.
+The branch `tried/tenants-probe` keeps them engaged and probes instead. It was not measured on real hosts, and in the model it left a light tenant 96.8% of its creates, under the test's 97%.
+
 ## Small results
 
 A spool ships in order, so small results waited behind another tenant's large ones. A log for each tenant would touch everything that keeps a result durable.
