@@ -64,6 +64,9 @@ One profile of the whole job: 2,200 single creates a second on 12 cores of a bus
 Nothing else is over 3% of the whole. Cheaper looks for stalls and debts would save about 25 µs each, and were left alone. At 10,000 a second, 32 cores allow 3.2 ms with none idle.
 Each start waits twice for every CPU: in the unmount, and, which was a surprise, in the remount of its overlay (`ovl_free_fs`).
 
+Offered 3,000 a second, those 12 cores started 2,743 by default, under `perf`, and 1,964 with `--new-inits`, in one run of each. Both missed the limits on latency.
+The default kept 10.7 cores busy, at 3.9 ms each, of which 30 µs was spinning on sleeping locks. So there it is bound by CPU. Whether the mount lock binds first on 32 cores is not known.
+
 ## On a machine of 32 cores
 
 `host-plain.json` at 5,500 a second for 10 s, in turns. The hypervisor decided these runs, so they do not say what the new tmpfs costs in rate. None lost a sandbox.
