@@ -70,6 +70,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [sandbox-network.md](sandbox-network.md) | Listeners on the sandbox's loopback, and a hop limit that keeps it off the nodes |
 | [scratch-disks.md](scratch-disks.md) | A container writes to a sparse ext4 file, which is used again if it is clean |
 | [starts-in-images.md](starts-in-images.md) | What limits starts in images: mounts, loop devices, device events and superblocks |
+| [kept-containers.md](kept-containers.md) | An init that stays in images, slots made ahead, and the mount lock that still limits both |
 | [restarting-a-full-host.md](restarting-a-full-host.md) | A restarted worker keeps its cgroups, once they are empty |
 | [starved-host.md](starved-host.md) | A host that is short of CPU refuses, keeps its leases and starts what it has accepted |
 | [freezing.md](freezing.md) | One sandbox is frozen by cgroup v2, even under v1, so that kills need no thaw |

@@ -21,3 +21,16 @@ Others are dropped whole, so no worker ever walks a hostile tree. `mkfs.ext4` ru
 
 **What is left.** A burst beyond the spares waits for new disks: 70 at once had a p99 of 159 ms to running the first time, and 39-120 ms after, on the busy
 machine. Only disks of the default size are made ahead. Quotas are not reserved on the host, so `--scratch-mib` is the operator's promise.
+
+## Inode numbers were a trace
+
+With no journal, ext4 passes over inodes that were freed in the last few minutes. So a sandbox's first file showed how many the last had made.
+
+| option | |
+|---|---|
+| A new filesystem on the same loop device, after any sandbox that wrote | 4.4 ms of CPU, against 5.1 for a whole new disk and 0.3 for emptying one. Every short job that writes a file would pay it. |
+| A journal, with which ext4 takes the lowest free inode | A thread for each disk, and metadata written twice. Not built. |
+| **A window of 256 inodes for each sandbox**, by `inode_goal` | One write to a setting. The group's count of inodes that were never used says whether a sandbox kept within it. |
+
+A disk of the default size now serves 56 to 112 sandboxes. Its second window is a random one, so a number gives only an upper bound on how many it has had.
+Where a file's blocks lie is a trace of the same kind, so the filter refuses `FS_IOC_FIEMAP`, as tmpfs does.

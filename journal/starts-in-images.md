@@ -49,7 +49,7 @@ Emptying a scratch disk by name, and not mounting it for each start on Linux 6.1
 
 ## Not built
 
-- **An init that stays.** Its `/proc`, `/dev`, `/sys` and named root would have to move to each new overlay and back, which takes the mount lock as often as now. It would save a fork and three superblocks, but a container can write to its `/proc` and `/dev`.
+- **An init that stays**, which was [built later](kept-containers.md). Its `/proc`, `/dev`, `/sys` and named root would have to move to each new overlay and back, which takes the mount lock as often as now. It would save a fork and three superblocks, but a container can write to its `/proc` and `/dev`.
 - **An overlay that stays if nothing was written.** The bench's program writes nothing, and real ones do.
 - **One mount of an image for all of a host's workers.** It would remove most loop devices of images. A real host has one worker.
 

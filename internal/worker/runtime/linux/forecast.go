@@ -13,7 +13,7 @@ import (
 )
 
 // A slot's first start in an image takes several times as long as a later one. So a worker that has had such starts lately
-// prepares for more, as the kernel reads ahead in a file. One that has not spends nothing. See journal/starts-in-images.md.
+// prepares for more, as the kernel reads ahead in a file. One that has not spends nothing. See journal/kept-containers.md.
 
 const (
 	// It prepares for aheadPerStart times its recent starts, which count for less and less, with a mean life of startsFade.

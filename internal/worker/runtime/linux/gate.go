@@ -21,7 +21,7 @@ const (
 	// passTime is how long a pass is good for. One that is held by a worker that has been stopped
 	// or killed, or by a start that is slow, is free again after this.
 	passTime = 10 * time.Millisecond
-	// A start in an image takes the mount lock ten times, and a long queue for that lock moves more slowly than a short one.
+	// A start in an image takes the mount lock 10 to 15 times, and a long queue for that lock moves more slowly than a short one.
 	// So such starts share fewer passes, which last longer, and give them back once their mounts are made.
 	imagePasses, imagePassTime = 20, 50 * time.Millisecond
 	// What is made ahead has a gate of its own, with so many passes.
