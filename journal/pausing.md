@@ -45,15 +45,20 @@ Asking the cgroup to reclaim just that many bytes frees it. Swap under cgroup v1
 
 ## Cost
 
-On a shared machine with a load average of 100 to 250, so these are upper bounds.
+By `python -m benchmarks.pauses` in `sdk/python`, on a shared machine with a load average of 100 to 250.
 
 | | pause | resume |
 |---|---|---|
 | one sandbox, 20 times in a row (median of both) | 0.25 s | 0.25 s |
 | a run of 2,000 on 6 workers and 12 cores | 1.7, 1.9 and 2.1 s | 1.5, 1.3 and 1.2 s |
+| a run of 5,000 on 16 workers and 12 cores | 8.4, 2.2 and 6.5 s | 8.1, 16.4 and 2.8 s |
 | a worker's CPU for each of 320 sandboxes | 1.4 to 1.7 ms | 0.5 to 1.1 ms |
 
 Up to a second of a run's time is the wait for each worker's next publish. One sandbox's time is the wait for its status to agree, since a worker publishes four times a second at most.
+
+**The aim of 10,000 in 5 s has not been shown.** Three runs of that size on a quiet machine were cut off after 80 s, start and kill included, and their output was lost.
+Each freeze and thaw takes the host's one lock on cgroups, and other tests were making cgroups beside the run of 5,000. That may be why its times vary so, but nothing was profiled.
+If it is the lock, one parent freezer for each run on a worker would make a resume one write under cgroup v1.
 
 ## Mistakes
 
