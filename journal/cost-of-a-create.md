@@ -54,3 +54,17 @@ With 40 idle workers of 4 slots, each used 6.3 ms of CPU a second and woke 134 t
 - `sysinfo`, once a second, was 5%. It goes through every block device.
 
 Simulated workers used 1.2 ms, so the rest is mostly the runtime's timers. Memory did not change: 13 MB, of which a simulated worker has 6. Nor did the time to join, most of which is making cgroups.
+
+### Sharing its wake-ups
+
+Eight timers each woke an idle worker by itself. They now fire together (`ctxtime.Beat`), and `/proc/meminfo` is read once a second, not twice. One lean worker of 70 slots, beside an old one, on a busy machine:
+
+| | wakes a second | ms of CPU a second | anonymous memory, MB |
+|---|---|---|---|
+| before | 39 | 2.6, 2.8 | 14 to 15 for over two minutes, and then 8.9 |
+| after | 19 | 1.95 | 7.7 to 9.1 from the start |
+
+**A third is missed, for all three costs.** Half of the CPU that is left measures the host's limits, which each of a host's workers does for itself. One could do it for all, through their shared page.
+A worker's process is under a third of the 52 MB that it took at full size. The rest is probably its 70 sets of cgroups, which also take most of the time to join. Those were not changed.
+
+A new profile of simulated single creates was as flat as before. gRPC's handlers and writers had about 9% of it, and the client's calls 9%, so one stream for all creates could not reach 0.45 ms. It was not built.

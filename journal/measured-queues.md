@@ -40,7 +40,16 @@ So a flood of the CPU starts 5 to 8% more, and answers 55 to 80 ms later.
 | before | 1,713 (the machine's first run), 3,765, 3,629 | 1.50, 1.96, 1.97 | 1.6, 1.4, 1.6 | 93, 189, 203 |
 | after | 3,821, 3,764, 3,593 | 1.28, 1.34, 1.08 | 1.2, 1.1, 1.1 | **553, 543**, 182 |
 
-*slow-not-busy* ran on 12 cores of a machine with a load average over 200, which cannot start its 1,700 a second. It failed each time: 32% were refused before, 15% with an early version, and 1.1% with this one.
+Then with that mend and kept inits, at 14,000 a second for 8 s. Neither commit broke a rule, but for the workload's own limits.
+
+| | started a second | attempts each | p99 to accepted, ms | to running, s |
+|---|---|---|---|---|
+| before | 4,095 (the machine's first run), 4,667, 4,998 | 1.42, 1.40, 1.40 | 108, 104, 132 | 1.57, 1.56, 1.53 |
+| after | 5,082, 4,912, 4,987 | 1.06, 1.06, 1.06 | 117, 79, 101 | 1.24, 1.30, 1.33 |
+
+Both still swing between 3,300 and 5,900 from one second to the next, with a third of the cores idle. That was not traced.
+
+*slow-not-busy* passed with simulated sandboxes. With real ones it ran on 12 cores of a machine with a load average over 200, which cannot start its 1,700 a second. It failed each time: 32% were refused before, 15% with an early version, and 1.1% with this one.
 *workers-late-creates-go-on* failed there too when other clusters stalled the host. Side by side in one such stall, the old code refused 264 and the new 249.
 
 ## Wrong guesses
@@ -54,6 +63,15 @@ So a flood of the CPU starts 5 to 8% more, and answers 55 to 80 ms later.
 
 ## What it does not do
 
+- **A real flood of the CPU has a longer tail.** These are simulated sandboxes on 3 cores of a busy machine, offered 40,000 a second in batches, with each run listed.
+
+  | | started a second | p99 to accepted, ms |
+  |---|---|---|
+  | before | 14,489, 14,265 | 166, 135 |
+  | after | 13,546 | **449** |
+  | in a flood, as many may queue as usual; a half; a quarter; an eighth (`tried/tighter-flood`) | 19,380; 15,651; 18,108; 11,874 | 403; 449; 440; 273 |
+
+  The mean offer took about 50 ms, and a tighter window did little for the tail. So the likely cause is that a few quick answers open the window wide. Bounding its growth in a flood is untried.
 - Messages that are read together all have the last one's stamp, so a busy connection understates its wait. The votes of the other two witnesses are not measured.
 - A paused process reports its pause as a queue. The next answers correct that.
 - An overloaded host on links 200 ms late starts about 88% of its limit (model), since a line hears of refusals late.

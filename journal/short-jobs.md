@@ -41,3 +41,13 @@ Holding creates in the scheduler until a slot came free would be a hidden queue.
 and at 50 ms the usual pause takes over. About every other try is refused whole, so a job costs one or two refusals.
 
 Syncing at once whenever a worker was nearly full was the first rule. A full worker of 250 slots would then have synced for each result, just when its host was busiest, so a sixteenth of its sandboxes must also be waiting.
+
+## The tail of a backlog
+
+The SDK now waits by ID for its last 16 jobs, if a refusal came just before them. In turns on a quiet machine, nine backlogs of 500 ran at 724 to 916 a second before, and at 1,078 to 1,264 after.
+The later commit also had [the new window](measured-queues.md), which a full fleet does not use.
+
+## Waiting callers and `P12.batched`
+
+A result is read only once it is stored, so callers who wait at most 30 ms need at least 33 segments a second, and each has a mark. The rule allows two collectors 40 objects a second.
+No pacing can meet both. Either the rule must allow for results that were awaited, or the segments must share their marks and leave almost no slack. Neither was done.
