@@ -46,6 +46,32 @@ One process at a time, outside a sandbox, on a machine at a load of about 80. Py
 
 The cost is page faults: 37% of a numpy job in a sandbox, with 15% more to unmap them, 10% for `mmap` and 10% to open the libraries. The finalization is skipped only if none of the job's live objects has a finalizer.
 
+## The whole job
+
+Commit 85376fa5, on a quiet 32-core AMD EPYC, cold and warm in turn. Four workers have 32 slots each, and every answer is checked. Each cell has the three runs.
+
+| | programs | a second | ms of CPU for each | 8 callers, ms: median | p99 |
+|---|---|---|---|---|---|
+| warm mix, from a new cluster | 20,000 | 735, 1,138, 1,323 | 21.0, 25.3, 21.5 | | |
+| cold mix | 4,000 | 181, 170, 230 | 158, 159, 133 | | |
+| the mix in bubblewrap, from threads | 4,000 | 184, 236, 233 | 113, 107, 111 | | |
+| warm, no imports (target 10 ms) | 10,000 | 1,086, 2,662, 2,483 | 11.0, 7.6, 7.9 | 24, 22, 24 | 60, 33, 36 |
+| warm numpy (target 12) | 10,000 | 1,244, 1,741, 1,544 | 15.1, 13.9, 14.4 | 46, 26, 28 | 83, 40, 43 |
+| warm sympy (target 16) | 10,000 | -, 1,374, 1,416 | -, 18.6, 19.2 | -, 31, 31 | -, 46, 62 |
+| cold, no imports | 50 | | 41, 39, 28 | 53, 50, 45 | 70, 86, 58 |
+| cold numpy | 50 | | 198, 198, 164 | 189, 153, 136 | 210, 195, 172 |
+| cold sympy | 50 | | 665, 597, 588 | 609, 428, 421 | 675, 655, 484 |
+
+In the first warm run the virtual CPUs waited 453 s for their host, and the run was cut off at its limit of 65 s. In the first two cold runs they waited about 100 s.
+
+**numpy and sympy miss their targets by about a fifth**, and no p99 is within the target of 30 ms. The mix costs twice the 11 ms of its parts. Its 300 to 710 cold jobs explain about a third of that, and the rest was not traced.
+Next to try: seeding numpy only at its first draw (about 200 of a job's 1,000 faults), the libraries' destructors (about 170), and keeping small libraries in the template (10% goes to opening them).
+
+Ray was not measured. As it starts it looks for an outside address, and its source asks for cloud metadata. Bubblewrap alone is a floor for Ray with bubblewrap.
+
+The independent plan *preload* first broke two deadlines: 5 of 885 starts were up to 0.7 s late, just after every worker had restarted, on a machine at a load of 230.
+The search for a cause found the call for huge pages, below. With that moved, the plan passed. The machine's load also differed, so the cause is not proven.
+
 ## Wrong guesses
 
 - That the hard part was the start. It was the end: the prototype called `os._exit`, and a true finalization writes to nearly every page.
