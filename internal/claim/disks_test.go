@@ -15,9 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/claim/witness"
-	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/rpc"
-	"github.com/swarmbox/swarmbox/internal/topology"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -73,8 +71,4 @@ func TestTwoDisksWaitForTheThirdHoweverLongItIsAway(t *testing.T) {
 			require.LessOrEqual(t, time.Since(c.began), thirdIsAway+2*retryAfter)
 		})
 	}
-}
-
-func noLedgers() *ledgerclient.Directory {
-	return ledgerclient.NewDirectory(rpc.Network{}, topology.NewNewest(nil, 0))
 }

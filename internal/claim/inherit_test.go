@@ -7,9 +7,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/rpctest"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
+
+func noLedgers() *ledgerclient.Directory {
+	return ledgerclient.NewDirectory(rpc.Network{}, topology.NewNewest(nil, 0))
+}
 
 type intruderWithEmptyMap struct {
 	nodev1.UnimplementedWitnessServer
