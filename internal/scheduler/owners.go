@@ -159,7 +159,11 @@ func (s *Scheduler) findOwnSnapshot(ctx context.Context, name string) (*nodev1.F
 	isOthers := found.Image.GetTenant() != caller.Tenant
 	if found.Image.GetFile() == nil {
 		id, _ := sandbox.ParseSnapshot(name) // it has been found
-		isOthers = apiv1.ErrorOf(s.checkTenant(ctx, id)).GetCode() == apiv1.Error_not_found
+		why := apiv1.ErrorOf(s.checkTenant(ctx, id))
+		if why.GetRetryable() {
+			return nil, why
+		}
+		isOthers = why.GetCode() == apiv1.Error_not_found
 	}
 	if isOthers {
 		return nil, errNoSnapshot(name)

@@ -69,7 +69,7 @@ func (d door) identify(token string) (*tenants.Caller, error) {
 		return &tenants.Caller{Tenant: tenant}, nil
 	}
 	switch isOperator := d.node == nil || d.node.Admits("Bearer "+token); {
-	case isOperator && table.InUse():
+	case isOperator && (table.InUse() || d.node != nil && !table.Known()):
 		return &tenants.Caller{Operator: true}, nil
 	case isOperator:
 		return nil, nil

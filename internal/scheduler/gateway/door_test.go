@@ -9,6 +9,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
+	"github.com/swarmbox/swarmbox/internal/scheduler/tenants"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -20,6 +21,10 @@ func TestTokens(t *testing.T) {
 	good, err := set.Client()
 	require.NoError(t, err)
 	address := serve(t, Config{Network: rpc.Network{Node: node}})
+
+	caller, err := door{node: node, tenants: func() *tenants.Table { return new(tenants.Tables).Of(nil) }}.identify(good.Token)
+	require.NoError(t, err)
+	require.Equal(t, &tenants.Caller{Operator: true}, caller, "with no map, there may be tenants")
 
 	browser := &http.Client{Transport: &http.Transport{TLSClientConfig: good.TLS.Clone(), ForceAttemptHTTP2: true}}
 	status := func(method, path, token string) int {
