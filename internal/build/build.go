@@ -37,6 +37,7 @@ type Cluster interface {
 	Kill(context.Context, *apiv1.SandboxRequest) (*apiv1.Sandbox, error)
 	SetTimeout(context.Context, *apiv1.SetTimeoutRequest) (*apiv1.Details, error)
 	Inspect(context.Context, *apiv1.SandboxRequest) (*apiv1.Details, error)
+	ReadFile(context.Context, *apiv1.ReadFileRequest) (*apiv1.File, error)
 	WriteFile(context.Context, *apiv1.WriteFileRequest) (*apiv1.Empty, error)
 	CreateSnapshot(context.Context, *apiv1.CreateSnapshotRequest) (*apiv1.Snapshot, error)
 	// RunCommand and FollowCommand are Exec and AttachExec.

@@ -2,7 +2,11 @@ package build
 
 import (
 	"context"
+	"fmt"
+	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swarmbox/swarmbox/internal/images"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -53,5 +58,65 @@ func FuzzDockerfile(f *testing.F) {
 		} else {
 			require.True(t, last.Image != "" || last.Failure != nil, last)
 		}
+	})
+}
+
+func lastEvent(t *testing.T, cluster Cluster, req *apiv1.BuildRequest) (last *apiv1.BuildEvent) {
+	require.NoError(t, Run(t.Context(), cluster, req, func(event *apiv1.BuildEvent) error { last = event; return nil }))
+	return last
+}
+
+func TestACostlyDockerfileIsRefused(t *testing.T) {
+	var files []*apiv1.ContextFile
+	for i := range 2000 {
+		files = append(files, &apiv1.ContextFile{Path: fmt.Append(nil, "/", i), Mode: unix.S_IFIFO})
+	}
+	times := strings.Repeat
+	for instructions, want := range map[string]string{
+		times("WORKDIR /\n", maxInstructions):                   "instructions",
+		"ADD " + times("http://a ", maxInstructions) + "/":      "instructions",
+		"RUN " + times("${a:-", 1000) + times("}", 1000):        "substitutions",
+		"RUN " + times("$\\\n{a:-'}'", 1000) + times("}", 1000): "substitutions",
+		"ARG A=" + times("a", 30_000) + "\nARG B=${A##$A}":      "too much work",
+		times("COPY "+times("z", 30_000)+"* /\n", 10):           "too much work",
+		"COPY --exclude=" + times("z", 30_000) + " . /":         "too much work",
+		"COPY " + times("a/", 3000) + " /":                      "name too long",
+	} {
+		last := lastEvent(t, fullCache{}, &apiv1.BuildRequest{Dockerfile: []byte("FROM scratch\n" + instructions), Listed: [][]byte{[]byte("/")}, Files: files})
+		require.Contains(t, last.Failure.GetMessage(), want, "%.40s", instructions)
+	}
+}
+
+// records keeps the image that a step is given.
+type records struct {
+	fullCache
+	images sync.Map
+}
+
+func (r *records) Step(_ context.Context, req *nodev1.BuildStepRequest) (*nodev1.BuildStepResponse, error) {
+	if req.Config != nil {
+		r.images.Store(req.Root, images.WithConfig(req.Parent, req.Config))
+	} else if req.Parent != nil {
+		r.images.Store(req.Root, req.Parent)
+	}
+	found, _ := r.images.Load(req.Root)
+	image, _ := found.(*nodev1.Image)
+	return &nodev1.BuildStepResponse{Image: image}, nil
+}
+
+func TestEveryBuildWaitsForATagThatIsMoving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &records{}
+		timeToTag := func(user string) time.Duration {
+			began := time.Now()
+			lastEvent(t, cluster, &apiv1.BuildRequest{Dockerfile: []byte("FROM scratch\nUSER " + user), Tag: "t"})
+			return time.Since(began)
+		}
+		require.Zero(t, timeToTag("old"))
+		go timeToTag("new")
+		synctest.Wait()
+		require.Equal(t, sandbox.TagMovesWithin, timeToTag("new"))
+		require.Zero(t, timeToTag("new"))
+		synctest.Wait()
 	})
 }

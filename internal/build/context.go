@@ -20,8 +20,8 @@ import (
 // maxLookAheadFiles leaves most of a request for the files that are really needed.
 const maxLookAheadFiles = 50_000
 
-// maxMatches bounds the time that .dockerignore takes, to some seconds.
-const maxMatches = 100_000_000
+// maxMatches bounds the time that .dockerignore takes, to some seconds. A long pattern counts as several.
+const maxMatches, bytesPerPattern = 100_000_000, 16
 
 // A buildContext is what the caller has said of its files, less those that .dockerignore hides. A directory that has not been
 // listed seems empty, and is noted as wanted. So the caller reads only what the Dockerfile copies.
@@ -49,7 +49,7 @@ func newContext(req *apiv1.BuildRequest) (*buildContext, error) {
 		name := string(file.Path)
 		siblings, isListed := c.entries[path.Dir(name)]
 		hasValidSum := len(file.Sha256) == 0 || len(file.Sha256) == sha256.Size && edit.Is(file, unix.S_IFREG)
-		if name != path.Join("/", name) || len(name) >= unix.PathMax || !isListed || c.files[name] != nil || file.Size < 0 || !hasValidSum {
+		if name != path.Join("/", name) || max(len(name), len(file.Target)) >= unix.PathMax || !isListed || c.files[name] != nil || file.Size < 0 || !hasValidSum {
 			return nil, sandbox.BadRequest("%.200q is not a valid entry of a listed directory", name)
 		}
 		c.files[name], c.entries[path.Dir(name)] = file, append(siblings, path.Base(name))
@@ -62,7 +62,7 @@ func newContext(req *apiv1.BuildRequest) (*buildContext, error) {
 		_, err = c.ignore.MatchesOrParentMatches("any") // which compiles them
 	}
 	switch {
-	case len(patterns)*len(c.files) > maxMatches:
+	case (len(patterns)+len(strings.Join(patterns, ""))/bytesPerPattern)*len(c.files) > maxMatches:
 		return nil, sandbox.BadRequest(".dockerignore has too many patterns for a context of %d files", len(c.files))
 	case bytes.ContainsRune(req.Dockerignore, 0): // it would hide nothing
 		return nil, sandbox.BadRequest(".dockerignore must be saved as UTF-8")

@@ -81,7 +81,7 @@ func (p *planner) add(s *stage, at instruction, c *instructions.AddCommand) (err
 		default:
 			err = p.addFiles(&all, s, one, "", &nodev1.FileSelection{Patterns: []string{source}, Excludes: c.ExcludePatterns})
 		}
-		if err != nil {
+		if err := cmp.Or(err, p.count()); err != nil {
 			return err
 		}
 	}
@@ -98,7 +98,10 @@ func (p *planner) addFiles(all *edits, s *stage, one *nodev1.ImageEdit, from str
 		all.add(one, source)
 		return err
 	}
-	one.Files, err = edit.Select(p.context, selection, 4*len(p.context.files)+len(p.req.Dockerfile))
+	one.Files, err = edit.Select(p.context, selection, 4*len(p.context.files)+len(p.req.Dockerfile), p.effort)
+	if err := p.effort.Spend(0); err != nil {
+		return err
+	}
 	if err != nil && len(p.context.unlisted) == 0 { // or else the file may yet be found
 		return fmt.Errorf("%w in the context, or .dockerignore hides it", err)
 	}

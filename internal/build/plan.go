@@ -20,6 +20,7 @@ import (
 	"github.com/moby/buildkit/frontend/dockerfile/shell"
 
 	"github.com/swarmbox/swarmbox/internal/images"
+	"github.com/swarmbox/swarmbox/internal/images/edit"
 	"github.com/swarmbox/swarmbox/internal/memory/budget"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -32,10 +33,15 @@ const (
 	maxConfigBytes = 32 << 10
 	// A plan takes about so much memory for each byte of its Dockerfile, each file that it copies, and each variable of a RUN.
 	bytesPerByte, bytesPerFile, bytesPerVariable = 100, 400, 100
+	// An instruction may become a step, which has a goroutine. Each mount and each source of an ADD counts as one.
+	maxInstructions, bytesPerInstruction = 4096, 8 << 10
+	// planUnits of effort take some seconds.
+	planUnits = 16 << 20
 )
 
 var (
 	errNotUTF8     = errors.New("a Dockerfile must be saved as UTF-8")
+	errTooLong     = fmt.Errorf("a Dockerfile may have %d instructions", maxInstructions)
 	standardSyntax = regexp.MustCompile(`(^|/)docker/dockerfile(-upstream)?([:@]|$)`)
 )
 
@@ -49,6 +55,8 @@ type planner struct {
 	planned   map[int]*stage
 	pulled    map[string]*nodev1.Image
 	bytesLeft int
+	counted   int
+	effort    *edit.Effort
 }
 
 // A stage is an image as its instructions so far have left it.
@@ -90,6 +98,7 @@ func (s *stage) locate(name string) string {
 
 func (b *builder) plan(ctx context.Context) (*stage, error) {
 	p := &planner{builder: b, ctx: ctx, globals: platformArgs(), planned: map[int]*stage{}, pulled: map[string]*nodev1.Image{}, bytesLeft: maxExpandedBytes}
+	p.effort = edit.NewEffort(ctx, planUnits)
 	if err := p.reserve(bytesPerByte * len(b.req.Dockerfile)); err != nil {
 		return nil, err
 	}
@@ -122,6 +131,14 @@ func (p *planner) reserve(bytes int) error {
 	return nil
 }
 
+// count allows one more instruction.
+func (p *planner) count() error {
+	if p.counted++; p.counted > maxInstructions {
+		return errTooLong
+	}
+	return cmp.Or(p.effort.Spend(1), p.reserve(bytesPerInstruction))
+}
+
 func (p *planner) parse(text []byte) (args []instructions.ArgCommand, _ error) {
 	if bytes.ContainsRune(text, 0) {
 		return nil, errNotUTF8
@@ -129,9 +146,15 @@ func (p *planner) parse(text []byte) (args []instructions.ArgCommand, _ error) {
 	if syntax, _, at, found := parser.DetectSyntax(text); found && !standardSyntax.MatchString(syntax) {
 		return nil, parser.WithLocation(fmt.Errorf("the syntax %s is not served", syntax), at)
 	}
+	if err := checkNesting(string(text)); err != nil {
+		return nil, err
+	}
 	file, err := parser.Parse(bytes.NewReader(text))
 	if err != nil {
 		return nil, err
+	}
+	if len(file.AST.Children) > maxInstructions {
+		return nil, errTooLong
 	}
 	p.lex = shell.NewLex(file.EscapeToken)
 	p.parsed, args, err = instructions.Parse(file.AST, nil)
@@ -281,6 +304,9 @@ func (b *builder) authFor(imageName string) *apiv1.RegistryAuth {
 
 // trigger carries out an ONBUILD of a stage's base.
 func (p *planner) trigger(s *stage, at instruction, text string) error {
+	if err := checkNesting(text); err != nil {
+		return err
+	}
 	file, err := parser.Parse(strings.NewReader(text))
 	if err := cmp.Or(err, p.reserve(bytesPerByte*len(text))); err != nil {
 		return err
@@ -293,6 +319,9 @@ func (p *planner) trigger(s *stage, at instruction, text string) error {
 }
 
 func (p *planner) follow(s *stage, at instruction, command instructions.Command) error {
+	if err := p.count(); err != nil {
+		return err
+	}
 	if !utf8.ValidString(fmt.Sprint(command)) {
 		return errNotUTF8
 	}

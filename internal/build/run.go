@@ -57,7 +57,7 @@ func (p *planner) run(s *stage, at instruction, run *instructions.RunCommand) er
 	c.exec = &apiv1.ExecRequest{Command: s.withShell(c.withHeredocs(run.ShellDependantCmdLine)), Env: maps.Clone(s.variables), Cwd: s.dir, User: s.user}
 	var mounts, unmounts edits
 	for _, mount := range instructions.GetMounts(run) {
-		if err := p.mount(&mounts, s, c, mount); err != nil {
+		if err := cmp.Or(p.mount(&mounts, s, c, mount), p.count()); err != nil {
 			return err
 		}
 	}

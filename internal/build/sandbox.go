@@ -1,6 +1,7 @@
 package build
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -58,7 +59,7 @@ type try struct {
 	*command
 	id       string
 	wasLive  bool // this call has seen it so
-	isOthers bool // another build began its command, with other secrets, so its failure is not this one's
+	isOthers bool // another build gave it other secrets, so its failure is not this one's
 	offset   uint64
 	output   []byte // the last of it
 }
@@ -182,6 +183,15 @@ func (t *try) writeFiles(ctx context.Context) error {
 			return err
 		}
 	}
+	for _, file := range t.secretFiles { // such a call does not say whether it was the first
+		found, err := retry(ctx, func() (*apiv1.File, error) {
+			return t.cluster.ReadFile(ctx, &apiv1.ReadFileRequest{Id: t.id, Path: file.Path})
+		})
+		if apiv1.ErrorOf(err).GetRetryable() {
+			return err
+		}
+		t.isOthers = t.isOthers || err != nil || !bytes.Equal(found.Content, file.Content)
+	}
 	return nil
 }
 
@@ -201,7 +211,8 @@ func (t *try) follow(ctx context.Context) (exit *apiv1.ExecEvent_Exit, _ error) 
 	req.Id, req.Key, req.Offset = t.id, stepKey, t.offset
 	maps.Copy(req.Env, t.secretEnv)
 	err := t.cluster.RunCommand(ctx, req, receive)
-	if t.isOthers = codeOf(err) == apiv1.Error_conflict; t.isOthers {
+	if codeOf(err) == apiv1.Error_conflict {
+		t.isOthers = true
 		err = t.cluster.FollowCommand(ctx, &apiv1.AttachExecRequest{Id: t.id, Key: stepKey, Offset: t.offset}, receive)
 	}
 	for codeOf(err) == apiv1.Error_expired { // that output has been dropped

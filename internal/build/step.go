@@ -3,6 +3,7 @@ package build
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -92,6 +93,10 @@ func (b *builder) ask(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev
 	for next := req; ; {
 		resp, err := retry(ctx, func() (*nodev1.BuildStepResponse, error) { return b.cluster.Step(ctx, next) })
 		switch {
+		case codeOf(err) == apiv1.Error_conflict: // the store may have damaged a piece, or another build sent it
+			if next = req; !b.progress.sayOnce(req.Root+"/again", "some files did not match their hashes") {
+				return nil, errors.New(apiv1.ErrorOf(err).Message)
+			}
 		case err != nil:
 			return nil, err
 		case resp.UnderWay && !req.Replace: // which a look could take for done
@@ -152,16 +157,25 @@ func (b *builder) name(ctx context.Context, files *nodev1.Image, config *apiv1.I
 	return name, image, err
 }
 
-// tag returns once no scheduler goes by what the tag stood for before.
+// tag returns once no scheduler goes by what the tag stood for before. Another call may only just have moved it, so a second
+// root has the image for which that wait is over.
 func (b *builder) tag(ctx context.Context, image *nodev1.Image) error {
 	root := sandbox.BuiltRoot(b.tenant, sandbox.TaggedName(b.req.Tag))
 	old, err := b.ask(ctx, &nodev1.BuildStepRequest{Root: root, IsNamed: true})
-	if err != nil || old.GetDigest() == image.Digest {
+	if err != nil {
 		return err
 	}
-	_, err = b.ask(ctx, &nodev1.BuildStepRequest{Root: root, IsNamed: true, Parent: image, Replace: true})
-	if err == nil && old != nil {
-		ctxtime.Sleep(ctx, sandbox.TagMovesWithin)
+	settledRoot := sandbox.BuiltRoot(b.tenant, "settled "+b.req.Tag)
+	settled, err := b.ask(ctx, &nodev1.BuildStepRequest{Root: settledRoot})
+	if err != nil || old.GetDigest() == image.Digest && settled.GetDigest() == image.Digest {
+		return err
 	}
+	if _, err := b.ask(ctx, &nodev1.BuildStepRequest{Root: root, IsNamed: true, Parent: image, Replace: true}); err != nil {
+		return err
+	}
+	if (old != nil || settled != nil) && !ctxtime.Sleep(ctx, sandbox.TagMovesWithin) {
+		return ctx.Err()
+	}
+	_, err = b.ask(ctx, &nodev1.BuildStepRequest{Root: settledRoot, Parent: image, Replace: true})
 	return err
 }

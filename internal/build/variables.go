@@ -1,6 +1,7 @@
 package build
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,12 +12,24 @@ import (
 
 	"github.com/moby/buildkit/frontend/dockerfile/instructions"
 	"github.com/moby/buildkit/frontend/dockerfile/shell"
+
+	"github.com/swarmbox/swarmbox/internal/images/edit"
 )
 
 // maxExpandedBytes bounds what all of a Dockerfile's substitutions may give, since each line can double a variable.
 const maxExpandedBytes = 4 << 20
 
+// BuildKit's lexer recurses for each substitution within another, and copies its text.
+const maxNested = 500
+
+// A pattern may compare each of its bytes with each of a value's.
+const bytePairsPerUnit = 16
+
 var (
+	// The first is a substitution that surely holds no other. The second may begin one, even over a line's end.
+	flatSubstitution, anySubstitution = regexp.MustCompile("\\$\\{[^$'\"\\\\`{}/\n]*\\}"), regexp.MustCompile("\\$[{\\\\`]")
+
+	hasPattern  = regexp.MustCompile(`\$\{.[^${}:]*[#%/]`)
 	replacesAll = regexp.MustCompile(`\$\{[^${}/:]+//`)
 	// Such a substitution can square the length of a variable.
 	replacesAllWithVariable = regexp.MustCompile(replacesAll.String() + `(?s:\\.|'[^']*'|"[^"]*"|[^}])*\$[\pL\d_{]`)
@@ -35,26 +48,42 @@ func platformArgs() map[string]string {
 	return args
 }
 
+func checkNesting(text string) error {
+	if len(anySubstitution.FindAllStringIndex(flatSubstitution.ReplaceAllString(text, "_"), maxNested+1)) > maxNested {
+		return fmt.Errorf("a Dockerfile may have %d substitutions that hold variables, quotes or slashes", maxNested)
+	}
+	return nil
+}
+
 // variables are a shell.EnvGetter that charges for what it gives.
 type variables struct {
 	values    map[string]string
 	bytesLeft *int
 	copies    int // how many times a value may be repeated
+	// patternBytes is the most that the word's patterns can have, with the values so far.
+	patternBytes int
+	effort       *edit.Effort
 }
 
-func (v variables) Keys() []string { return slices.Collect(maps.Keys(v.values)) }
+func (v *variables) Keys() []string { return slices.Collect(maps.Keys(v.values)) }
 
-func (v variables) Get(name string) (string, bool) {
+func (v *variables) Get(name string) (string, bool) {
 	value, found := v.values[name]
-	if *v.bytesLeft -= v.copies * len(value); *v.bytesLeft < 0 {
+	if *v.bytesLeft -= v.copies * len(value); *v.bytesLeft < 0 || v.effort.Spend(v.patternBytes*len(value)/bytePairsPerUnit) != nil {
 		return "", true
+	}
+	if v.patternBytes > 0 {
+		v.patternBytes += v.copies * len(value)
 	}
 	return value, found
 }
 
 func (p *planner) expander(lex *shell.Lex, values map[string]string) instructions.SingleWordExpander {
 	return func(word string) (string, error) {
-		v := variables{values, &p.bytesLeft, 1}
+		v := &variables{values: values, bytesLeft: &p.bytesLeft, copies: 1, effort: p.effort}
+		if hasPattern.MatchString(word) {
+			v.patternBytes = len(word)
+		}
 		if replacesAll.MatchString(word) {
 			v.copies = len(word)
 		}
@@ -68,7 +97,7 @@ func (p *planner) expander(lex *shell.Lex, values map[string]string) instruction
 		case !utf8.ValidString(expanded):
 			return "", errNotUTF8
 		}
-		return expanded, err
+		return expanded, cmp.Or(p.effort.Spend(1), err)
 	}
 }
 

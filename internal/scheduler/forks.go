@@ -34,6 +34,7 @@ type knownSnapshot struct {
 	err                 *apiv1.Error
 	isTag               bool
 	firstAt, answeredAt time.Time
+	asOf                time.Time     // found was true at some time since
 	asking              chan struct{} // nil unless it is being looked for
 }
 
@@ -66,15 +67,22 @@ func (k *knownSnapshot) isStored() bool {
 }
 
 func (s *Scheduler) noteSnapshot(name string, found *nodev1.FoundSnapshot, err error) {
-	s.snapshots.mu.Lock()
-	defer s.snapshots.mu.Unlock()
-	k := s.snapshots.entry(name)
+	s.snapshots.note(name, time.Now(), found, err)
+}
+
+func (c *snapshotCache) note(name string, askedAt time.Time, found *nodev1.FoundSnapshot, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k := c.entry(name)
+	if sandbox.IsBuiltRoot(name) && askedAt.Before(k.asOf) {
+		return
+	}
 	k.err, k.answeredAt = apiv1.ErrorOf(err), time.Now()
 	if k.found.GetError() != nil && sandbox.IsSnapshot(name) { // its loss is final, and this answer may be older
 		return
 	}
 	if err == nil {
-		k.found = &nodev1.FoundSnapshot{State: found.State, Image: found.Image, Error: found.Error}
+		k.found, k.asOf = &nodev1.FoundSnapshot{State: found.State, Image: found.Image, Error: found.Error}, askedAt
 	} else if k.isStored() {
 		k.err = nil
 	}
@@ -89,8 +97,9 @@ func (s *Scheduler) lookUpSnapshot(name string, isTag bool) (*knownSnapshot, <-c
 	if k.isTag = isTag; k.asking == nil && !k.isFresh() {
 		k.asking = make(chan struct{})
 		go func() {
+			askedAt := time.Now()
 			found, err := s.findForForks(name)
-			s.noteSnapshot(name, found, err)
+			c.note(name, askedAt, found, err)
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			close(k.asking)
@@ -140,6 +149,7 @@ func (s *Scheduler) pinSnapshots(ctx context.Context, creates []*dispatch.Create
 	if len(forks) == 0 {
 		return func() {}
 	}
+	arrivedAt := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, forkPatience)
 	return func() {
 		defer cancel()
@@ -150,14 +160,17 @@ func (s *Scheduler) pinSnapshots(ctx context.Context, creates []*dispatch.Create
 				case <-ctx.Done():
 				}
 			}
-			f.Blocked = s.pinSnapshot(f.known, f.Spec)
+			f.Blocked = s.pinSnapshot(f.known, f.Spec, arrivedAt)
 		}
 	}
 }
 
-func (s *Scheduler) pinSnapshot(k *knownSnapshot, spec *sandbox.Spec) *apiv1.Error {
+func (s *Scheduler) pinSnapshot(k *knownSnapshot, spec *sandbox.Spec, arrivedAt time.Time) *apiv1.Error {
 	s.snapshots.mu.Lock()
 	found, err := k.found, k.err
+	if k.isTag && arrivedAt.Sub(k.asOf) > sandbox.TagMovesWithin {
+		found, err = nil, cmp.Or(err, sandbox.Unavailable("the store has yet to say what %s stands for now", spec.Image))
+	}
 	s.snapshots.mu.Unlock()
 	switch err := cmp.Or(whyUnusable(spec.Image, found), err); {
 	case err.GetCode() == apiv1.Error_expired || err.GetCode() == apiv1.Error_not_found: // as for any missing image, since expired would be about the key

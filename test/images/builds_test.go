@@ -279,6 +279,26 @@ func TestNothingWrongIsCached(t *testing.T) {
 	require.ErrorContains(t, err, "exited with code 1")
 	w.build(t, dir, &apiv1.BuildRequest{Secrets: map[string][]byte{"s": []byte("right")}})
 
+	// The right build joins a step that waits, with the wrong file.
+	dir = newContext(t, onBase+`RUN --mount=type=secret,id=s printf 'wait%s\n' ing; until [ -e /dev/go ]; do sleep 0.1; done; grep right /run/secrets/s`)
+	with := func(secret string) *apiv1.BuildRequest {
+		return &apiv1.BuildRequest{Run: "joined", Secrets: map[string][]byte{"s": []byte(secret)}}
+	}
+	_, err = w.try(t, dir, with("wrong"), &cue{words: "waiting", act: func() {
+		_, err := w.try(t, dir, with("right"), &cue{words: "waiting", act: func() { w.release(t, "joined") }})
+		require.NoError(t, err)
+	}})
+	if err != nil { // or else its call was made again, and found the step cached
+		require.ErrorContains(t, err, "exited with code 1")
+	}
+
+	w.build(t, newContext(t, onBase+"COPY f /a", "f", "stored"), nil)
+	for _, piece := range files(t, w.cluster.DefaultStore(), "piece-*") {
+		require.NoError(t, os.WriteFile(piece, []byte("rotten"), 0))
+	}
+	mended, _ := w.build(t, newContext(t, onBase+"COPY f /b", "f", "stored"), nil)
+	require.Equal(t, "stored", w.output(t, shell(mended, "cat /b")))
+
 	dir = newContext(t, onBase+"COPY f /", "f", "hashed")
 	_, err = w.try(t, dir, nil, &cue{words: "COPY", act: func() { require.NoError(t, os.WriteFile(dir+"/f", []byte("edited"), 0)) }})
 	require.ErrorContains(t, err, "has changed during the build")

@@ -3,6 +3,8 @@ package edit
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -19,8 +21,8 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// maxImageFiles may be copied from an image by one edit.
-const maxImageFiles = 1 << 20
+// maxImageFiles may be copied from an image by one edit, and a step has the effort for that many.
+const maxImageFiles, stepUnits = 1 << 20, 128 << 20
 
 // ErrChanged is for a file of the context whose bytes are not those that were hashed.
 var ErrChanged = errors.New("it has changed during the build")
@@ -33,13 +35,14 @@ var typeflags = map[uint32]byte{
 type Target struct {
 	*convert.Editor
 	accounts accounts
+	effort   *Effort
 }
 
 // NewTarget takes a tree that has been composed.
-func NewTarget(tree *convert.Tree, layer *convert.LayerWriter) (*Target, error) {
+func NewTarget(ctx context.Context, tree *convert.Tree, layer *convert.LayerWriter) (*Target, error) {
 	users, usersErr := tree.ReadTable("passwd")
 	groups, groupsErr := tree.ReadTable("group")
-	return &Target{tree.Edit(layer), accounts{users, groups}}, errors.Join(usersErr, groupsErr)
+	return &Target{tree.Edit(layer), accounts{users, groups}, NewEffort(ctx, stepUnits)}, errors.Join(usersErr, groupsErr)
 }
 
 // A copier carries out one edit.
@@ -66,11 +69,11 @@ func (t *Target) Apply(edit *nodev1.ImageEdit, from *convert.Tree, pieces io.Rea
 	}
 	files := edit.Files
 	if from != nil {
-		if files, err = Select(from, edit.Selection, maxImageFiles); err != nil {
+		if files, err = Select(from, edit.Selection, maxImageFiles, c.effort); err != nil {
 			return err
 		}
 	}
-	destination, err := resolve(c, edit.Destination)
+	destination, err := c.effort.resolve(c, edit.Destination)
 	if err == nil && edit.Replace && c.Stat(destination) != nil {
 		err = c.Remove(destination)
 	}
@@ -94,12 +97,12 @@ func (c *copier) copyAll(files []*nodev1.CopiedFile, destination string) error {
 
 // restore undoes a mount, with the empty directories that were made for it.
 func (c *copier) restore() error {
-	at, err := resolve(c.from, c.edit.Destination)
+	at, err := c.effort.resolve(c.from, c.edit.Destination)
 	if err == nil && c.Stat(at) != nil {
 		err = c.Remove(at)
 	}
 	if original := c.from.Stat(at); err == nil && original != nil {
-		s := &selector{Files: c.from, excludes: &patternmatcher.PatternMatcher{}, most: maxImageFiles}
+		s := &selector{Files: c.from, excludes: &patternmatcher.PatternMatcher{}, most: maxImageFiles, effort: c.effort}
 		if err := s.addTree(&nodev1.CopiedFile{Source: original}); err != nil {
 			return err
 		}
@@ -128,6 +131,23 @@ func (c *copier) makeDirectories(dir string) error {
 	return c.Add(&tar.Header{Name: dir, Typeflag: tar.TypeDir, Mode: 0o755, Uid: owner.uid, Gid: owner.gid, ModTime: time.Now()}, nil)
 }
 
+// A stickyReader keeps the store's first error, which a decompressor would take for a file that is no archive, or for a damaged one.
+type stickyReader struct {
+	io.Reader
+	err error
+}
+
+func (r *stickyReader) Read(into []byte) (int, error) {
+	if r.err != nil {
+		return 0, r.err
+	}
+	n, err := r.Reader.Read(into)
+	if err != io.EOF {
+		r.err = err
+	}
+	return n, err
+}
+
 func (c *copier) copy(file *nodev1.CopiedFile, destination string) error {
 	source, opened := file.Source, convert.OpenFile{Content: bytes.NewReader(file.Content)}
 	sum, errWrongSum := source.GetSha256(), ErrChanged
@@ -136,8 +156,10 @@ func (c *copier) copy(file *nodev1.CopiedFile, destination string) error {
 	} else if len(sum) > 0 {
 		opened.Content = io.LimitReader(c.pieces, source.Size)
 	}
-	if len(sum) == 0 {
-		return c.write(file, opened, destination)
+	content := &stickyReader{Reader: opened.Content}
+	if opened.Content = content; len(sum) == 0 {
+		err := c.write(file, opened, destination)
+		return cmp.Or(content.err, err)
 	}
 	hash := sha256.New()
 	opened.Content = io.TeeReader(opened.Content, hash)
@@ -184,10 +206,10 @@ func (c *copier) write(file *nodev1.CopiedFile, opened convert.OpenFile, destina
 
 // place follows the links of the image on the way to an entry. A directory also follows one at its own name, as /lib often is.
 func (c *copier) place(root string, header *tar.Header, content io.Reader, replacesAnyKind bool) error {
-	dir, err := resolveIn(c, root, path.Dir(header.Name))
+	dir, err := c.effort.resolveIn(c, root, path.Dir(header.Name))
 	header.Name = path.Join(dir, path.Base(header.Name))
 	if err == nil && header.Typeflag == tar.TypeDir {
-		header.Name, err = resolveIn(c, root, header.Name)
+		header.Name, err = c.effort.resolveIn(c, root, header.Name)
 	}
 	if err == nil {
 		err = c.makeDirectories(path.Dir(header.Name))

@@ -37,7 +37,7 @@ func sniff(file io.Reader) (_ io.Reader, isArchive bool) {
 	var start bytes.Buffer
 	plain, err := decompress(io.TeeReader(io.LimitReader(file, maxSniffedBytes), &start))
 	if err == nil {
-		_, err = tar.NewReader(plain).Next()
+		_, err = tar.NewReader(io.LimitReader(plain, maxSniffedBytes)).Next()
 		plain.Close()
 	}
 	_, isTooLarge := errors.AsType[*lzma.ErrDictSize](err) // which unpack then says
@@ -51,9 +51,10 @@ func (c *copier) unpack(file io.Reader, destination string) error {
 		return err
 	}
 	defer plain.Close()
-	for archive := tar.NewReader(plain); ; {
+	charged := &headerReader{Reader: plain, effort: c.effort}
+	for archive := tar.NewReader(charged); ; charged.inFile = false {
 		header, err := archive.Next()
-		switch {
+		switch charged.inFile = true; {
 		case err == io.EOF:
 			return c.makeDirectories(destination)
 		case err != nil:

@@ -2,7 +2,7 @@
 // so the image needs no shell.
 //
 // select.go finds the files, in a build's context or in an image. apply.go writes them as a layer, archive.go unpacks them,
-// owner.go reads --chown and --chmod, and pieces.go says how a context's bytes travel.
+// owner.go reads --chown and --chmod, pieces.go says how a context's bytes travel, and effort.go bounds the work.
 package edit
 
 import (
@@ -18,8 +18,8 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// maxSymlinks is Linux's. maxVisits bounds the time that patterns take.
-const maxSymlinks, maxVisits = 40, 4 << 20
+// maxSymlinks is Linux's.
+const maxSymlinks = 40
 
 // Files is a context or an image. It is given absolute, clean paths that lead through no link.
 type Files interface {
@@ -33,15 +33,23 @@ type Files interface {
 func Is(file *apiv1.ContextFile, kind uint32) bool { return file.GetMode()&unix.S_IFMT == kind }
 
 // resolve follows every link of a path, as if the files were the whole filesystem. What it leads to may be missing.
-func resolve(files Files, name string) (string, error) { return resolveIn(files, "/", name) }
+func (e *Effort) resolve(files Files, name string) (string, error) {
+	return e.resolveIn(files, "/", name)
+}
 
 // resolveIn takes a path below root, and lets no link lead out of that.
-func resolveIn(files Files, root, name string) (string, error) {
+func (e *Effort) resolveIn(files Files, root, name string) (string, error) {
 	at, followed := "/", 0
 	for rest := strings.TrimPrefix(name, root); rest != ""; {
 		var first string
 		first, rest, _ = strings.Cut(rest, "/")
 		next := path.Join(at, first)
+		if len(next) > unix.PathMax {
+			return "", fmt.Errorf("%.200q: %w", name, unix.ENAMETOOLONG)
+		}
+		if err := e.Spend(1 + (len(root)+len(next))/bytesPerUnit); err != nil {
+			return "", err
+		}
 		file := files.Stat(path.Join(root, next))
 		if !Is(file, unix.S_IFLNK) {
 			at = next
@@ -59,18 +67,20 @@ func resolveIn(files Files, root, name string) (string, error) {
 
 type selector struct {
 	Files
-	excludes     *patternmatcher.PatternMatcher
-	found        []*nodev1.CopiedFile
-	most, visits int
+	excludes  *patternmatcher.PatternMatcher
+	found     []*nodev1.CopiedFile
+	most      int
+	effort    *Effort
+	fileUnits int // what it takes to match a file with the excludes
 }
 
 // Select returns at most so many files, with each directory before its entries.
-func Select(files Files, selection *nodev1.FileSelection, most int) ([]*nodev1.CopiedFile, error) {
+func Select(files Files, selection *nodev1.FileSelection, most int, effort *Effort) ([]*nodev1.CopiedFile, error) {
 	excludes, err := patternmatcher.New(selection.Excludes)
 	if err != nil {
 		return nil, fmt.Errorf("--exclude: %w", err)
 	}
-	s := &selector{Files: files, excludes: excludes, most: most}
+	s := &selector{Files: files, excludes: excludes, most: most, effort: effort, fileUnits: len(strings.Join(selection.Excludes, "")) / 2}
 	for _, pattern := range selection.Patterns {
 		add := s.addSource
 		if selection.Parents {
@@ -99,7 +109,7 @@ func split(name string) []string {
 }
 
 func (s *selector) follow(name string) (*apiv1.ContextFile, error) {
-	at, err := resolve(s, name)
+	at, err := s.effort.resolve(s, name)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +126,7 @@ func (s *selector) glob(name string, pattern []string, deep bool, add func(strin
 	}
 	dir, _ := s.follow(name) // or else it has no matches
 	if !Is(dir, unix.S_IFDIR) {
-		return nil
+		return s.effort.Spend(1)
 	}
 	recurses := deep && pattern[0] == "**"
 	if recurses {
@@ -125,10 +135,11 @@ func (s *selector) glob(name string, pattern []string, deep bool, add func(strin
 		}
 	}
 	for _, child := range s.List(string(dir.Path)) {
+		if err := s.effort.Spend(2 + len(pattern[0])/bytesPerUnit); err != nil {
+			return err
+		}
 		matches, err := path.Match(pattern[0], child)
-		switch s.visits++; {
-		case s.visits > maxVisits:
-			return errors.New("its patterns search too many files")
+		switch {
 		case recurses && Is(s.Stat(path.Join(string(dir.Path), child)), unix.S_IFDIR):
 			err = s.glob(path.Join(name, child), pattern, deep, add)
 		case matches && !recurses:
@@ -173,6 +184,9 @@ func (s *selector) addWithParents(names []string, dropped int) error {
 }
 
 func (s *selector) addTree(top *nodev1.CopiedFile) error {
+	if err := s.effort.Spend(1 + s.fileUnits); err != nil {
+		return err
+	}
 	excluded, err := s.excludes.MatchesOrParentMatches(string(top.To))
 	excluded = excluded && len(top.To) > 0
 	switch {

@@ -19,8 +19,8 @@ import (
 // The cache of builds is a root for each step. It lasts for keepFor after its last use.
 
 const (
-	// maxSteps may be under way or waiting. A call waits for one for stepPatience.
-	maxSteps                  = 64
+	// maxSteps may be under way or waiting, and fewer of one tenant's edits. A call waits for one for stepPatience.
+	maxSteps, maxTenantEdits  = 96, 64
 	stepPatience, stepTimeout = 2 * time.Second, time.Hour
 )
 
@@ -28,6 +28,7 @@ const (
 type steps struct {
 	mu     sync.Mutex
 	byRoot map[string]*step
+	edits  map[string]int // by tenant
 }
 
 type step struct {
@@ -36,7 +37,7 @@ type step struct {
 	err  error
 }
 
-// BuildStep finds a step's image, or makes it if the request has a parent.
+// BuildStep finds a step's image, or makes it if the request has a parent. After a conflict, the step's pieces must be sent again.
 func (l *Library) BuildStep(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev1.BuildStepResponse, error) {
 	if !sandbox.IsBuiltRoot(req.Root) || !rootPattern.MatchString(req.Root) {
 		return nil, sandbox.BadRequest("%.100q is not the root of a step", req.Root)
@@ -60,19 +61,20 @@ func (l *Library) BuildStep(ctx context.Context, req *nodev1.BuildStepRequest) (
 
 // joinStep returns nil if the step is not under way, and the request only looks.
 func (l *Library) joinStep(req *nodev1.BuildStepRequest) (*step, error) {
-	all := &l.steps
+	all, edits := &l.steps, min(len(req.Edits), 1)
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	switch s := all.byRoot[req.Root]; {
 	case s != nil || req.Parent == nil:
 		return s, nil
-	case len(all.byRoot) == maxSteps:
+	case len(all.byRoot) == maxSteps || all.edits[req.Tenant]+edits > maxTenantEdits:
 		return nil, sandbox.Refused("the collector has as many steps of builds as it may")
 	case all.byRoot == nil:
-		all.byRoot = map[string]*step{}
+		all.byRoot, all.edits = map[string]*step{}, map[string]int{}
 	}
 	s := &step{done: make(chan struct{})}
 	all.byRoot[req.Root] = s
+	all.edits[req.Tenant] += edits
 	go func() {
 		defer close(s.done)
 		ctx, cancel := context.WithTimeout(l.ctx, stepTimeout)
@@ -81,6 +83,9 @@ func (l *Library) joinStep(req *nodev1.BuildStepRequest) (*step, error) {
 		all.mu.Lock()
 		defer all.mu.Unlock()
 		delete(all.byRoot, req.Root)
+		if all.edits[req.Tenant] -= edits; all.edits[req.Tenant] == 0 {
+			delete(all.edits, req.Tenant)
+		}
 	}()
 	return s, nil
 }
@@ -117,7 +122,7 @@ func (l *Library) makeStep(ctx context.Context, req *nodev1.BuildStepRequest) (*
 	}
 	image, err := l.editImage(ctx, req)
 	if errors.Is(err, edit.ErrChanged) { // so some piece is not what its name says
-		err = cmp.Or(unavailable(l.shelf.removePieces(ctx, req)), err)
+		err = cmp.Or(unavailable(l.shelf.removePieces(ctx, req)), error(sandbox.Conflict("%v", err)))
 	}
 	if err != nil {
 		return nil, blame(ctx, err)
@@ -176,7 +181,7 @@ func (l *Library) editImage(ctx context.Context, req *nodev1.BuildStepRequest) (
 	defer spool.file.Close()
 	writer := convert.NewLayerWriter(spool, l.maxBytes)
 	writer.BeforeGrowingLarge = growLarge
-	target, err := edit.NewTarget(tree, writer)
+	target, err := edit.NewTarget(ctx, tree, writer)
 	for i := 0; err == nil && i < len(req.Edits); i++ {
 		var from *convert.Tree
 		if req.Edits[i].From != nil {
