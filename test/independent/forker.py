@@ -1,20 +1,10 @@
 """A client that takes snapshots and forks them, on the public HTTP API. Each fork becomes the next parent."""
 import asyncio, base64, contextlib, sys
-from load import RETRYABLE, Client
+from prober import Prober
 from record import now
 
 
-class Forker(Client):
-    async def persist(self, method: str, path: str, body: dict | None = None, note=lambda *_: None) -> tuple[str, dict]:
-        for _ in range(100):
-            t0 = now()
-            answer, reply = await self.call(self.any(), method, path, body, timeout=6)
-            note(t0, answer, reply)
-            if answer not in RETRYABLE:
-                break
-            await asyncio.sleep(0.2)
-        return answer, reply
-
+class Forker(Prober):
     def noting(self, snapshot: dict, do: str, got):
         return lambda t0, answer, reply: self.log("snapshot", **snapshot, do=do, t0=t0, t1=now(), answer=answer, got=got(reply) if answer == "ok" else "")
 

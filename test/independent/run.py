@@ -47,7 +47,7 @@ async def close(c, client):
     while now() < max((due + 1 for _, due in awaited.values()), default=0) or len(caught_up) < len(readers) and now() < give_up:
         await asyncio.sleep(0.2)
     await asyncio.sleep(2)
-    for cell in (0, 1):
+    for cell in facts.cells:
         ids = [b.id for b in facts.boxes.values() if b.cell == cell]
         await asyncio.gather(*(client.status("batch", ids[at:at + 2000]) for at in range(0, len(ids), 2000)))
     await asyncio.gather(*(client.list(run) for run in RUNS))

@@ -1,6 +1,6 @@
 """A client that runs Python programs with preload, on the public HTTP API."""
-import asyncio, base64, contextlib, sys
-from forker import Forker
+import asyncio, contextlib, sys
+from prober import Failed, Prober
 from record import now
 
 PROGRAM = """import os, sys
@@ -13,17 +13,15 @@ os.mkdir("/tmp/left")
 sys.exit("failed")"""
 
 
-class Scorer(Forker):
+class Scorer(Prober):
     async def score(self) -> None:
         while True:
             await asyncio.sleep(0.1)
             key = f"s{next(self.names)}"
-            request = {"run": "rewards", "key": key, "command": ["python3", "-c", PROGRAM, key], "preload": ["numpy"], "memory_mib": 128}
-            answer, box = await self.persist("POST", "/v1/sandboxes", request)
-            if answer == "ok":
-                answer, result = await self.persist("GET", f"/v1/sandboxes/{box['id']}/result?wait_s=5")
-            if answer == "ok":
-                first, _, rest = (base64.b64decode(result["stdout"]) + base64.b64decode(result["stderr"])).decode().partition("\n")
+            with contextlib.suppress(Failed):
+                box = await self.make("preload-true", run="rewards", command=["python3", "-c", PROGRAM, key], preload=["numpy"], cpu_millis=1000, memory_mib=128)
+                result = await self.outcome("preload-true", box)
+                first, _, rest = result["printed"].partition("\n")
                 warm, _, draw = first.partition(" ")
                 self.log("reward", id=box["id"], at=now(), warm=warm == "True", draw=draw, cold_reason=result["cold_reason"],
                          want=[1, f"{box['id']} {key} - []\nfailed\n"], got=[result["exit_code"], rest])
