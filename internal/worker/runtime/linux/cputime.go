@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	goruntime "runtime"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -82,19 +83,24 @@ func (c *command) limitCPUTime() (stop func()) {
 	ctx, stop := context.WithCancel(p.live)
 	reapedAtFirst := time.Duration(math.MaxInt64) // which may all be earlier commands'
 	go c.cpuBudget.enforce(ctx, p.stalls.limitCores, func() time.Duration {
+		ifAlone := c.cpuIfAlone() // first, so that it is from before the command's end
 		live, reaped, found := p.berth.cgroups.cpuOfCommand(c.pid)
 		if !found {
 			return 0
 		}
 		reapedAtFirst = min(reapedAtFirst, reaped)
-		return max(live+reaped-reapedAtFirst, c.cpuIfAlone())
+		return max(live+reaped-reapedAtFirst, ifAlone)
 	}, c.hangUp)
 	return stop
 }
 
 func (c *command) judgeCPUTime(ending *apiv1.Result) {
 	if c.cpuBudget != nil && ending.Usage != nil {
-		ending.Usage.CpuS = max(ending.Usage.CpuS, c.cpuIfAlone().Seconds())
+		used := c.cpuIfAlone()
+		// Its orphans may have run on since its end, and for long if the worker was paused.
+		sinceEnd := max(time.Since(time.UnixMicro(ending.EndedUs)), 0)
+		mostSince := min(sinceEnd.Seconds()*float64(goruntime.NumCPU()), (sinceEnd+2*cpuPeriod).Seconds()*c.process.stalls.limitCores)
+		ending.Usage.CpuS = max(ending.Usage.CpuS, used.Seconds()-mostSince)
 	}
 	c.cpuBudget.judge(ending)
 }

@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -90,4 +91,22 @@ func TestACommandThatRunsAloneIsChargedForChildrenThatNobodyReaps(t *testing.T) 
 	require.Equal(t, apiv1.Reason_cpu_limit, s.Do(command).Reason)
 	command.CpuTimeS = 10
 	require.Equal(t, apiv1.Reason_completed, s.Do(command).Reason)
+}
+
+func TestACommandIsNotChargedForWhatItsOrphansUseWhileItsWorkerIsLate(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	spec := runtimetest.Command()
+	spec.Idle = true
+	s := enclose(t, linux.Config{}).Begin(spec)
+	const script = "(while kill -0 $$; do sleep 0.05; done; while :; do :; done) >/dev/null 2>&1 &"
+	command, err := s.Process.Exec(t.Context(), &apiv1.ExecRequest{Command: []string{"sh", "-c", script}, CpuTimeS: 0.5})
+	require.NoError(t, err)
+	time.Sleep(1500 * time.Millisecond)
+	var reason apiv1.Reason
+	require.NoError(t, command.Follow(func(event *apiv1.ExecEvent) error {
+		reason = event.Exit.GetReason()
+		return nil
+	}))
+	require.Equal(t, apiv1.Reason_completed, reason)
 }

@@ -1,7 +1,7 @@
 //go:build known
 
 // Known issue (Verdicts): If sandboxes above their requests fill a worker's memory while it is paused, the kernel chooses by single processes.
-// So if theirs are all small, a sandbox that is within a request below its limit can read `lost`.
+// So if theirs are all small, a sandbox that is within a request below its limit can read `lost`. So can one that uses over half of the worker's memory.
 
 package linux_test
 

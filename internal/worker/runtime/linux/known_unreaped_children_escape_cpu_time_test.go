@@ -1,6 +1,6 @@
 //go:build known
 
-// Known issue (Verdicts): While something else runs in its sandbox, a command's `cpu_time_s` leaves out children that end while their parent ignores SIGCHLD.
+// Known issue (Verdicts): While something else runs in its sandbox or its worker is paused, a command's `cpu_time_s` leaves out children that end while their parent ignores SIGCHLD.
 // A sandbox's own counts them, so judge untrusted code as a sandbox's program, or as the only command in an idle one.
 
 package linux_test
