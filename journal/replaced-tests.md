@@ -793,10 +793,10 @@ These followed a second failed run.
 
 | change | verdict of a non-author |
 |---|---|
-| `examples/humaneval.py` prints as "lost and run again" only the reruns for `lost` and `result_lost`, as in 0.4.0, and the others apart. Its test is unchanged. It had counted 11 on a healthy cluster, beside other tests. | |
-| In the test of eviction for disk, the greedy sandbox ends if its write fails, and must still read as evicted. It had slept, and so was never judged. | |
-| `make test` runs conformance by itself, where it ran beside the Go tests. | |
-| The processes of `costly_death.py` keep to four CPUs. Without cgroups they once spun on all of them for 150 s. | |
+| `examples/humaneval.py` prints as "lost and run again" only the reruns for `lost` and `result_lost`, as in 0.4.0, and the others apart. Its test is unchanged. It had counted 11 on a healthy cluster, beside other tests. | Looser in one way: a rerun for `frozen`, `starved` or `evicted` on a healthy cluster now passes. No document promises that there is none. Every reward and every loss is checked as before. |
+| In the test of eviction for disk, the greedy sandbox ends if its write fails, and must still read as evicted. It had slept, and so was never judged. | As strict: a failed write that read as the program's own would fail it. It no longer shows that a sandbox which lives on after that write is judged only at its end. |
+| `make test` runs conformance by itself, where it ran beside the Go tests. | No assertion changed, and twelve now run at once instead of six. But it is a lighter load, so conformance no longer meets a starved host. |
+| The processes of `costly_death.py` keep to four CPUs. Without cgroups they once spun on all of them for 150 s. | As strict. The death lasts at least as long, and the test still requires that it outlast the verdict. |
 
 ## Kept inits as the default
 
@@ -810,7 +810,8 @@ These followed a second failed run.
 
 It broke when forks had been "refused for 10 s on end". In the record, one fork was refused from 31.2 s to 33.0 s, in an outage of the store, and then ran. Another was refused once at 57.2 s, and ran 0.22 s later.
 A fork that runs is recorded from its first attempt, and the rule ordered calls by when they were sent. So that success came before its own refusals, which then seemed to join the later one.
-The rule now orders them by when they returned. Its planted bug is still caught, and the innocent record has this case. Nobody else has checked this yet.
+The rule now orders them by when they returned. Its planted bug is still caught, and the innocent record has this case.
+A non-author found it as strict, but for the time that a fork takes to read its file.
 
 ## Cells that change
 
@@ -818,17 +819,17 @@ The rule now orders them by when they returned. Its planted bug is still caught,
 |---|---|---|
 | The SDK's `test_missing.py` no longer waits 10 s after it stops a ledger | The wait hid jobs that were placed in the silent cell. | |
 | `TestAKillIsKeptUntilItOrALaterOneHasBeenCarriedOut` is now `TestACallKeepsItsEarliestTime...`. The end-to-end test of a kept kill has three cells, and three late attempts. | It required that a later attempt's time replace an earlier one's, which was the bug. | |
-| In a history with `add_cell` or `drain_cell`, the checker lets a fault in any cell explain an abandoned candidate. Those two and `move_replica` excuse nothing themselves. | A history does not show which cell had the key. Other histories are judged as before. | |
-| The simulation goes by a cell's own map when it excuses the keys that the cell's witnesses have lost, and its addresses have a port | Keys can move. In the earlier tests that map is the first. | |
-| The independent check has a new plan, *keys-move*, and no new rule | Its judge still takes each key's home from the first map, so the plan has no fault that needs an excuse by cell. | |
+| In a history with `add_cell` or `drain_cell`, the checker lets a fault in any cell explain an abandoned candidate. Those two and `move_replica` excuse nothing themselves. | A history does not show which cell had the key. Other histories are judged as before. | No earlier history is judged differently. The excuse still needs a fault, and a sandbox that never ran. |
+| The simulation goes by a cell's own map when it excuses the keys that the cell's witnesses have lost, and its addresses have a port | Keys can move. In the earlier tests that map is the first. | As strict, by reading: with no move, `mayHold` is the old condition. |
+| The independent check has a new plan, *keys-move*, and no new rule | Its judge still takes each key's home from the first map, so the plan has no fault that needs an excuse by cell. | Sound, but it added no cell, finished no drain and moved no replica. *cell-added*, *cell-drained* and *replicas-move* now do. |
 | In `claim.pml` a panel with no seats cannot open the fast path | The code's cannot either. No earlier size reached that state. | |
 ## Measured queues
 
 | change | why | verdict of a non-author |
 |---|---|---|
-| The traffic model's nodes report their waits for a CPU, on the same hops as real ones | The window now goes by those. No cost in the model changed. | |
-| Two traffic tests became `TestLinksThatGetSlowerInASurgeCauseNoRefusals` and `TestAFloodThatBeginsInAStallIsHeldBack` | They have the stricter limits of the known issues' tests, and the same loads. | |
-| Two tests of `dispatch` read a lane's count of creates | The scheduler's is gone. | |
+| The traffic model's nodes report their waits for a CPU, on the same hops as real ones | The window now goes by those. No cost in the model changed. | As strict, by reading. The model's waits are exact and real ones are estimates, so only real clusters test the meter. |
+| Two traffic tests became `TestLinksThatGetSlowerInASurgeCauseNoRefusals` and `TestAFloodThatBeginsInAStallIsHeldBack` | They have the stricter limits of the known issues' tests, and the same loads. | Stricter. They hold with 12 seeds. So does `TestAFloodThatOnlyLaterIsTooMuch`, whose known issue was removed and had needed seeds 2 and 3. `make test` runs only seed 0. |
+| Two tests of `dispatch` read a lane's count of creates | The scheduler's is gone. | As strict: those tests have one lane. The waits in `lane_test.go` have new names and the same lengths. |
 
 ## Tenants
 
