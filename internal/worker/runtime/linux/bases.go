@@ -12,10 +12,10 @@ import (
 
 // A base is the part of a container that does not depend on its image, and that no sandbox can change: two user namespaces,
 // and a mount namespace with its /sys and any named root, of which it only gets a copy. Every mount takes a lock of the
-// whole host, so a berth's containers use one base in turn. See take_base in helper/src/container.c, and journal/starts-in-images.md.
+// whole host, so a slot's containers use one base in turn. See take_base in helper/src/container.c, and journal/starts-in-images.md.
 type base struct {
 	purpose    basePurpose
-	berth      *berth
+	slot       *slot
 	namespaces [filesPerBase]*os.File // in the order of take_base; nil for any that the init is to make
 	madeNs     int64                  // no later than its mounts
 	expiry     *time.Timer
@@ -26,7 +26,7 @@ const filesPerBase = 3
 // baseIdleFor is how long an unused base is kept. Its named root has superblocks, which slow the removal of any cgroup of the host.
 const baseIdleFor = aheadLasts
 
-// A basePurpose is all that a base depends on, beside its berth.
+// A basePurpose is all that a base depends on, beside its slot.
 type basePurpose struct {
 	enclosure *enclosure
 	root      *root
@@ -41,23 +41,23 @@ func (b *base) close() {
 
 // serve drops the user namespaces of any other run. Sandboxes have lived in those, but only in copies of the mount namespace.
 func (b *base) serve(run string) {
-	for i := 1; i < filesPerBase && b.berth.baseRun != run; i++ {
+	for i := 1; i < filesPerBase && b.slot.baseRun != run; i++ {
 		b.namespaces[i].Close()
 		b.namespaces[i] = nil
 	}
-	b.berth.baseRun = run
+	b.slot.baseRun = run
 }
 
-// A basePool has the bases of berths that have no container now.
+// A basePool has the bases of slots that have no container now.
 type basePool struct {
 	limit int
 
 	mu   sync.Mutex
-	idle map[*berth]*base
+	idle map[*slot]*base
 }
 
-// take returns an empty base if the berth has none that suits.
-func (p *basePool) take(owner *berth, purpose basePurpose) *base {
+// take returns an empty base if the slot has none that suits.
+func (p *basePool) take(owner *slot, purpose basePurpose) *base {
 	p.mu.Lock()
 	b := p.idle[owner]
 	delete(p.idle, owner)
@@ -69,7 +69,7 @@ func (p *basePool) take(owner *berth, purpose basePurpose) *base {
 		}
 		b.close()
 	}
-	return &base{purpose: purpose, berth: owner}
+	return &base{purpose: purpose, slot: owner}
 }
 
 func (p *basePool) give(b *base, sound bool) {
@@ -77,9 +77,9 @@ func (p *basePool) give(b *base, sound bool) {
 		return
 	}
 	p.mu.Lock()
-	keeps := sound && len(p.idle) < p.limit && p.idle[b.berth] == nil
+	keeps := sound && len(p.idle) < p.limit && p.idle[b.slot] == nil
 	if keeps {
-		p.idle[b.berth] = b
+		p.idle[b.slot] = b
 		b.expiry = time.AfterFunc(baseIdleFor, func() { p.drop(b) })
 	}
 	p.mu.Unlock()
@@ -90,10 +90,10 @@ func (p *basePool) give(b *base, sound bool) {
 
 func (p *basePool) drop(b *base) {
 	p.mu.Lock()
-	isIdle := p.idle[b.berth] == b
+	isIdle := p.idle[b.slot] == b
 	if isIdle {
 		b.expiry.Stop()
-		delete(p.idle, b.berth)
+		delete(p.idle, b.slot)
 	}
 	p.mu.Unlock()
 	if isIdle {
@@ -119,7 +119,7 @@ func (q *request) base(p *process, spec *sandbox.Spec) {
 	if c == nil {
 		return
 	}
-	c.base = c.bases.take(p.berth, basePurpose{p.enclosure, p.root.root, p.berth.processRlimit(p.maxProcesses)})
+	c.base = c.bases.take(p.slot, basePurpose{p.enclosure, p.root.root, p.slot.processRlimit(p.maxProcesses)})
 	c.base.serve(spec.Run)
 	q.flag(p.root.root != p.enclosure.roots[""])
 	q.number(c.base.madeNs)

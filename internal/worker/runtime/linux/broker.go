@@ -42,7 +42,7 @@ func (p *process) runBroker(listener int64, granted *int64) error {
 	defer q.close()
 	q.number(visitBroker)
 	q.number(listener)
-	if err := q.cgroups(p.berth.cgroups); err != nil {
+	if err := q.cgroups(p.slot.cgroups); err != nil {
 		return err
 	}
 	q.number(firstBrokerThreads)
@@ -100,7 +100,7 @@ func (p *process) endBrokerThreads() {
 	defer b.mu.Unlock()
 	b.ended = true
 	if p.setBrokerThreadsLocked(0); b.allowed != 0 {
-		p.berth.spoil()
+		p.slot.spoil()
 	}
 }
 
@@ -108,7 +108,7 @@ func (p *process) setBrokerThreadsLocked(count int64) {
 	if count == p.brokerThreads.allowed {
 		return
 	}
-	if retryWhile(unix.EMFILE, func() error { return p.berth.setPidsMax(p.berth.pidsMax - p.brokerThreads.allowed + count) }) == nil {
+	if retryWhile(unix.EMFILE, func() error { return p.slot.setPidsMax(p.slot.pidsMax - p.brokerThreads.allowed + count) }) == nil {
 		p.brokerThreads.allowed = count
 	}
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/cgroupfs"
 )
 
-// Sandboxes' cgroups are INHERITED/swarmbox/DOCK/BERTH, so whatever limits or freezes a worker does
+// Sandboxes' cgroups are INHERITED/swarmbox/DOCK/SLOT, so whatever limits or freezes a worker does
 // the same to its sandboxes, and all the sandboxes of a host share one weight against its workers.
 const (
 	sandboxesCgroup = "swarmbox"
@@ -194,16 +194,16 @@ func moveProcessesDown(dir string) error {
 	return nil
 }
 
-// child returns one berth's cgroups.
-func (c *cgroups) child(berth int) *cgroups {
+// child returns one slot's cgroups.
+func (c *cgroups) child(slot int) *cgroups {
 	child := &cgroups{v2: c.v2, usageAt: c.usageAt, pidsAt: c.pidsAt, hasPids: c.hasPids, files: c.files}
 	for _, dir := range c.dirs {
-		child.dirs = append(child.dirs, dir+"/"+strconv.Itoa(berth))
+		child.dirs = append(child.dirs, dir+"/"+strconv.Itoa(slot))
 	}
 	return child
 }
 
-// renew replaces a berth's cgroups with new ones. If it had none for memory, one for CPU has not been
+// renew replaces a slot's cgroups with new ones. If it had none for memory, one for CPU has not been
 // used since an earlier worker left it, and is kept for its quota.
 func (c *cgroups) renew() error {
 	replacing := unix.Access(c.memoryDir(), unix.F_OK) == nil
@@ -220,13 +220,13 @@ func (c *cgroups) renew() error {
 	return nil
 }
 
-// reusable reports whether a berth's cgroups are there already, and as an ordinary sandbox leaves them.
+// reusable reports whether a slot's cgroups are there already, and as an ordinary sandbox leaves them.
 func (c *cgroups) reusable() bool {
 	kills, err := c.outOfMemoryKills()
 	return err == nil && kills == 0 && c.refusedForks() == 0 && !c.wasLeftFrozen() && !slices.ContainsFunc(c.dirs, func(dir string) bool { return checkVacant(dir) != nil })
 }
 
-// members returns the processes of a berth's sandbox.
+// members returns the processes of a slot's sandbox.
 func (c *cgroups) members() ([]int, error) {
 	pids, err := readIDs(c.memoryDir() + "/cgroup.procs")
 	init := c.initThread.Load()
@@ -252,12 +252,12 @@ func checkVacant(dir string) error {
 	return err
 }
 
-// awaitVacant waits until no berth of a dock has a process. Those that are left have been killed, but their worker
+// awaitVacant waits until no slot of a dock has a process. Those that are left have been killed, but their worker
 // may not have lived to lift their CPU quotas, under which they can take hours to die.
 func awaitVacant(dirs []string, patience time.Duration) error {
 	awaitAll := func(patience time.Duration) error {
-		return eachBerth(dirs[0], func(berth string) error { // which a sandbox enters first
-			return retryFor(patience, unix.EBUSY, func() error { return checkVacant(berth) })
+		return eachSlot(dirs[0], func(slot string) error { // which a sandbox enters first
+			return retryFor(patience, unix.EBUSY, func() error { return checkVacant(slot) })
 		})
 	}
 	if err := awaitAll(slowDeath); !errors.Is(err, unix.EBUSY) {
@@ -265,9 +265,9 @@ func awaitVacant(dirs []string, patience time.Duration) error {
 	}
 	for _, dir := range dirs {
 		liftQuota(dir)
-		_ = eachBerth(dir, func(berth string) error { // they die in the end either way
-			if checkVacant(berth) != nil {
-				liftQuota(berth)
+		_ = eachSlot(dir, func(slot string) error { // they die in the end either way
+			if checkVacant(slot) != nil {
+				liftQuota(slot)
 			}
 			return nil
 		})
@@ -283,7 +283,7 @@ func liftQuota(dir string) {
 	}
 }
 
-func eachBerth(dir string, do func(berth string) error) error {
+func eachSlot(dir string, do func(slot string) error) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
@@ -364,9 +364,9 @@ func (c *cgroups) outOfMemoryKills() (int64, error) {
 	return c.counter(c.memoryDir()+"/memory.oom_control", "\noom_kill ")
 }
 
-// removeCgroups removes a dock's cgroup with its berths, and its parent if no other dock is there.
+// removeCgroups removes a dock's cgroup with its slots, and its parent if no other dock is there.
 func removeCgroups(dir string) error {
-	if err := eachBerth(dir, removeCgroup); err != nil {
+	if err := eachSlot(dir, removeCgroup); err != nil {
 		return err
 	}
 	err := removeCgroup(dir)

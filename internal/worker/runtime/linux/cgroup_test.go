@@ -29,7 +29,7 @@ func TestAWorkerThatCannotSetLimitsStartsNoSandbox(t *testing.T) {
 	require.NoError(t, err)
 	defer opened.Close()
 	r := opened.(*linuxRuntime)
-	r.berths = newBerthPool(1, &cgroups{v2: true, dirs: []string{t.TempDir()}}, r.dock)
+	r.slots = newSlotPool(1, &cgroups{v2: true, dirs: []string{t.TempDir()}}, r.dock)
 	for _, r.returning = range []bool{false, true} {
 		require.ErrorContains(t, r.stockUp(DefaultSpareWait), "start a sandbox")
 	}

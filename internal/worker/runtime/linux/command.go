@@ -58,7 +58,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 		q.file(nil)
 	}
 	q.number(terminalSize(req.Terminal))
-	err = p.explain(cmp.Or(err, p.describe(q, req, nil, p.berth.cgroups)))
+	err = p.explain(cmp.Or(err, p.describe(q, req, nil, p.slot.cgroups)))
 	if err == nil {
 		kept := p.visitor.take()
 		q.followsOrderNext = kept.File != nil
@@ -155,7 +155,7 @@ func (c *command) Follow(emit func(*apiv1.ExecEvent) error) error {
 		exit.Usage = c.process.freezesSince(c.delaysBefore, c.hostFrozen)
 	}
 	exit.Usage.StalledS, exit.Usage.Starved = c.process.stalls.since(c.timeout).Seconds(), c.process.stalls.starved(c.timeout)
-	exit.Reason = c.process.standing.blameGuard(exit.Reason)
+	exit.Reason = c.process.hostFaults.blameGuard(exit.Reason)
 	return emit(&apiv1.ExecEvent{Exit: exit})
 }
 

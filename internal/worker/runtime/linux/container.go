@@ -42,9 +42,9 @@ func (c *containers) close() error {
 
 func (r *linuxRuntime) openContainers(config Config) {
 	c := &r.containers
-	c.scratch.dir, c.scratch.slots = config.Dir, config.Slots
+	c.scratch.dir, c.scratch.maxLive = config.Dir, config.Slots
 	c.scratch.maxFree, c.scratch.inUse = min(config.Slots+spareDisks, int(r.spareFiles.unusedDisks())), map[*container]uint32{}
-	c.bases.limit, c.bases.idle = c.scratch.maxFree, map[*berth]*base{}
+	c.bases.limit, c.bases.idle = c.scratch.maxFree, map[*slot]*base{}
 	c.lacksDisks = r.checkForDisks()
 	hostStarts, err := mapShared[atomic.Int64](filepath.Join(r.hostDir, "starts-in-images"))
 	c.forecast.hostStarts, c.forecast.began = hostStarts, make(chan struct{}, 1)
@@ -131,7 +131,7 @@ type container struct {
 	image      *mountedImage // nil for a writable root's: see upper.go
 	disk       *scratchDisk
 	bases      *basePool
-	base       *base // once it has a berth
+	base       *base // once it has a slot
 	user       string
 	workingDir string
 	overlay    *os.File // its root, from when that is mounted until its result is known
@@ -212,7 +212,7 @@ func (c *container) close(sound bool) {
 }
 
 // uidOf returns the host's uid for a sandbox, or for its root if it has an image.
-func (p *process) uidOf(b *berth) (uid int64, err error) {
+func (p *process) uidOf(b *slot) (uid int64, err error) {
 	if p.container == nil {
 		return int64(b.uid), nil
 	}

@@ -10,17 +10,17 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/cgroupfs"
 )
 
-// The files of its cgroups that every start uses are kept open while a berth is busy.
+// The files of its cgroups that every start uses are kept open while a slot is busy.
 
-const filesPerBusyBerth = 12
+const filesPerBusySlot = 12
 
 var noCache = cgroupfs.NewCache(0, openRaw)
 
 // cacheFiles takes the descriptors of the cache, and of kept visitors, out of the spare ones, unless those are few.
-func (r *linuxRuntime) cacheFiles(slots int) *cgroupfs.Cache {
+func (r *linuxRuntime) cacheFiles(maxLive int) *cgroupfs.Cache {
 	const few, fraction = 8192, 3
-	all := max(0, min((filesPerBusyBerth+1)*berthsFor(slots), (int(r.spareFiles)-few)/fraction))
-	visitors := all / (filesPerBusyBerth + 1)
+	all := max(0, min((filesPerBusySlot+1)*slotsFor(maxLive), (int(r.spareFiles)-few)/fraction))
+	visitors := all / (filesPerBusySlot + 1)
 	r.spareFiles -= spareFiles(all)
 	r.keptVisitors = semaphore.NewWeighted(int64(visitors))
 	cache := cgroupfs.NewCache(all-visitors, openRaw)

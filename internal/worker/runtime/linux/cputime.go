@@ -46,7 +46,7 @@ func (b *cpuBudget) enforce(ctx context.Context, limitCores float64, used func()
 			gap = shortestGap
 		}
 	}
-	if ctx.Err() == nil { // or else the count may be of its berth's next sandbox
+	if ctx.Err() == nil { // or else the count may be of its slot's next sandbox
 		b.killedAt.Store(int64(spent))
 		kill()
 	}
@@ -66,7 +66,7 @@ func (b *cpuBudget) judge(ending *apiv1.Result) {
 }
 
 func (p *process) limitCPUTime() {
-	if c := p.berth.cgroups; p.cpuBudget != nil && c != nil {
+	if c := p.slot.cgroups; p.cpuBudget != nil && c != nil {
 		go p.cpuBudget.enforce(p.live, p.stalls.limitCores, func() time.Duration {
 			used, _ := c.cpuUsed() // the next reading may succeed
 			return max(used-p.usageBefore.cpu, 0)
@@ -77,14 +77,14 @@ func (p *process) limitCPUTime() {
 // limitCPUTime goes on until stop is called.
 func (c *command) limitCPUTime() (stop func()) {
 	p := c.process
-	if c.cpuBudget == nil || p.berth.cgroups == nil {
+	if c.cpuBudget == nil || p.slot.cgroups == nil {
 		return func() {}
 	}
 	ctx, stop := context.WithCancel(p.live)
 	reapedAtFirst := time.Duration(math.MaxInt64) // which may all be earlier commands'
 	go c.cpuBudget.enforce(ctx, p.stalls.limitCores, func() time.Duration {
 		ifAlone := c.cpuIfAlone() // first, so that it is from before the command's end
-		live, reaped, found := p.berth.cgroups.cpuOfCommand(c.pid)
+		live, reaped, found := p.slot.cgroups.cpuOfCommand(c.pid)
 		if !found {
 			return 0
 		}
@@ -109,7 +109,7 @@ func (c *command) judgeCPUTime(ending *apiv1.Result) {
 // SIGCHLD. So cpuIfAlone returns all that the sandbox has used since, or 0 if anything else may have run in it.
 func (p *process) meterCommand() (cpuIfAlone func() time.Duration) {
 	const helpersTime = 10 * time.Millisecond // which they may spend in the cgroup
-	c := p.berth.cgroups
+	c := p.slot.cgroups
 	visits := p.visitsEver.Load()
 	if c == nil || p.visits.Load() > 1 {
 		return func() time.Duration { return 0 }

@@ -136,7 +136,7 @@ func usableCPUs(demand map[unix.CPUSet]int) (usable int) {
 	return max(min(usable, union.Count()), 1)
 }
 
-// threadsSince returns the times of a berth's threads, and what those that have run have done since the earlier ones were read.
+// threadsSince returns the times of a slot's threads, and what those that have run have done since the earlier ones were read.
 func (c *cgroups) threadsSince(earlier map[int]threadTimes) (all map[int]threadTimes, busy []busyThread) {
 	all = map[int]threadTimes{}
 	for _, tid := range c.threads() {

@@ -28,8 +28,8 @@ func (p *process) noteSlowDeath(w *slowDeathWatch, stopWaiting *os.File) {
 	defer stopWaiting.Close()
 	_, _ = p.vouch() // so that calls hear of a loss, and not of an end
 	p.end(runtime.ErrEnded)
-	p.berth.forgiveDebt() // a process that is throttled cannot begin to die
-	if w.isOwnDoing(p.berth.cgroups) {
+	p.slot.forgiveDebt() // a process that is throttled cannot begin to die
+	if w.isOwnDoing(p.slot.cgroups) {
 		_, _ = stopWaiting.Write(binary.NativeEndian.AppendUint64(nil, 1))
 	}
 }

@@ -43,9 +43,9 @@ func (diskSupply) usedBy(b *borrower) int64 {
 func (s diskSupply) reclaim(p *process, _ int64) {
 	const fitrim = 0xc0185879
 	s.discardFreeIf(func(d *scratchDisk) bool { return d.reservedMiB > 0 })
-	p.standing.mu.Lock() // so that the disk cannot pass to a sandbox with a larger request
-	defer p.standing.mu.Unlock()
-	if d := p.container.disk; !p.standing.settled {
+	p.hostFaults.mu.Lock() // so that the disk cannot pass to a sandbox with a larger request
+	defer p.hostFaults.mu.Unlock()
+	if d := p.container.disk; !p.hostFaults.settled {
 		from, bytes := d.firstData(d.reservedMiB)
 		trimmed := [3]uint64{uint64(from + bytes), math.MaxUint64, 0} // struct fstrim_range
 		_ = d.withRoot(func(fd int) error {

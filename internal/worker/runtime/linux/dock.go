@@ -28,7 +28,7 @@ const (
 	othersDyingTime = time.Second
 )
 
-// A dock is a number that one worker of the host has, and with it the cgroups of its berths.
+// A dock is a number that one worker of the host has, and with it the cgroups of its slots.
 // Its file names that worker and then lists the cgroups, until none of the worker's sandboxes is alive.
 //
 // A killed worker's cgroups go to whoever takes its dock next, since removing them and making new
@@ -150,11 +150,11 @@ func sweepDocks(hostDir string, host *admission.Host) {
 	}
 }
 
-func (d *dock) uid(berth int) int {
+func (d *dock) uid(slot int) int {
 	if os.Geteuid() != 0 {
 		return rootlessUID
 	}
-	return int(d.firstUID) + berth
+	return int(d.firstUID) + slot
 }
 
 // settle puts the owner's name on the dock, and makes its cgroups, if it may have any.
@@ -197,7 +197,7 @@ func (d *dock) clear(patience time.Duration) error {
 		return err
 	}
 	for _, dir := range dirs {
-		if unix.Access(dir+"/memory.stat", unix.F_OK) == nil && !d.removeBerths(dir) {
+		if unix.Access(dir+"/memory.stat", unix.F_OK) == nil && !d.removeSlots(dir) {
 			return os.WriteFile(filepath.Join(filepath.Dir(d.file.Name()), unclearedName), nil, 0o600)
 		}
 		if err := removeCgroups(dir); err != nil {
@@ -210,16 +210,16 @@ func (d *dock) clear(patience time.Duration) error {
 // unclearedName is a file that asks the host's workers for a sweep.
 const unclearedName = "uncleared"
 
-// removeBerths gives up, and returns false, if that is slow beside starts which go on without this worker.
+// removeSlots gives up, and returns false, if that is slow beside starts which go on without this worker.
 // Then the next worker takes the rest over, or those neighbours remove them once they are idle.
-func (d *dock) removeBerths(dir string) bool {
-	const fewBerths, patience = 32, 1500 * time.Millisecond // which outlasts the signs of the worker's own starts
-	berths, _ := filepath.Glob(dir + "/[0-9]*")             // what fails here is tried again at once
-	for began := time.Now(); len(berths) > 0; berths = berths[1:] {
-		if len(berths) > fewBerths && time.Since(began) > patience && d.host != nil && !d.host.Idle(time.Now()) {
+func (d *dock) removeSlots(dir string) bool {
+	const fewSlots, patience = 32, 1500 * time.Millisecond // which outlasts the signs of the worker's own starts
+	slots, _ := filepath.Glob(dir + "/[0-9]*")             // what fails here is tried again at once
+	for began := time.Now(); len(slots) > 0; slots = slots[1:] {
+		if len(slots) > fewSlots && time.Since(began) > patience && d.host != nil && !d.host.Idle(time.Now()) {
 			return false
 		}
-		_ = d.removeBerth(berths[0])
+		_ = d.removeSlot(slots[0])
 	}
 	return true
 }
@@ -230,8 +230,8 @@ func (r *linuxRuntime) sweepIfAsked() {
 	}
 }
 
-// removeBerth rests only if there are starts to make way for.
-func (d *dock) removeBerth(dir string) error {
+// removeSlot rests only if there are starts to make way for.
+func (d *dock) removeSlot(dir string) error {
 	if d.host != nil && d.host.Idle(time.Now()) {
 		return removeCgroup(dir)
 	}

@@ -42,7 +42,7 @@ func newTestHost(t *testing.T) *testHost {
 	h := &testHost{t, t.TempDir(), c}
 	t.Cleanup(func() {
 		for _, dir := range c.dirs { // not by a sweep, which passes over a dock that was only closed: see abandon
-			require.NoError(t, eachBerth(filepath.Join(dir, sandboxesCgroup), removeCgroups))
+			require.NoError(t, eachSlot(filepath.Join(dir, sandboxesCgroup), removeCgroups))
 			require.NoError(t, removeCgroups(dir))
 		}
 		require.NoError(t, r.Close())
@@ -50,14 +50,14 @@ func newTestHost(t *testing.T) *testHost {
 	return h
 }
 
-// join starts a worker, and returns its first berth.
-func (h *testHost) join(owner string) (*dock, *berth) {
+// join starts a worker, and returns its first slot.
+func (h *testHost) join(owner string) (*dock, *slot) {
 	s, err := takeDock(h.dir, owner)
 	require.NoError(h, err)
 	h.Cleanup(func() { s.file.Close() })
 	c := &cgroups{v2: h.cgroups.v2, dirs: slices.Clone(h.cgroups.dirs)}
 	require.NoError(h, s.settle(c))
-	first, err := newBerthPool(1, c, s).take(someLimits, initKey{})
+	first, err := newSlotPool(1, c, s).take(someLimits, initKey{})
 	require.NoError(h, err)
 	return s, first
 }
@@ -68,13 +68,13 @@ func (h *testHost) abandon(s *dock) {
 	require.NoError(h, unix.Flock(int(s.file.Fd()), unix.LOCK_UN))
 }
 
-func (h *testHost) stat(s *berth) os.FileInfo {
+func (h *testHost) stat(s *slot) os.FileInfo {
 	info, err := os.Stat(s.cgroups.memoryDir())
 	require.NoError(h, err)
 	return info
 }
 
-func quotaOf(b *berth) string {
+func quotaOf(b *slot) string {
 	v1, _ := readStart(b.cgroups.cpuDir() + "/cpu.cfs_quota_us")
 	v2, _ := readStart(b.cgroups.cpuDir() + "/cpu.max")
 	return v1 + v2
@@ -166,7 +166,7 @@ func TestAReturningWorkerMakesItsSparesAfterItIsOpen(t *testing.T) {
 	for _, ready := range []int{config.Slots, 0} {
 		r, err := Open(config)
 		require.NoError(t, err)
-		pool := r.(*linuxRuntime).berths
+		pool := r.(*linuxRuntime).slots
 		require.Equal(t, ready, pool.freeCount())
 		e, err := r.Enclose(time.Now().Add(time.Hour))
 		require.NoError(t, err)
@@ -181,7 +181,7 @@ func TestAWorkerThatHasMovedIsNotReadyUntilTheHostsLastHasFinished(t *testing.T)
 	hostDir := t.TempDir()
 	moved := func() *enclosure {
 		d := &dock{stale: []string{hostDir + "/old/cgroup"}}
-		r := &linuxRuntime{hostDir: hostDir, dock: d, berths: newBerthPool(1, nil, d), returning: true}
+		r := &linuxRuntime{hostDir: hostDir, dock: d, slots: newSlotPool(1, nil, d), returning: true}
 		require.NoError(t, r.announceMove())
 		t.Cleanup(func() { require.NoError(t, r.Close()) })
 		return &enclosure{linuxRuntime: r, broken: t.Context()}
@@ -279,7 +279,7 @@ func TestClaimingEveryUIDStopsNoWorker(t *testing.T) {
 		require.NoError(t, err)
 		defer hostile.Close()
 		require.NoError(t, unix.FcntlFlock(hostile.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}))
-		first, err := ids.take(berthIDs)
+		first, err := ids.take(slotIDs)
 		require.NoError(t, err)
 		taken[first] = true
 	}
@@ -314,7 +314,7 @@ func TestANewWorkerHasInitsInEachNamedRootBeforeItsFirstStart(t *testing.T) {
 	}
 	require.Len(t, r.views.views, 4)
 	for _, name := range []string{"a", "b"} {
-		inits := r.berths.takeInits(func(b *berth) bool { return b.kept.suits(initKey{root: r.roots[name]}) })
+		inits := r.slots.takeInits(func(b *slot) bool { return b.kept.suits(initKey{root: r.roots[name]}) })
 		require.Len(t, inits, 2)
 		for _, kept := range inits {
 			kept.Close()
@@ -327,12 +327,12 @@ func TestAWorkerOnASlowHostJoinsFirstAndMakesItsSparesAfterwards(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, opened.Close()) }()
 	r := opened.(*linuxRuntime)
-	require.Zero(t, r.berths.freeCount())
+	require.Zero(t, r.slots.freeCount())
 	require.True(t, r.Ready())
 	e, err := r.Enclose(time.Now().Add(time.Hour))
 	require.NoError(t, err)
 	defer e.Close()
-	require.Eventually(t, func() bool { return r.berths.freeCount() == 8 }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return r.slots.freeCount() == 8 }, time.Minute, 10*time.Millisecond)
 }
 
 func TestAWorkerWithManyCgroupsLeavesThemWhileItsHostIsBusy(t *testing.T) {

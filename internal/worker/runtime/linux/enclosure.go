@@ -68,13 +68,13 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	e.users.Go(func() { keepMeasuring(e.broken, e.measureVolumes) })
 	go keepMeasuring(e.broken, e.measureDisk)
 	e.users.Go(func() { e.awake.run(e.broken, &e.occupancy) })
-	e.users.Go(func() { e.guard.run(e.broken, r.berths.cgroups, &e.occupancy) })
+	e.users.Go(func() { e.guard.run(e.broken, r.slots.cgroups, &e.occupancy) })
 	e.users.Go(func() { e.changes.run(e.broken, &e.occupancy) })
 	e.users.Go(e.keepSpares)
 	e.users.Go(e.followForecast)
 	e.users.Go(e.sweepInits)
 	e.users.Go(e.favourLateRenewals)
-	e.users.Go(func() { r.berths.shared.watch(e.broken, r.berths.cgroups) })
+	e.users.Go(func() { r.slots.shared.watch(e.broken, r.slots.cgroups) })
 	return e, nil
 }
 
@@ -165,7 +165,7 @@ func (e *enclosure) setUp() error {
 	if err == nil && ready.file == nil && roots[0].view != nil {
 		err = errNoDescriptor
 	}
-	_ = e.lease.send(hurryRequest(e.berths.cgroups)) // if the holder has gone, the next call says so
+	_ = e.lease.send(hurryRequest(e.slots.cgroups)) // if the holder has gone, the next call says so
 	// The holder's answer also shows that it was alive when the spawner tied its life to it.
 	pid, holderErr := e.setTimer(e.deadline)
 	if _, failed := errors.AsType[*failure](holderErr); failed {
@@ -281,7 +281,7 @@ func (e *enclosure) Close() error {
 	}
 	<-e.empty
 	e.users.Wait()
-	for _, kept := range e.berths.takeInits(func(*berth) bool { return true }) {
+	for _, kept := range e.slots.takeInits(func(*slot) bool { return true }) {
 		kept.Close()
 	}
 	e.endHolder()
@@ -290,7 +290,7 @@ func (e *enclosure) Close() error {
 	if !e.isForSpares { // the next has templates of its own, which may be newer
 		_ = e.views.close()
 	}
-	if c := e.berths.cgroups; c != nil && !e.holder.ProcessState.Success() {
+	if c := e.slots.cgroups; c != nil && !e.holder.ProcessState.Success() {
 		_ = c.weigh() // it may have been killed with them raised; the next fence would also do this
 	} else if c != nil {
 		_ = c.weighAll() // it has put back the weight that suited the host when it began

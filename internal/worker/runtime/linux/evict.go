@@ -24,7 +24,7 @@ func (r *linuxRuntime) startEvictors(dock *cgroups, capacityMiB int64) {
 
 // lend lets a sandbox that has just started use more than its requests.
 func (e *enclosure) lend(p *process, spec *sandbox.Spec) {
-	if p.berth.cgroups == nil {
+	if p.slot.cgroups == nil {
 		return
 	}
 	e.memoryEvictor.add(p, sandbox.MemoryRequestMiB(spec), spec.MemoryMib)
@@ -36,8 +36,8 @@ func (e *enclosure) lend(p *process, spec *sandbox.Spec) {
 
 // holdBack cuts a sandbox's CPU quota to the least, or ends one such hold. Unlike a freezer, that never keeps a fence from killing it.
 func (p *process) holdBack(held bool) {
-	m, b := &p.stalls, p.berth
-	m.mu.Lock() // which keeps the berth its own, and unlike the standing's is never held while a disk is waited for
+	m, b := &p.stalls, p.slot
+	m.mu.Lock() // which keeps the slot its own, and unlike that of hostFaults is never held while a disk is waited for
 	defer m.mu.Unlock()
 	if m.cgroups == nil {
 		return
@@ -58,9 +58,9 @@ func (p *process) holdBack(held bool) {
 }
 
 func (p *process) evict(shortOf apiv1.Supply) {
-	p.standing.mu.Lock()
-	defer p.standing.mu.Unlock()
-	if p.standing.settled {
+	p.hostFaults.mu.Lock()
+	defer p.hostFaults.mu.Unlock()
+	if p.hostFaults.settled {
 		return
 	}
 	why := p.noteEvictionLocked(shortOf)
@@ -88,7 +88,7 @@ func (p *process) Eviction() *apiv1.Eviction { return p.eviction.Load() }
 func (p *process) blameExcessLocked(why error) error {
 	switch {
 	case why == errHostOutOfMemory && p.memoryRequestBytes < p.memoryBytes:
-		if peak, _ := p.berth.peakBytes(); peak > p.memoryRequestBytes {
+		if peak, _ := p.slot.peakBytes(); peak > p.memoryRequestBytes {
 			return p.noteEvictionLocked(apiv1.Supply_memory)
 		}
 	case p.container != nil && p.container.hasOutgrownAFullDisk():

@@ -10,21 +10,21 @@ import (
 
 // DivertEntrance makes a sandbox's commands join the cgroup of this tasks file, in place of their first.
 func DivertEntrance(p runtime.Process, tasks *os.File) error {
-	c := p.(*process).berth.cgroups
+	c := p.(*process).slot.cgroups
 	path, mode := c.entrance(c.dirs[0])
 	return c.cache().Use(path, mode, func(kept int) error { return unix.Dup3(int(tasks.Fd()), kept, unix.O_CLOEXEC) })
 }
 
 // CPUCgroupOf returns the cgroup that has all of a runtime's sandboxes.
-func CPUCgroupOf(r runtime.Runtime) string { return r.(*linuxRuntime).berths.cgroups.cpuDir() }
+func CPUCgroupOf(r runtime.Runtime) string { return r.(*linuxRuntime).slots.cgroups.cpuDir() }
 
 // CgroupsOf returns the same in every hierarchy.
-func CgroupsOf(r runtime.Runtime) []string { return r.(*linuxRuntime).berths.cgroups.dirs }
+func CgroupsOf(r runtime.Runtime) []string { return r.(*linuxRuntime).slots.cgroups.dirs }
 
 // LendableConnections is how many a runtime's sandboxes can borrow descriptors for.
 func LendableConnections(opened any) int {
 	r := opened.(*linuxRuntime)
-	return int(r.spareFiles.connections(r.berths.slots) / 2)
+	return int(r.spareFiles.connections(r.slots.maxLive) / 2)
 }
 
 // InitOf returns a value that is equal for two sandboxes only if they have had the same init.

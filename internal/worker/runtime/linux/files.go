@@ -54,7 +54,7 @@ func (p *process) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) er
 		return p.explain(err)
 	}
 	defer content.Close()
-	if err := q.cgroups(p.berth.cgroups); err != nil {
+	if err := q.cgroups(p.slot.cgroups); err != nil {
 		return p.explain(err)
 	}
 	q.text(p.container.userFor(req.User))

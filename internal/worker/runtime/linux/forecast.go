@@ -92,7 +92,7 @@ func (e *enclosure) prepareSlots(until time.Time) bool {
 	c := &e.containers
 	inUse := c.scratch.countInUse()
 	ready, demand, isOver := c.forecast.wanted(time.Now(), inUse)
-	ready = min(ready, c.scratch.slots-inUse)
+	ready = min(ready, c.scratch.maxLive-inUse)
 	c.scratch.keepReady(ready, demand.diskMiB)
 	if demand.root != nil {
 		e.addContainerInits(demand.root, ready, until)

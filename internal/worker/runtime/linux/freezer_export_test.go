@@ -16,6 +16,6 @@ func WhileFrozen(p runtime.Process, do func()) error {
 
 // MemoryUsedBytes is what a sandbox's cgroup has in memory.
 func MemoryUsedBytes(p runtime.Process) int64 {
-	used, _ := p.(*process).berth.cgroups.memoryUsedBytes()
+	used, _ := p.(*process).slot.cgroups.memoryUsedBytes()
 	return used
 }

@@ -19,8 +19,8 @@ func (p *process) noteFreezesLocked(result *apiv1.Result, before delays) (stopsC
 		result.Usage = &apiv1.Usage{}
 	}
 	p.countOwnFreezeLocked()
-	faults, hostFroze := p.standing.traces.hostFaults(), !sandbox.Scorable(result.Usage)
-	stopped := faults.AllStops - p.standing.ownStops - before.stopped
+	faults, hostFroze := p.hostFaults.traces.hostFaults(), !sandbox.Scorable(result.Usage)
+	stopped := faults.AllStops - p.hostFaults.ownStops - before.stopped
 	stoppedAlone := stopped - sandbox.Seconds(result.Usage.FrozenS)
 	longest := min(faults.LongestStop, stopped)
 	if p.wayOut.touched.Load() || p.needsWorker.Load() {
@@ -29,7 +29,7 @@ func (p *process) noteFreezesLocked(result *apiv1.Result, before delays) (stopsC
 			longest = max(longest, p.briefPausesSince(before))
 		}
 	}
-	for _, hold := range p.standing.holds {
+	for _, hold := range p.hostFaults.holds {
 		if hold.at > before.at {
 			longest = max(longest, hold.length)
 		}
@@ -66,8 +66,8 @@ type hold struct {
 
 func (p *process) noteHold(length time.Duration) {
 	if length > sandbox.MaxFrozen {
-		p.standing.mu.Lock()
-		defer p.standing.mu.Unlock()
+		p.hostFaults.mu.Lock()
+		defer p.hostFaults.mu.Unlock()
 		p.addHoldLocked(length)
 	}
 }
@@ -79,37 +79,37 @@ type ownFreeze struct {
 }
 
 func (p *process) beginOwnFreeze() {
-	p.standing.mu.Lock()
-	defer p.standing.mu.Unlock()
-	p.standing.ownFreeze = &ownFreeze{time.Now(), p.standing.traces.hostFaults().AllStops}
+	p.hostFaults.mu.Lock()
+	defer p.hostFaults.mu.Unlock()
+	p.hostFaults.ownFreeze = &ownFreeze{time.Now(), p.hostFaults.traces.hostFaults().AllStops}
 }
 
 // endOwnFreeze is called after the thaw.
 func (p *process) endOwnFreeze(stoppedAny bool) {
-	p.standing.mu.Lock()
-	defer p.standing.mu.Unlock()
+	p.hostFaults.mu.Lock()
+	defer p.hostFaults.mu.Unlock()
 	if stoppedAny {
 		p.countOwnFreezeLocked()
 	}
-	p.standing.ownFreeze = nil
+	p.hostFaults.ownFreeze = nil
 }
 
 // countOwnFreezeLocked notes its length so far, and how much of it the tracer has taken for the host's.
 func (p *process) countOwnFreezeLocked() {
-	freeze := p.standing.ownFreeze
+	freeze := p.hostFaults.ownFreeze
 	if freeze == nil {
 		return
 	}
-	traced := max(p.standing.traces.hostFaults().AllStops, freeze.counted)
-	p.standing.ownStops += traced - freeze.counted
+	traced := max(p.hostFaults.traces.hostFaults().AllStops, freeze.counted)
+	p.hostFaults.ownStops += traced - freeze.counted
 	freeze.counted = traced
 	p.addHoldLocked(time.Since(freeze.began).Truncate(time.Millisecond) + time.Millisecond)
 }
 
 // freezesSince is the usage of a command that has no ending of its own, as when its sandbox has ended under it.
 func (p *process) freezesSince(before delays, ofHost time.Duration) *apiv1.Usage {
-	p.standing.mu.Lock()
-	defer p.standing.mu.Unlock()
+	p.hostFaults.mu.Lock()
+	defer p.hostFaults.mu.Unlock()
 	outcome := apiv1.Result{Usage: &apiv1.Usage{FrozenS: ofHost.Round(time.Millisecond).Seconds()}}
 	p.noteFreezesLocked(&outcome, before)
 	return outcome.Usage
@@ -117,6 +117,6 @@ func (p *process) freezesSince(before delays, ofHost time.Duration) *apiv1.Usage
 
 // addHoldLocked forgets the holds that can no longer be any outcome's longest.
 func (p *process) addHoldLocked(length time.Duration) {
-	longer := slices.DeleteFunc(p.standing.holds, func(earlier hold) bool { return earlier.length <= length })
-	p.standing.holds = append(longer, hold{length, p.enclosure.awake.now()})
+	longer := slices.DeleteFunc(p.hostFaults.holds, func(earlier hold) bool { return earlier.length <= length })
+	p.hostFaults.holds = append(longer, hold{length, p.enclosure.awake.now()})
 }

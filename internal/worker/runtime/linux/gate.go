@@ -90,7 +90,7 @@ func (e *enclosure) passGate(spec *sandbox.Spec, init initKey) pass {
 	case len(spec.PinnedImage) > 0:
 		e.containers.forecast.noteStart(time.Now(), demand{sandbox.DiskMiB(spec), init.root})
 		return e.gate.enterAmong(imagePasses, imagePassTime)
-	case e.berths.hasInitFor(init):
+	case e.slots.hasInitFor(init):
 		return pass{}
 	}
 	return e.gate.enter()

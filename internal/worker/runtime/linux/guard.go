@@ -43,12 +43,12 @@ type watched struct {
 }
 
 func (g *guard) add(p *process) {
-	if p.berth.cgroups == nil {
+	if p.slot.cgroups == nil {
 		return
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.added = append(g.added, &watched{process: p, kernelMemory: p.standing.traces.account})
+	g.added = append(g.added, &watched{process: p, kernelMemory: p.hostFaults.traces.account})
 	if g.wake != nil {
 		g.wake()
 	}
@@ -109,10 +109,10 @@ func (w *watched) look(ctx context.Context) bool {
 	if w.kernelMemory.Kills() > 0 { // each of its other processes could take a little more before it was killed too
 		w.killForMemory(errors.New("it holds too much of the kernel's own memory"))
 	}
-	if all, err := w.berth.cgroups.cpuUsed(); err == nil && all-w.usageBefore.cpu < countAfter { // which is cheaper than listing its processes
+	if all, err := w.slot.cgroups.cpuUsed(); err == nil && all-w.usageBefore.cpu < countAfter { // which is cheaper than listing its processes
 		return false
 	}
-	pids, used := w.berth.cgroups.processes()
+	pids, used := w.slot.cgroups.processes()
 	if w.isDue(used) {
 		began := time.Now()
 		if excess := w.excess(ctx, pids); excess != nil {
@@ -131,7 +131,7 @@ func (w *watched) isDue(used time.Duration) bool {
 	return (used - w.counted).Abs() >= countAfter+min(countCostShare*w.cost, longestPace)
 }
 
-// processes returns those of a berth, and the CPU that they have used.
+// processes returns those of a slot, and the CPU that they have used.
 func (c *cgroups) processes() (pids []int, used time.Duration) {
 	const processClock = 2 // CPUCLOCK_SCHED
 	members, _ := c.members()

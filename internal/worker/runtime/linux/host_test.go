@@ -205,7 +205,7 @@ func TestASandboxInWhichAProgramOfTheHostKillsIsLost(t *testing.T) {
 		}
 	}
 	bystander.Output("true")
-	h.Output(runtimetest.Command("true")) // in the same berth
+	h.Output(runtimetest.Command("true")) // in the same slot
 }
 
 // Workers that do not share /dev/shm, as in two containers, can hand out the same uids.
@@ -287,11 +287,11 @@ func TestASandboxInWhichTheHostKillsForMemoryIsLost(t *testing.T) {
 	t.Parallel()
 	h, mark := enclose(t, linux.Config{Slots: 1}), marker()
 	first := h.Begin(runtimetest.Command("sleep", mark))
-	berth := cgroupOf(awaitSleepers(t, mark, 1)[0], "memory")
+	slot := cgroupOf(awaitSleepers(t, mark, 1)[0], "memory")
 	first.Kill()
 	first.Wait()
 	limit := func(bytes string) {
-		v1, v2 := os.WriteFile(berth+"/../memory.limit_in_bytes", []byte(bytes), 0), os.WriteFile(berth+"/../memory.max", []byte(bytes), 0)
+		v1, v2 := os.WriteFile(slot+"/../memory.limit_in_bytes", []byte(bytes), 0), os.WriteFile(slot+"/../memory.max", []byte(bytes), 0)
 		require.True(t, v1 == nil || v2 == nil, "%v", v1)
 	}
 	limit("64M")

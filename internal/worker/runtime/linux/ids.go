@@ -13,13 +13,13 @@ import (
 )
 
 // The kernel keeps some quotas by uid, so no two sandboxes of a kernel may have the same one. The host's IDs are
-// shared out in ranges: one for each worker's berths, and one for each berth that has had a container.
+// shared out in ranges: one for each worker's slots, and one for each slot that has had a container.
 
 const (
 	idsPerRange = 1 << 16
 
 	firstUID, firstContainerID = 1 << 30, 1 << 31
-	// oldRanges, from firstUID, are left to 0.3.0, whose workers do not lock those of their berths.
+	// oldRanges, from firstUID, are left to 0.3.0, whose workers do not lock those of their slots.
 	oldRanges = 2048
 	// maxClaimsRespected keeps a sandbox that claims every range from stopping the host's workers.
 	maxClaimsRespected = 64
@@ -29,7 +29,7 @@ const (
 type idSpan struct{ first, ranges int64 }
 
 var (
-	berthIDs     = idSpan{firstUID + oldRanges*idsPerRange, (firstContainerID-firstUID)/idsPerRange - oldRanges}
+	slotIDs      = idSpan{firstUID + oldRanges*idsPerRange, (firstContainerID-firstUID)/idsPerRange - oldRanges}
 	containerIDs = idSpan{firstContainerID, 1<<15 - 1}
 )
 

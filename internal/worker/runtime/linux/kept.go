@@ -17,7 +17,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
-// An init may stay in its berth for the next sandbox of the same run, with its namespaces and mounts.
+// An init may stay in its slot for the next sandbox of the same run, with its namespaces and mounts.
 // This is the worker's side of helper/src/stay.c. See journal/default-kept-inits.md.
 
 const (
@@ -42,7 +42,7 @@ func (k initKey) ofSpare() initKey {
 	return k
 }
 
-// A keptInit is idle, and belongs to whoever has its berth.
+// A keptInit is idle, and belongs to whoever has its slot.
 type keptInit struct {
 	channel
 	key      initKey
@@ -51,7 +51,7 @@ type keptInit struct {
 	thread   *initThread // nil under cgroup v2
 }
 
-// An initThread is in its berth's cgroups, so that the programs which it forks need not join them: see settle_thread, in helper/src/confine.c.
+// An initThread is in its slot's cgroups, so that the programs which it forks need not join them: see settle_thread, in helper/src/confine.c.
 type initThread struct{ pid, tid int } // on the host
 
 // The thread's stack has no room for a command of more arguments than this.
@@ -127,25 +127,25 @@ func (c channel) duplicate() (second channel) {
 
 func (p *process) keepInit() {
 	if init := p.init.duplicate(); init.File != nil { // or else it ends with its socket
-		p.berth.kept = &keptInit{init, p.initKey, p.initUsesLeft - 1, p.root.mounts, p.berth.cgroups.initThread.Load()}
+		p.slot.kept = &keptInit{init, p.initKey, p.initUsesLeft - 1, p.root.mounts, p.slot.cgroups.initThread.Load()}
 	}
 }
 
 // errInitLeft means that nothing has run, and that the sandbox needs a new init.
 var errInitLeft = errors.New("the init that had stayed has gone")
 
-// takeKeptInit returns an init that can serve the sandbox and then stay, or nil. It dismisses the berth's if that cannot.
+// takeKeptInit returns an init that can serve the sandbox and then stay, or nil. It dismisses the slot's if that cannot.
 func (p *process) takeKeptInit(watch *startWatch) *keptInit {
-	e, kept := p.enclosure, p.berth.kept
-	p.berth.kept = nil
+	e, kept := p.enclosure, p.slot.kept
+	p.slot.kept = nil
 	if watch.initLeft || !kept.mayServe(p.initKey) {
 		e.dismiss(kept)
 		kept = nil
 		if !watch.initLeft && e.recentRuns.isWorthStaying(p.initKey) {
-			kept = e.makeSpareInit(p.berth, p.initKey.ofSpare())
+			kept = e.makeSpareInit(p.slot, p.initKey.ofSpare())
 		}
 	}
-	p.berth.cgroups.noteInit(kept)
+	p.slot.cgroups.noteInit(kept)
 	return kept
 }
 
@@ -215,11 +215,11 @@ func (c *cgroups) findInitThread() (thread *initThread, ok bool) {
 	return &initThread{pids[0], tids[0]}, true
 }
 
-func (p *berthPool) hasInitFor(key initKey) bool {
+func (p *slotPool) hasInitFor(key initKey) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, free := range p.free {
-		if slices.ContainsFunc(free, func(b *berth) bool { return b.kept.mayServe(key) }) {
+		if slices.ContainsFunc(free, func(b *slot) bool { return b.kept.mayServe(key) }) {
 			return true
 		}
 	}
@@ -238,12 +238,12 @@ func (e *enclosure) dismiss(kept *keptInit) {
 	e.giveNetwork(gone.file)
 }
 
-// takeInits takes the inits of the free berths that match.
-func (p *berthPool) takeInits(matches func(*berth) bool) (taken []*keptInit) {
+// takeInits takes the inits of the free slots that match.
+func (p *slotPool) takeInits(matches func(*slot) bool) (taken []*keptInit) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, berths := range p.free {
-		for _, b := range berths {
+	for _, slots := range p.free {
+		for _, b := range slots {
 			if b.kept != nil && matches(b) {
 				taken, b.kept = append(taken, b.kept), nil
 			}
@@ -256,9 +256,9 @@ func (p *berthPool) takeInits(matches func(*berth) bool) (taken []*keptInit) {
 // sweepInits dismisses idle inits, and puts spares in their place once the host has stopped starting sandboxes.
 func (e *enclosure) sweepInits() {
 	for ctxtime.Beat(e.broken, initSweepEvery) {
-		for _, kept := range e.berths.takeInits(func(b *berth) bool { return b.kept.key.run != "" && time.Since(b.freedAt) >= initIdleFor }) {
+		for _, kept := range e.slots.takeInits(func(b *slot) bool { return b.kept.key.run != "" && time.Since(b.freedAt) >= initIdleFor }) {
 			e.dismiss(kept)
-			e.noteDrawn() // its berth needs a network namespace again, and that one may not have come back
+			e.noteDrawn() // its slot needs a network namespace again, and that one may not have come back
 		}
 		e.sweepIfAsked()
 		for e.host.Idle(time.Now()) && e.addSpareInit() {
@@ -277,14 +277,14 @@ func (e *enclosure) addSpareInit() bool {
 	if len(names) > 1 { // an operator who names roots means to use them
 		names = names[1:]
 	}
-	return e.berths.equip(e.views.ahead, func(b *berth, number int) {
+	return e.slots.equip(e.views.ahead, func(b *slot, number int) {
 		b.kept = e.makeSpareInit(b, initKey{root: e.roots[names[number%len(names)]]})
 	})
 }
 
 // makeSpareInit returns nil if it fails, and a start will say why.
-func (e *enclosure) makeSpareInit(b *berth, key initKey) *keptInit {
-	p, q := &process{enclosure: e, berth: b, root: newRootWatch(key.root), initKey: key}, newRequest()
+func (e *enclosure) makeSpareInit(b *slot, key initKey) *keptInit {
+	p, q := &process{enclosure: e, slot: b, root: newRootWatch(key.root), initKey: key}, newRequest()
 	defer q.close()
 	q.number(forSpare)
 	err := p.describeSpare(q)

@@ -10,7 +10,7 @@ import (
 // It does not depend on the image, so a run's first start in an image costs no more than its later ones.
 
 // mayKeepContainersInit is false where the limit on processes is in the user namespaces, and so could not change.
-func (e *enclosure) mayKeepContainersInit() bool { return e.berths.cgroups.pidsDir() != "" }
+func (e *enclosure) mayKeepContainersInit() bool { return e.slots.cgroups.pidsDir() != "" }
 
 // describeSpare writes what an init reads first if it has no sandbox yet.
 func (p *process) describeSpare(q *request) error {
@@ -18,7 +18,7 @@ func (p *process) describeSpare(q *request) error {
 	if p.initKey.forImages {
 		p.container = &container{bases: &p.enclosure.containers.bases}
 	}
-	uid, err := p.uidOf(p.berth)
+	uid, err := p.uidOf(p.slot)
 	if err != nil {
 		return err
 	}
@@ -35,19 +35,19 @@ func (c *container) leaveBase() {
 // addContainerInits makes spare inits until so many are idle, or until it is time for the next forecast.
 func (e *enclosure) addContainerInits(root *root, enough int, until time.Time) {
 	gate := e.containers.scratch.sparesGate
-	for added := true; added && e.berths.freeCount()-e.berths.withoutInit() < enough && time.Now().Before(until) && !e.fenced(); {
+	for added := true; added && e.slots.freeCount()-e.slots.withoutInit() < enough && time.Now().Before(until) && !e.fenced(); {
 		pass := gate.enterAmong(sparePasses, imagePassTime)
-		if e.berths.withoutInit() == 0 {
-			e.berths.addSpare()
+		if e.slots.withoutInit() == 0 {
+			e.slots.addSpare()
 		}
-		added = e.berths.equip(enough, func(b *berth, _ int) { b.kept = e.makeSpareInit(b, initKey{root: root, forImages: true}) })
+		added = e.slots.equip(enough, func(b *slot, _ int) { b.kept = e.makeSpareInit(b, initKey{root: root, forImages: true}) })
 		gate.leave(pass)
 	}
 }
 
 // dropContainerInits dismisses the spare ones, and closes the network namespaces that an idle worker would not have.
 func (e *enclosure) dropContainerInits() {
-	for _, kept := range e.berths.takeInits(func(b *berth) bool { return b.kept.key.forImages }) {
+	for _, kept := range e.slots.takeInits(func(b *slot) bool { return b.kept.key.forImages }) {
 		e.dismiss(kept)
 	}
 	for len(e.networks) > e.spareNetworks {

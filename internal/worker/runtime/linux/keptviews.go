@@ -16,7 +16,7 @@ const keptViewsFraction = 16
 const viewIdleFor = 5 * time.Second
 
 // keptViews are views that outlive their sandboxes. Mounting one takes a lock of the whole host many times, so the next
-// sandbox in that berth and root gets a copy of the same one. It holds nothing of the last: locks end with their processes, and its init
+// sandbox in that slot and root gets a copy of the same one. It holds nothing of the last: locks end with their processes, and its init
 // empties its caches. See take_view in helper/src/private.c.
 type keptViews struct {
 	limit int
@@ -28,10 +28,10 @@ type keptViews struct {
 	sweeping bool // a call of dropIdle is due
 }
 
-// A view has its berth's cgroups under /sys.
+// A view has its slot's cgroups under /sys.
 type viewKey struct {
-	root  *root
-	berth string
+	root *root
+	slot string
 }
 
 type keptView struct {
@@ -40,8 +40,8 @@ type keptView struct {
 	usedAt    time.Time // zero for one that was made ahead, until it is used
 }
 
-func (k *keptViews) begin(slots, ahead int, spare spareFiles) {
-	k.limit, k.views = min(berthsFor(slots), int(spare)/keptViewsFraction), map[viewKey]keptView{}
+func (k *keptViews) begin(maxLive, ahead int, spare spareFiles) {
+	k.limit, k.views = min(slotsFor(maxLive), int(spare)/keptViewsFraction), map[viewKey]keptView{}
 	k.ahead = min(ahead, k.limit)
 }
 
@@ -125,7 +125,7 @@ func (k *keptViews) close() error {
 	return nil
 }
 
-func (p *process) viewKey() viewKey { return viewKey{p.root.root, p.berth.cgroups.berthName()} }
+func (p *process) viewKey() viewKey { return viewKey{p.root.root, p.slot.cgroups.slotName()} }
 
 // keptView writes what take_view reads, after a flag that says whether to call it.
 func (q *request) keptView(p *process, isWanted bool) {

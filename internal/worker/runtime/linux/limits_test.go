@@ -144,7 +144,7 @@ func TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy(t *testing.T) {
 	require.Less(t, number(t, h.Output(cpuHog())), 0.25)
 }
 
-// A worker of 8 slots has 9 berths, so the later of these shapes get one that another has had.
+// A worker for 8 sandboxes has 9 slots, so the later of these shapes get one that another has had.
 func TestEachShapeGetsItsOwnLimits(t *testing.T) {
 	needRoot(t)
 	t.Parallel()

@@ -1,7 +1,7 @@
 // Package linux runs sandboxes as processes in Linux namespaces. docs/security.md says what they
 // can and cannot do, and package helper draws the processes.
 //
-// A start takes a berth (a uid and its cgroups) and a network namespace from pools, waits its turn
+// A start takes a slot (a uid and its cgroups) and a network namespace from pools, waits its turn
 // at the host's gate, and hands the spawner one end of a socket. Everything else about that
 // sandbox goes over the socket, to and from its init.
 package linux
@@ -44,7 +44,7 @@ type Config struct {
 	// It is off since it takes more CPU, and has every start wait for the host's lock on cgroups. Turn it on if the sandboxes of one run
 	// must not share even what we know of no way to see. See journal/default-kept-inits.md.
 	NewInits bool
-	// Spares is how many unused berths and network namespaces are kept ready; 0 means the defaults. Open makes the first,
+	// Spares is how many unused slots and network namespaces are kept ready; 0 means the defaults. Open makes the first,
 	// unless the worker has run in Dir before.
 	// A host makes only about 1,500 a second, and each takes up to 0.5 MB of the kernel's memory.
 	Spares int
@@ -89,7 +89,7 @@ type linuxRuntime struct {
 	program  *os.File   // the helper's executable
 	lastPID  *os.File   // see openLastPID
 	stocked  *enclosure // see takeStocked
-	berths   *berthPool
+	slots    *slotPool
 	networks chan *os.File // namespaces that are as good as new
 	views    keptViews
 	roots    map[string]*root
@@ -120,18 +120,18 @@ type linuxRuntime struct {
 	cluster          string
 	sources          admission.Sources // but for processes
 
-	returning                  bool // it has run before, or its host was slow, and it has yet to catch up on its chores
-	moving                     atomic.Bool
-	moves                      *os.File // nil unless it has moved
-	spareBerths, spareNetworks int
-	releaseSuperblocks         func()
+	returning                 bool // it has run before, or its host was slow, and it has yet to catch up on its chores
+	moving                    atomic.Bool
+	moves                     *os.File // nil unless it has moved
+	spareSlots, spareNetworks int
+	releaseSuperblocks        func()
 }
 
 // Open prepares to run sandboxes. As root it enforces every limit or fails. As any other user it
 // works through user namespaces, and Unenforced says what that costs.
 func Open(config Config) (runtime.Runtime, error) {
 	r := &linuxRuntime{rootless: os.Geteuid() != 0, lean: config.Lean, logger: cmp.Or(config.Logger, slog.Default())}
-	r.spareBerths, r.spareNetworks = cmp.Or(config.Spares, defaultSpareBerths), cmp.Or(config.Spares, defaultSpareNetworks)
+	r.spareSlots, r.spareNetworks = cmp.Or(config.Spares, defaultSpareSlots), cmp.Or(config.Spares, defaultSpareNetworks)
 	if err := r.open(config); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the linux runtime: %w", err), r.Close())
 	}
@@ -182,17 +182,17 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	if err := r.dock.settle(cgroups); err != nil {
 		return err
 	}
-	r.berths, r.networks = newBerthPool(config.Slots, cgroups, r.dock), make(chan *os.File, config.Slots)
+	r.slots, r.networks = newSlotPool(config.Slots, cgroups, r.dock), make(chan *os.File, config.Slots)
 	r.views.begin(config.Slots, config.Spares, r.spareFiles)
-	r.undo = append(r.undo, r.berths.close, r.closeNetworks, r.views.close)
+	r.undo = append(r.undo, r.slots.close, r.closeNetworks, r.views.close)
 	r.startEvictors(cgroups, config.CapacityMiB)
 	if cgroups != nil {
 		cgroups.files = files
-		r.berths.alarm, err = newMemoryAlarm(cgroups)
+		r.slots.alarm, err = newMemoryAlarm(cgroups)
 		if err != nil {
 			return err
 		}
-		if err := r.berths.shared.begin(cgroups, config.SharedCPUMillis); err != nil {
+		if err := r.slots.shared.begin(cgroups, config.SharedCPUMillis); err != nil {
 			return err
 		}
 	}
@@ -241,7 +241,7 @@ func (r *linuxRuntime) joinHost(hostDir, dir string) (err error) {
 		return err
 	}
 	r.undo = append(r.undo, r.ids.close)
-	r.dock.firstUID, err = r.ids.take(berthIDs)
+	r.dock.firstUID, err = r.ids.take(slotIDs)
 	if err != nil {
 		return err
 	}
@@ -276,17 +276,17 @@ func NeedsAllowNoLimits() bool {
 
 // prepareForSlots checks the limit on descriptors, and grows their table now: a process with
 // threads stalls for milliseconds each time that it doubles. It returns how many the slots leave.
-func prepareForSlots(slots int) (spareFiles, error) {
-	if slots < 1 || slots > uidsPerDock {
+func prepareForSlots(maxLive int) (spareFiles, error) {
+	if maxLive < 1 || maxLive > uidsPerDock {
 		return 0, fmt.Errorf("slots must be between 1 and %d", uidsPerDock)
 	}
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return 0, err
 	}
-	needed := slots + berthsFor(slots) + reservedFiles // a channel for each sandbox, and an alarm or a peak for each berth
+	needed := maxLive + slotsFor(maxLive) + reservedFiles // a channel for each sandbox, and an alarm or a peak for each slot
 	if limit.Cur < uint64(needed) {
-		return 0, fmt.Errorf("%d slots need %d open files, and the limit is %d: raise ulimit -n", slots, needed, limit.Cur)
+		return 0, fmt.Errorf("%d slots need %d open files, and the limit is %d: raise ulimit -n", maxLive, needed, limit.Cur)
 	}
 	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, needed-1); err == nil {
 		unix.Close(fd)

@@ -47,7 +47,7 @@ func TestAFileCallThatAStalledDiskHeldUpCanBeRetried(t *testing.T) {
 
 func TestAStartThatRanOutOfTimeOnAStalledDiskIsNotTheRequests(t *testing.T) {
 	p, disk := processWithDisk(t)
-	p.standing.delays = p.delays()
+	p.hostFaults.delays = p.delays()
 	slow := &failure{errno: unix.ETIMEDOUT, own: true}
 	require.False(t, p.hostFailedStart(slow))
 	stall(disk)
@@ -75,8 +75,8 @@ func TestATimeoutOnASlowDiskIsNotThePrograms(t *testing.T) {
 		}
 		before.at -= time.Duration(test.seconds) * time.Second
 		p.doubtLocked(&apiv1.Result{Reason: apiv1.Reason_completed, ExitCode: 1}, before)
-		require.NoError(t, p.standing.loss(), name)
+		require.NoError(t, p.hostFaults.loss(), name)
 		p.doubtLocked(&apiv1.Result{Reason: apiv1.Reason_timeout}, before)
-		require.Equal(t, test.lost, p.standing.loss() != nil, name)
+		require.Equal(t, test.lost, p.hostFaults.loss() != nil, name)
 	}
 }

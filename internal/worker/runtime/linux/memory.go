@@ -21,7 +21,7 @@ var errHostOutOfMemory = errors.New("its host ran out of memory, and killed one 
 
 // ownMemoryKills fails if any kill was the host's, or if that cannot be known. It counts from the sandbox's
 // start, because a cgroup that has had a kill is replaced.
-func (b *berth) ownMemoryKills(log *oomLog) (kills int64, err error) {
+func (b *slot) ownMemoryKills(log *oomLog) (kills int64, err error) {
 	if b.cgroups == nil {
 		return 0, nil
 	}
@@ -42,7 +42,7 @@ func (b *berth) ownMemoryKills(log *oomLog) (kills int64, err error) {
 	return kills, err
 }
 
-func (b *berth) hostMadeAny(kills int64) (bool, error) {
+func (b *slot) hostMadeAny(kills int64) (bool, error) {
 	if b.cgroups.v2 {
 		own, err := readNumber(b.cgroups.memoryDir()+"/memory.events", "\noom ")
 		return kills > own, err
@@ -97,29 +97,29 @@ func (a *memoryAlarm) close() {
 	}
 }
 
-// memoryAlarms are a berth's and its dock's. The dock has no limit, so it hears only of the cgroups above.
+// memoryAlarms are a slot's and its dock's. The dock has no limit, so it hears only of the cgroups above.
 type memoryAlarms struct {
-	berth, dock *memoryAlarm
-	dockBefore  int64 // the dock's count when the berth's alarm was made
+	slot, dock *memoryAlarm
+	dockBefore int64 // the dock's count when the slot's alarm was made
 }
 
-func (a *memoryAlarms) watch(berth *cgroups) (err error) {
-	if a.berth != nil || a.dock == nil {
+func (a *memoryAlarms) watch(slot *cgroups) (err error) {
+	if a.slot != nil || a.dock == nil {
 		return nil
 	}
-	a.berth, err = newMemoryAlarm(berth)
+	a.slot, err = newMemoryAlarm(slot)
 	a.dockBefore = a.dock.count()
 	return err
 }
 
 func (a *memoryAlarms) stop() {
-	a.berth.close()
-	a.berth = nil
+	a.slot.close()
+	a.slot = nil
 }
 
-// counts returns how often the berth has met its own limit, and how often a cgroup above has.
+// counts returns how often the slot has met its own limit, and how often a cgroup above has.
 func (a *memoryAlarms) counts() (own, above int64) {
-	all := a.berth.count()
+	all := a.slot.count()
 	above = a.dock.count() - a.dockBefore
 	return all - above, above
 }

@@ -130,7 +130,7 @@ func (c *cgroups) workingSetBytes() int64 {
 }
 
 func (m *memorySupply) usedBy(b *borrower) int64 {
-	c := b.berth.cgroups
+	c := b.slot.cgroups
 	used, _ := c.memoryUsedBytes()
 	if used <= b.requestBytes && b.reclaimedAt.IsZero() {
 		return used
@@ -144,7 +144,7 @@ func (m *memorySupply) usedBy(b *borrower) int64 {
 
 // followSwap counts what is in swap against a sandbox's limit, which the kernel does not, and notices when it is read back.
 func (b *borrower) followSwap(workingSetBytes int64) {
-	c := b.berth.cgroups
+	c := b.slot.cgroups
 	swapped := c.swappedBytes()
 	if b.swappedBytes-swapped > slowSwapBytes {
 		b.stalls.noteSwapIn()
@@ -173,7 +173,7 @@ func (m *memorySupply) reclaim(p *process, bytes int64) {
 	if m.dock.v2 {
 		swap, reclaim = setting{file: "memory.swap.max", value: "max"}, setting{file: "memory.reclaim", value: bytes}
 	}
-	dir := p.berth.cgroups.memoryDir()
+	dir := p.slot.cgroups.memoryDir()
 	if host.Freeswap > 0 && apply(dir, swap) == nil {
 		defer func() { _ = apply(dir, setting{file: swap.file, value: 0}) }()
 	}

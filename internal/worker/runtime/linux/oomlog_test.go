@@ -23,7 +23,7 @@ func TestAKillForTheHostsMemoryIsToldFromTheSandboxsOwn(t *testing.T) {
 	}
 
 	// It has met its own limit more often than it has had kills, so its counts explain them all.
-	b := &berth{uid: firstUID, firstID: firstContainerID, cgroups: &cgroups{v2: true, dirs: []string{t.TempDir()}}}
+	b := &slot{uid: firstUID, firstID: firstContainerID, cgroups: &cgroups{v2: true, dirs: []string{t.TempDir()}}}
 	require.NoError(t, os.WriteFile(b.cgroups.memoryDir()+"/memory.events", []byte("max 9\noom 3\noom_kill 2\n"), 0o644))
 	check := func() error {
 		_, err := b.ownMemoryKills(log)
@@ -35,6 +35,6 @@ func TestAKillForTheHostsMemoryIsToldFromTheSandboxsOwn(t *testing.T) {
 	for _, uid := range []int64{firstUID, firstContainerID + 1000} {
 		record("Out of memory", "python3", uid)
 		require.ErrorIs(t, check(), errHostOutOfMemory)
-		require.NoError(t, check(), "the berth's next sandbox is not lost for it")
+		require.NoError(t, check(), "the slot's next sandbox is not lost for it")
 	}
 }

@@ -20,7 +20,7 @@ func (p *process) raiseOOMScore() {
 	score := max(maxOOMScore-maxOOMScore*p.memoryRequestBytes/capacityBytes, baseOOMScore)
 	time.AfterFunc(after, func() {
 		m := &p.stalls
-		m.mu.Lock() // which keeps the berth its own
+		m.mu.Lock() // which keeps the slot its own
 		defer m.mu.Unlock()
 		if m.cgroups == nil {
 			return

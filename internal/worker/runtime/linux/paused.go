@@ -27,7 +27,7 @@ type pause struct {
 }
 
 func (p *process) Pause(ctx context.Context) error {
-	if p.berth.cgroups == nil {
+	if p.slot.cgroups == nil {
 		return errCannotPause
 	}
 	// An init answers once the sandbox's own program has begun. Until then it would not stop that program's clock.
@@ -44,7 +44,7 @@ func (p *process) Pause(ctx context.Context) error {
 func (p *process) tryPause(ctx context.Context, patience time.Duration) error {
 	p.suspension.gate.Lock()
 	defer p.suspension.gate.Unlock()
-	if p.live.Err() != nil { // and its berth may be another's
+	if p.live.Err() != nil { // and its slot may be another's
 		return context.Cause(p.live)
 	}
 	if ctx.Err() != nil {
@@ -58,7 +58,7 @@ func (p *process) tryPause(ctx context.Context, patience time.Duration) error {
 	var chores sync.WaitGroup
 	lasting, end := context.WithCancel(p.live)
 	pause.endChores = func() { end(); chores.Wait() }
-	chores.Go(func() { pause.swapped = swapOut(lasting, p.berth.cgroups) })
+	chores.Go(func() { pause.swapped = swapOut(lasting, p.slot.cgroups) })
 	if p.visits.Load() > 0 {
 		go p.freezeStrays(lasting)
 	}
@@ -90,7 +90,7 @@ func (p *process) endPauseLocked() {
 		return
 	}
 	if pause.endChores(); pause.swapped {
-		swapIn(p.live, p.berth.cgroups)
+		swapIn(p.live, p.slot.cgroups)
 	}
 	p.endStop(pause.stop, true)
 	p.stalls.setPaused(false)

@@ -26,11 +26,11 @@ const (
 
 var errHostRefusedFork = errors.New("its host had no room for another process")
 
-func defaultProcesses(supply, slots, kernelLimit int64) int64 {
+func defaultProcesses(supply, maxLive, kernelLimit int64) int64 {
 	if kernelLimit == 0 {
 		kernelLimit = math.MaxInt64
 	}
-	return max(min(DefaultProcesses, supply/slots-helperProcesses, kernelLimit/kernelLimitFraction), leastDefaultProcesses)
+	return max(min(DefaultProcesses, supply/maxLive-helperProcesses, kernelLimit/kernelLimitFraction), leastDefaultProcesses)
 }
 
 func (r *linuxRuntime) maxProcesses(spec *sandbox.Spec) int64 {
@@ -48,8 +48,8 @@ func (c *cgroups) pidsDir() string {
 	return c.dirs[c.pidsAt]
 }
 
-// processRlimit is 0 for a berth whose cgroup does the limiting.
-func (b *berth) processRlimit(processes int64) int64 {
+// processRlimit is 0 for a slot whose cgroup does the limiting.
+func (b *slot) processRlimit(processes int64) int64 {
 	if b.cgroups.pidsDir() != "" {
 		return 0
 	}
@@ -67,7 +67,7 @@ func (c *cgroups) refusedForks() int64 {
 
 // checkForks fails if a limit above the sandbox's own has refused it a process. Under v1, and v2 before Linux 6.11, the kernel
 // counts that against the sandbox like any other refusal. The enclosure's forkRefusals hear of the rest.
-func (b *berth) checkForks(processes int64) error {
+func (b *slot) checkForks(processes int64) error {
 	c := b.cgroups
 	if c.refusedForks() == 0 {
 		return nil
@@ -88,7 +88,7 @@ func (b *berth) checkForks(processes int64) error {
 	return nil
 }
 
-// isFull reports whether a berth has all the processes that it may.
+// isFull reports whether a slot has all the processes that it may.
 func (c *cgroups) isFull(processes int64) bool {
 	if c.pidsDir() == "" {
 		return false
@@ -99,7 +99,7 @@ func (c *cgroups) isFull(processes int64) bool {
 
 // blameOwnLimit is for a helper's failure. Under v2 no command can be born in a sandbox that is full.
 func (p *process) blameOwnLimit(err error) {
-	if failed, ok := errors.AsType[*failure](err); ok && failed.errno == unix.EAGAIN && p.live.Err() == nil && p.berth.cgroups.isFull(p.maxProcesses) {
+	if failed, ok := errors.AsType[*failure](err); ok && failed.errno == unix.EAGAIN && p.live.Err() == nil && p.slot.cgroups.isFull(p.maxProcesses) {
 		failed.own = true
 	}
 }

@@ -9,39 +9,39 @@ import (
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
-// berthsFor gives a worker a few more berths than slots, so that even when it is full, one of the
+// slotsFor gives a worker a few more slots than it may use at once, so that even when it is full, one of the
 // right shape is nearly always free. See journal/cold-slots.md.
-func berthsFor(slots int) int { return min(slots+slots/8, uidsPerDock) }
+func slotsFor(maxLive int) int { return min(maxLive+maxLive/8, uidsPerDock) }
 
-// restTime lets the kernel free what a berth's last sandbox left, and show its debt.
+// restTime lets the kernel free what a slot's last sandbox left, and show its debt.
 const restTime = 2 * debtShowsAfter
 
 var defaultLimits = limitsOf(&sandbox.Spec{CpuMillis: sandbox.DefaultCPUMillis, MemoryMib: sandbox.DefaultMemoryMiB}, DefaultProcesses)
 
-// A berthPool matches berths by their CPU quota, since changing that walks every cgroup of the host
+// A slotPool matches slots by their CPU quota, since changing that walks every cgroup of the host
 // under one lock. Among those of a quota it keeps to the ones that have been used, whose views are made and whose
 // files are cached. But it lets them rest if it can. See journal/cost-of-right-answers.md.
-type berthPool struct {
+type slotPool struct {
 	dock    *dock
 	cgroups *cgroups
-	slots   int
+	maxLive int
 	shared  sharedQuota
 	alarm   *memoryAlarm // the dock's
 	adding  sync.Mutex   // held while a spare is neither in use nor free; taken before mu
 
 	mu   sync.Mutex
-	free map[int64][]*berth // by limits.quotaMillis, oldest first; none is empty
-	idle int                // how many those are
+	free map[int64][]*slot // by limits.quotaMillis, oldest first; none is empty
+	idle int               // how many those are
 	made int
 	// idleInits is how many of the free have an init.
 	idleInits int
 }
 
-func newBerthPool(slots int, c *cgroups, d *dock) *berthPool {
-	return &berthPool{dock: d, cgroups: c, slots: slots, free: map[int64][]*berth{}}
+func newSlotPool(maxLive int, c *cgroups, d *dock) *slotPool {
+	return &slotPool{dock: d, cgroups: c, maxLive: maxLive, free: map[int64][]*slot{}}
 }
 
-func (p *berthPool) take(l limits, init initKey) (*berth, error) {
+func (p *slotPool) take(l limits, init initKey) (*slot, error) {
 	p.shared.ending.RLock()
 	defer p.shared.ending.RUnlock()
 	l = p.shared.apply(l)
@@ -52,7 +52,7 @@ func (p *berthPool) take(l limits, init initKey) (*berth, error) {
 		p.adding.Unlock()
 	}
 	if b == nil {
-		return nil, errors.New("every berth is in use")
+		return nil, errors.New("every slot is in use")
 	}
 	b.used = true
 	err := b.prepare(l)
@@ -70,8 +70,8 @@ func (p *berthPool) take(l limits, init initKey) (*berth, error) {
 	return b, nil
 }
 
-// choose takes a berth from another shape only when no more may be made.
-func (p *berthPool) choose(quotaMillis int64, init initKey) *berth {
+// choose takes a slot from another shape only when no more may be made.
+func (p *slotPool) choose(quotaMillis int64, init initKey) *slot {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, suitable := range []int64{quotaMillis, noQuota, inheritedLimits.quotaMillis, 0} {
@@ -82,36 +82,36 @@ func (p *berthPool) choose(quotaMillis int64, init initKey) *berth {
 	if at := slices.IndexFunc(p.free[defaultLimits.quotaMillis], isSpare); at >= 0 {
 		return p.pop(defaultLimits.quotaMillis, at)
 	}
-	if p.made < berthsFor(p.slots) {
+	if p.made < slotsFor(p.maxLive) {
 		return p.next()
 	}
 	if p.idle == 0 {
 		return nil
 	}
 	var commonest int64
-	for quota, berths := range p.free {
-		if len(berths) > len(p.free[commonest]) {
+	for quota, slots := range p.free {
+		if len(slots) > len(p.free[commonest]) {
 			commonest = quota
 		}
 	}
 	return p.pop(commonest, 0)
 }
 
-func isSpare(b *berth) bool { return !b.used }
+func isSpare(b *slot) bool { return !b.used }
 
-// readiest prefers a berth whose init has served this run, and then one with a spare init. Among those with no init it takes the used one
+// readiest prefers a slot whose init has served this run, and then one with a spare init. Among those with no init it takes the used one
 // that has rested longest, if that is long enough, or else a spare, if there is one. Only then does it take another run's.
-// A key with no root is a container's, which prefers a rested berth that has its run's user namespaces.
-func readiest(free []*berth, init initKey) int {
-	hasRested := func(b *berth) bool { return !b.hasInit() && b.used && time.Since(b.freedAt) >= restTime }
+// A key with no root is a container's, which prefers a rested slot that has its run's user namespaces.
+func readiest(free []*slot, init initKey) int {
+	hasRested := func(b *slot) bool { return !b.hasInit() && b.used && time.Since(b.freedAt) >= restTime }
 	isContainer := init.root == nil && init.run != ""
-	for _, suits := range []func(*berth) bool{
-		func(b *berth) bool { return b.kept.suits(init) },
-		func(b *berth) bool { return b.kept.suits(init.ofSpare()) },
-		func(b *berth) bool { return isContainer && b.baseRun == init.run && hasRested(b) },
+	for _, suits := range []func(*slot) bool{
+		func(b *slot) bool { return b.kept.suits(init) },
+		func(b *slot) bool { return b.kept.suits(init.ofSpare()) },
+		func(b *slot) bool { return isContainer && b.baseRun == init.run && hasRested(b) },
 		hasRested,
-		func(b *berth) bool { return !b.hasInit() && isSpare(b) },
-		func(b *berth) bool { return !b.hasInit() },
+		func(b *slot) bool { return !b.hasInit() && isSpare(b) },
+		func(b *slot) bool { return !b.hasInit() },
 	} {
 		if at := slices.IndexFunc(free, suits); at >= 0 {
 			return at
@@ -120,20 +120,20 @@ func readiest(free []*berth, init initKey) int {
 	return 0
 }
 
-func (b *berth) hasInit() bool { return b.kept != nil && b.kept.usesLeft > 0 }
+func (b *slot) hasInit() bool { return b.kept != nil && b.kept.usesLeft > 0 }
 
-// equip has an init made for a free berth, unless so many have one, and reports whether it was.
-func (p *berthPool) equip(enough int, makeInit func(b *berth, number int)) bool {
+// equip has an init made for a free slot, unless so many have one, and reports whether it was.
+func (p *slotPool) equip(enough int, makeInit func(b *slot, number int)) bool {
 	p.adding.Lock()
 	defer p.adding.Unlock()
-	var b *berth
+	var b *slot
 	p.mu.Lock()
 	number := p.idleInits
 	for quota, free := range p.free {
 		if b != nil || number >= min(enough, p.idle) || quota == 0 {
 			continue
 		}
-		if at := slices.IndexFunc(free, func(b *berth) bool { return b.kept == nil }); at >= 0 {
+		if at := slices.IndexFunc(free, func(b *slot) bool { return b.kept == nil }); at >= 0 {
 			b = p.pop(quota, at)
 		}
 	}
@@ -147,11 +147,11 @@ func (p *berthPool) equip(enough int, makeInit func(b *berth, number int)) bool 
 }
 
 // pop and next are called with mu held.
-func (p *berthPool) pop(quotaMillis int64, at int) *berth {
-	berths := p.free[quotaMillis]
-	b := berths[at]
-	p.free[quotaMillis] = slices.Delete(berths, at, at+1)
-	if len(berths) == 1 {
+func (p *slotPool) pop(quotaMillis int64, at int) *slot {
+	slots := p.free[quotaMillis]
+	b := slots[at]
+	p.free[quotaMillis] = slices.Delete(slots, at, at+1)
+	if len(slots) == 1 {
 		delete(p.free, quotaMillis)
 	}
 	p.idle--
@@ -161,8 +161,8 @@ func (p *berthPool) pop(quotaMillis int64, at int) *berth {
 	return b
 }
 
-func (p *berthPool) next() *berth {
-	b := &berth{uid: p.dock.uid(p.made), alarms: memoryAlarms{dock: p.alarm}}
+func (p *slotPool) next() *slot {
+	b := &slot{uid: p.dock.uid(p.made), alarms: memoryAlarms{dock: p.alarm}}
 	if p.cgroups != nil {
 		b.cgroups = p.cgroups.child(p.made)
 		if b.cgroups.reusable() {
@@ -173,7 +173,7 @@ func (p *berthPool) next() *berth {
 	return b
 }
 
-func (p *berthPool) give(b *berth) {
+func (p *slotPool) give(b *slot) {
 	p.shared.owed.Delete(b)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -187,12 +187,12 @@ func (p *berthPool) give(b *berth) {
 
 var errCgroupRemoved = errors.New("a program of the host has removed one of its cgroups")
 
-// spoilThoseWithoutCgroups looks at every free berth, since whatever has removed one empty cgroup has probably removed them all.
-func (p *berthPool) spoilThoseWithoutCgroups() {
+// spoilThoseWithoutCgroups looks at every free slot, since whatever has removed one empty cgroup has probably removed them all.
+func (p *slotPool) spoilThoseWithoutCgroups() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, berths := range p.free {
-		for _, b := range berths {
+	for _, slots := range p.free {
+		for _, b := range slots {
 			if b.lacksCgroup() {
 				b.spoil()
 			}
@@ -200,12 +200,12 @@ func (p *berthPool) spoilThoseWithoutCgroups() {
 	}
 }
 
-// forget is called when no berth is in use. Their cgroups may go to another worker next, or be taken over again by this one.
-func (p *berthPool) forget() {
+// forget is called when no slot is in use. Their cgroups may go to another worker next, or be taken over again by this one.
+func (p *slotPool) forget() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, berths := range p.free {
-		for _, b := range berths {
+	for _, slots := range p.free {
+		for _, b := range slots {
 			b.spoil()
 			b.closeFiles()
 		}
@@ -214,31 +214,31 @@ func (p *berthPool) forget() {
 	p.idle, p.made = 0, 0
 }
 
-func (p *berthPool) close() error {
+func (p *slotPool) close() error {
 	p.forget()
 	p.alarm.close()
 	return nil
 }
 
-func (p *berthPool) freeCount() int {
+func (p *slotPool) freeCount() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.idle
 }
 
-// withoutInit counts the free berths that would need a network namespace.
-func (p *berthPool) withoutInit() int {
+// withoutInit counts the free slots that would need a network namespace.
+func (p *slotPool) withoutInit() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.idle - p.idleInits
 }
 
-// addSpare makes one more berth, unless every slot has one, and reports whether it did.
-func (p *berthPool) addSpare() bool {
+// addSpare makes one more slot, unless there are maxLive, and reports whether it did.
+func (p *slotPool) addSpare() bool {
 	p.adding.Lock()
 	defer p.adding.Unlock()
 	p.mu.Lock()
-	if p.made >= p.slots {
+	if p.made >= p.maxLive {
 		p.mu.Unlock()
 		return false
 	}

@@ -16,8 +16,8 @@ import (
 func TestAFullWorkerWithMixedShapesSeldomChangesALimit(t *testing.T) {
 	const slots, live, starts = 70, 66, 10_000
 	shapes := []int64{1000, 1000, 1000, 1000, 1000, 500, 500, 500, 500, 1500}
-	pool, random := newBerthPool(slots, nil, &dock{}), rand.New(rand.NewPCG(1, 2))
-	held, changes := make([]*berth, live), 0
+	pool, random := newSlotPool(slots, nil, &dock{}), rand.New(rand.NewPCG(1, 2))
+	held, changes := make([]*slot, live), 0
 	for range starts {
 		at, cpuMillis := random.IntN(live), shapes[random.IntN(len(shapes))]
 		if held[at] != nil {
@@ -32,12 +32,12 @@ func TestAFullWorkerWithMixedShapesSeldomChangesALimit(t *testing.T) {
 		}
 	}
 	require.Less(t, changes, starts/15, "in turn it would be 58%")
-	require.LessOrEqual(t, pool.made, berthsFor(slots))
+	require.LessOrEqual(t, pool.made, slotsFor(slots))
 }
 
 // A FIFO stands for a quota that takes long to write.
-func TestBerthsAreTakenWhileASharedQuotaEnds(t *testing.T) {
-	dock, slow := &cgroups{dirs: []string{t.TempDir()}}, &berth{cgroups: &cgroups{dirs: []string{t.TempDir()}}}
+func TestSlotsAreTakenWhileASharedQuotaEnds(t *testing.T) {
+	dock, slow := &cgroups{dirs: []string{t.TempDir()}}, &slot{cgroups: &cgroups{dirs: []string{t.TempDir()}}}
 	require.NoError(t, os.WriteFile(dock.cpuDir()+"/cpu.cfs_quota_us", nil, 0o600))
 	fifo := slow.cgroups.cpuDir() + "/cpu.cfs_quota_us"
 	require.NoError(t, unix.Mkfifo(fifo, 0o600))
@@ -55,12 +55,12 @@ func TestBerthsAreTakenWhileASharedQuotaEnds(t *testing.T) {
 	}, 10*time.Second, time.Millisecond)
 }
 
-func TestASteadyLoadKeepsToTheBerthsThatItHasUsed(t *testing.T) {
+func TestASteadyLoadKeepsToTheSlotsThatItHasUsed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := newBerthPool(100, nil, &dock{})
+		pool := newSlotPool(100, nil, &dock{})
 		for pool.addSpare() {
 		}
-		freedAt := map[*berth]time.Time{}
+		freedAt := map[*slot]time.Time{}
 		for range 100 {
 			b, err := pool.take(defaultLimits, initKey{})
 			require.NoError(t, err)

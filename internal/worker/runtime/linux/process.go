@@ -22,8 +22,8 @@ type process struct {
 	usageBefore    usageBefore
 	stalls         stallMeter
 	timeout        *timeout // its own, once it has started
-	earlierBuffers int64    // bytes that the connections of its berth's earlier sandboxes held at its start
-	berth          *berth
+	earlierBuffers int64    // bytes that the connections of its slot's earlier sandboxes held at its start
+	slot           *slot
 	container      *container // nil unless it has an image
 	upper          *container // nil unless its writable root has a disk
 	init           channel
@@ -38,7 +38,7 @@ type process struct {
 	visitsEver     atomic.Int32
 	dialled        atomic.Int32
 	needsWorker    atomic.Bool // it has been dialled, or has called for a broker, so a pause of the worker can hold it up
-	standing       standing
+	hostFaults     hostFaults
 	root           rootWatch
 	suspension     suspension
 

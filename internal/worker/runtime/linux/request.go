@@ -50,7 +50,7 @@ func (p *process) describeNamespaces(q *request, spec *sandbox.Spec, uid int64) 
 	p.describeLimits(q, spec)
 	if spec.WritableRoot && p.container == nil {
 		q.number(writableRoot)
-		q.text(p.berth.cgroups.berthName())
+		q.text(p.slot.cgroups.slotName())
 		q.keptView(p, false)
 		if err := q.upper(p.upper); err != nil {
 			return err
@@ -59,7 +59,7 @@ func (p *process) describeNamespaces(q *request, spec *sandbox.Spec, uid int64) 
 		q.texts(slices.Sorted(maps.Keys(root.writable.overlays())))
 	} else {
 		q.number(int64(root.number))
-		q.text(p.berth.cgroups.berthName())
+		q.text(p.slot.cgroups.slotName())
 		q.keptView(p, p.container == nil && root.view != nil)
 		q.base(p, spec)
 	}
@@ -67,7 +67,7 @@ func (p *process) describeNamespaces(q *request, spec *sandbox.Spec, uid int64) 
 }
 
 func (p *process) describeLimits(q *request, spec *sandbox.Spec) {
-	q.number(p.berth.processRlimit(p.maxProcesses))
+	q.number(p.slot.processRlimit(p.maxProcesses))
 	q.number(int64(spec.MemoryMib) << 20 / scratchFraction)
 	q.number(int64(spec.CpuMillis))
 	q.number(int64(spec.MaxResultBytes))
@@ -87,7 +87,7 @@ func (p *process) describeSandbox(q *request, spec *sandbox.Spec, savedPython *o
 	}
 	q.lend(savedPython)
 	command := &apiv1.ExecRequest{Command: spec.Command, TimeoutS: spec.TimeoutS}
-	toJoin := p.berth.cgroups
+	toJoin := p.slot.cgroups
 	if toJoin.initThreads() > 0 && len(spec.Command) <= maxThreadArguments {
 		toJoin = nil
 	}

@@ -15,9 +15,9 @@ import (
 // slowDeath is how long a fenced sandbox may take to go before its CPU limit is suspected.
 const slowDeath = time.Second
 
-// finish calls done when the result is known, and returns once the sandbox is gone and its berth is free.
+// finish calls done when the result is known, and returns once the sandbox is gone and its slot is free.
 // There is no result if the init did not live to report: the fence has killed it, or the host has, for
-// want of memory. No sandbox can. Nor is there one if the host has failed the sandbox: see standing.go.
+// want of memory. No sandbox can. Nor is there one if the host has failed the sandbox: see hostfaults.go.
 func (p *process) finish(done func(*apiv1.Result)) {
 	began, reported := time.Now(), false
 	err := p.collect(func(result *apiv1.Result) {
@@ -26,25 +26,25 @@ func (p *process) finish(done func(*apiv1.Result)) {
 		if !p.suspension.keepsFiles {
 			p.container.releaseOverlay()
 		}
-		p.berth.settleDebt(time.Since(began))
+		p.slot.settleDebt(time.Since(began))
 	})
 	switch {
 	case err == nil:
-		p.berth.settleDebt(time.Since(began))
+		p.slot.settleDebt(time.Since(began))
 	case p.enclosure.fenceExplains():
 		p.awaitFence()
-		p.berth.unchecked = true
+		p.slot.unchecked = true
 	default:
-		p.berth.awaitVacant()
-		p.berth.spoil()
+		p.slot.awaitVacant()
+		p.slot.spoil()
 		p.enclosure.logger.Warn("a sandbox's init has failed", "id", p.id, "error", err)
 	}
 	if !reported {
 		done(nil)
 	}
 	p.enclosure.recentRuns.noteEnd(p.initKey)
-	p.leaveBerth()
-	p.enclosure.berths.give(p.berth)
+	p.leaveSlot()
+	p.enclosure.slots.give(p.slot)
 }
 
 // collect passes on the init's result, or nil if that cannot be believed, and then waits for it to say that every process is gone.
@@ -79,7 +79,7 @@ func (p *process) awaitFence() {
 		case <-p.enclosure.empty:
 			return
 		case <-time.After(slowDeath):
-			p.berth.unthrottle()
+			p.slot.unthrottle()
 		}
 	}
 }
@@ -152,7 +152,7 @@ func (p *process) parseEnding(body []byte) (*apiv1.Result, error) {
 	}
 	const truncated, failedWithNetwork = 1, 2
 	if field(2)&failedWithNetwork != 0 {
-		p.standing.sentPackets.Store(true)
+		p.hostFaults.sentPackets.Store(true)
 	}
 	output, stdoutBytes := body[headerBytes:], field(3)
 	cpuUs, peakKiB := int64(binary.NativeEndian.Uint64(body[20:])), int64(binary.NativeEndian.Uint64(body[28:]))

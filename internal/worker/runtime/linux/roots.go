@@ -69,7 +69,7 @@ var ownDirectories = []string{"/dev", "/proc", "/sys", "/tmp", runtime.WorkDir}
 
 func describeRoots(config Config, d *dock) (map[string]*root, error) {
 	stage := filepath.Join(config.Dir, stageName)
-	roots := map[string]*root{"": defaultRoot(stage, berthsFor(config.Slots), d)}
+	roots := map[string]*root{"": defaultRoot(stage, slotsFor(config.Slots), d)}
 	// Without root an overlay can show no device. Lean sandboxes save the memory that its superblock takes.
 	private := os.Geteuid() == 0 && !config.Lean
 	if private {
@@ -104,9 +104,9 @@ func describeRoots(config Config, d *dock) (map[string]*root, error) {
 	return roots, nil
 }
 
-func defaultRoot(stage string, berths int, d *dock) *root {
+func defaultRoot(stage string, slots int, d *dock) *root {
 	var users, groups strings.Builder
-	for uid := d.uid(0); uid <= d.uid(berths-1); uid++ {
+	for uid := d.uid(0); uid <= d.uid(slots-1); uid++ {
 		fmt.Fprintf(&users, "sandbox:x:%d:%[1]d::%s:/bin/sh\n", uid, runtime.WorkDir)
 		fmt.Fprintf(&groups, "sandbox:x:%d:\n", uid)
 	}

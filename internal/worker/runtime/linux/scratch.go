@@ -74,7 +74,7 @@ func (d *scratchDisk) close() {
 // A scratchPool is one worker's unused disks.
 type scratchPool struct {
 	dir        string
-	slots      int
+	maxLive    int
 	maxFree    int
 	sparesGate *gate
 	busy       sync.WaitGroup // disks that are being made or emptied
@@ -237,7 +237,7 @@ func (p *scratchPool) restock() {
 			spares++
 		}
 	}
-	isShort := spares < min(spareDisks, p.slots, p.maxFree) || len(p.free) < min(p.ready, p.maxFree)
+	isShort := spares < min(spareDisks, p.maxLive, p.maxFree) || len(p.free) < min(p.ready, p.maxFree)
 	if p.restocking || p.closed || sizeMiB == 0 || !isShort {
 		return
 	}

@@ -17,18 +17,18 @@ const (
 	busyPeriods      = 2
 )
 
-// A sharedQuota is one CPU quota on a dock, in place of one on each berth: on a host with 28,000, each
+// A sharedQuota is one CPU quota on a dock, in place of one on each slot: on a host with 28,000, each
 // takes milliseconds to write, one at a time. Nobody who asked for at least that much can then get more
 // than it asked for. It ends for good when the sandboxes are seen to need more between them, and
 // until then one can take the others' share.
 // See journal/cold-slots.md.
 type sharedQuota struct {
 	millis atomic.Int64 // 0 if there is none
-	owed   sync.Map     // the berths in use that have no quota, and the millis that each is owed
-	ending sync.RWMutex // keeps berths from being taken while the dock's quota is lifted
+	owed   sync.Map     // the slots in use that have no quota, and the millis that each is owed
+	ending sync.RWMutex // keeps slots from being taken while the dock's quota is lifted
 }
 
-// begin also clears what an earlier worker left. If the kernel refuses, berths have their own quotas.
+// begin also clears what an earlier worker left. If the kernel refuses, slots have their own quotas.
 func (s *sharedQuota) begin(dock *cgroups, millis int64) error {
 	if millis > 0 && dock.setQuota(millis) == nil {
 		s.millis.Store(millis)
@@ -59,14 +59,14 @@ func (s *sharedQuota) watch(ctx context.Context, dock *cgroups) {
 	}
 }
 
-// end lifts the dock's quota first, since v1 allows no berth a higher one. Writing the berths' can take seconds, and
+// end lifts the dock's quota first, since v1 allows no slot a higher one. Writing the slots' can take seconds, and
 // sandboxes start meanwhile.
 func (s *sharedQuota) end(dock *cgroups) {
 	if s.lift(dock) != nil {
 		return // the next check tries again
 	}
 	for b := range s.owed.Range {
-		s.giveOwnQuota(b.(*berth))
+		s.giveOwnQuota(b.(*slot))
 	}
 }
 
@@ -80,8 +80,8 @@ func (s *sharedQuota) lift(dock *cgroups) error {
 	return nil
 }
 
-// giveOwnQuota leaves a berth alone if its sandbox has ended, since the next may have another quota.
-func (s *sharedQuota) giveOwnQuota(b *berth) {
+// giveOwnQuota leaves a slot alone if its sandbox has ended, since the next may have another quota.
+func (s *sharedQuota) giveOwnQuota(b *slot) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if millis, owed := s.owed.Load(b); owed {

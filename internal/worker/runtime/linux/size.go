@@ -48,7 +48,7 @@ var javaControllers = map[string][]string{
 // A sysView is what sandboxes see at /sys. It has none of the host's disks or interfaces, which would show their neighbours.
 type sysView struct {
 	recipe
-	cgroupPaths []string // one for each of a berth's cgroups
+	cgroupPaths []string // one for each of a slot's cgroups
 }
 
 func newSysView(stage string, c *cgroups) (*sysView, error) {
@@ -140,7 +140,7 @@ func (e *enclosure) describeSys(q *request) error {
 	if e.lean {
 		return nil
 	}
-	view, err := newSysView(e.roots[""].template.stage, e.berths.cgroups)
+	view, err := newSysView(e.roots[""].template.stage, e.slots.cgroups)
 	if err != nil {
 		return err
 	}
@@ -149,8 +149,8 @@ func (e *enclosure) describeSys(q *request) error {
 	return nil
 }
 
-// berthName is that of a berth's cgroups among its worker's.
-func (c *cgroups) berthName() string {
+// slotName is that of a slot's cgroups among its worker's.
+func (c *cgroups) slotName() string {
 	if c == nil {
 		return ""
 	}

@@ -48,7 +48,7 @@ func (p *process) tryFreezing(ctx context.Context, tries int, attempt func(ctx c
 }
 
 func (p *process) ReadLastFiles(ctx context.Context, read runtime.FilesReader) error {
-	err := p.standing.loss()
+	err := p.hostFaults.loss()
 	if err == nil {
 		err = cmp.Or(p.readUpper(ctx, read), p.container.checkDisk())
 	}

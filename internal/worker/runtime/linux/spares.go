@@ -15,7 +15,7 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// Making a berth's cgroups, its view of a root and a network namespace takes locks of the whole host, and ten times as
+// Making a slot's cgroups, its view of a root and a network namespace takes locks of the whole host, and ten times as
 // long as using old ones. So all are pooled, and some are made ahead.
 
 // What an init is for, as in helper/src/init.c.
@@ -26,9 +26,9 @@ const (
 	forView
 )
 
-// By default a worker of the usual size has all of its berths before it joins: on a host with thousands
+// By default a worker of the usual size has all of its slots before it joins: on a host with thousands
 // they cannot be made as fast as a run is launched. Network namespaces cost no more there than anywhere.
-const defaultSpareBerths, defaultSpareNetworks = 128, 16
+const defaultSpareSlots, defaultSpareNetworks = 128, 16
 
 // restockDelay keeps the making of spares out of the burst that has drawn on them.
 const restockDelay = 200 * time.Millisecond
@@ -128,7 +128,7 @@ func (e *enclosure) trySandbox() error {
 	}
 	started.Kill()
 	<-gone
-	e.berths.forget()
+	e.slots.forget()
 	return nil
 }
 
@@ -150,9 +150,9 @@ func (e *enclosure) keepSpares() {
 }
 
 func (e *enclosure) restock(ctx context.Context) {
-	for e.berths.freeCount() < e.spareBerths && ctx.Err() == nil && !e.fenced() && e.berths.addSpare() {
+	for e.slots.freeCount() < e.spareSlots && ctx.Err() == nil && !e.fenced() && e.slots.addSpare() {
 	}
-	for !e.lean && len(e.networks) < min(e.spareNetworks, e.berths.withoutInit()) && ctx.Err() == nil && !e.fenced() {
+	for !e.lean && len(e.networks) < min(e.spareNetworks, e.slots.withoutInit()) && ctx.Err() == nil && !e.fenced() {
 		network := e.makeNetwork()
 		if network == nil {
 			return
@@ -187,7 +187,7 @@ func (e *enclosure) askInit(q *request) frame {
 	return answer
 }
 
-// makeViews makes a view for each of --spare-slots. The named roots, if any, share them equally, each in the berths that are taken first.
+// makeViews makes a view for each of --spare-slots. The named roots, if any, share them equally, each in the slots that are taken first.
 // It lets one host launch 3,000 a second and not 2,000. It is off by default, since thousands of idle views make any worker that
 // stops hold up its neighbours' starts. Set that flag on a host that launches thousands at once. See journal/cost-of-right-answers.md.
 func (e *enclosure) makeViews(ctx context.Context) {
@@ -198,15 +198,15 @@ func (e *enclosure) makeViews(ctx context.Context) {
 	if len(roots) > 1 { // an operator who names roots means to use them
 		delete(roots, "")
 	}
-	for number := range min(e.views.ahead/len(roots), e.berths.freeCount()) {
+	for number := range min(e.views.ahead/len(roots), e.slots.freeCount()) {
 		if ctx.Err() != nil {
 			return
 		}
 		for _, root := range roots {
-			key, q := viewKey{root, e.berths.cgroups.child(number).berthName()}, newRequest()
+			key, q := viewKey{root, e.slots.cgroups.child(number).slotName()}, newRequest()
 			q.number(forView)
 			q.number(int64(root.number))
-			q.text(key.berth)
+			q.text(key.slot)
 			q.view(keptView{})
 			answer := e.askInit(q)
 			if answer.file == nil {

@@ -68,16 +68,16 @@ func (w *startWatch) stop() bool {
 // abort loses a sandbox without its init's help, which needs a cgroup. A program looks for a hang-up between entering
 // its cgroup and exec. So one that has yet to enter never runs, and any other is found there.
 func (p *process) abort() (sure bool) {
-	p.standing.mu.Lock()
-	defer p.standing.mu.Unlock()
-	if p.standing.settled { // and its berth may be another's
+	p.hostFaults.mu.Lock()
+	defer p.hostFaults.mu.Unlock()
+	if p.hostFaults.settled { // and its slot may be another's
 		return false
 	}
 	p.loseLocked(runtime.ErrStalled)
-	return p.berth.cgroups != nil && p.berth.cgroups.killAll() == nil
+	return p.slot.cgroups != nil && p.slot.cgroups.killAll() == nil
 }
 
-// killAll returns once every process of a berth has been sent SIGKILL, after which it can neither run nor fork.
+// killAll returns once every process of a slot has been sent SIGKILL, after which it can neither run nor fork.
 func (c *cgroups) killAll() error {
 	killed := map[int]bool{}
 	for {

@@ -87,14 +87,14 @@ func (t *timeout) stallAllowed() time.Duration {
 }
 
 // begin is called before the sandbox has a process.
-func (m *stallMeter) begin(b *berth, cpuMillis uint32, used time.Duration, disk *diskWait, image *imageWait) {
+func (m *stallMeter) begin(b *slot, cpuMillis uint32, used time.Duration, disk *diskWait, image *imageWait) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	m.cgroups, m.disk, m.image, m.limitCores = b.cgroups, disk, image, float64(cpuMillis)/1000
 	m.lookedAt, m.used, m.throttles = time.Now(), used, b.throttles
 }
 
-// end is called before the berth can pass to another sandbox.
+// end is called before the slot can pass to another sandbox.
 func (m *stallMeter) end() {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -32,7 +32,7 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 		p, err = e.startProcess(ctx, id, spec, watch)
 	}
 	if errors.Is(err, errCgroupRemoved) {
-		e.berths.spoilThoseWithoutCgroups()
+		e.slots.spoilThoseWithoutCgroups()
 		p, err = e.startProcess(ctx, id, spec, watch)
 	}
 	if !watch.stop() {
@@ -68,7 +68,7 @@ func (e *enclosure) startProcess(ctx context.Context, id sandbox.ID, spec *sandb
 	p.live, p.end = context.WithCancelCause(context.Background())
 	p.visitor.offers = make(chan channel)
 	p.probe.answer = make(chan struct{}, 1)
-	p.standing.refusedForks = e.forks.refused()
+	p.hostFaults.refusedForks = e.forks.refused()
 	err := p.start(ctx, spec, watch)
 	if err == nil {
 		return p, nil
@@ -99,13 +99,13 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 	if err != nil {
 		return err
 	}
-	p.standing.delays = p.delays()
+	p.hostFaults.delays = p.delays()
 	p.maxProcesses = e.maxProcesses(spec)
 	wanted := p.initKey
 	if p.container != nil && wanted.root == nil {
 		wanted = initKey{run: spec.Run}
 	}
-	p.berth, err = e.berths.take(limitsOf(spec, p.maxProcesses), wanted)
+	p.slot, err = e.slots.take(limitsOf(spec, p.maxProcesses), wanted)
 	if err == nil {
 		err = ctx.Err()
 	}
@@ -116,24 +116,24 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 	e.forks.excuse(err)
 	failed, _ := errors.AsType[*failure](err)
 	hasNotRun := p.init.File == nil || failed != nil
-	isBroken := err != nil && p.berth != nil && hasNotRun && p.berth.lacksCgroup()
+	isBroken := err != nil && p.slot != nil && hasNotRun && p.slot.lacksCgroup()
 	switch {
-	case err == nil || p.berth == nil:
+	case err == nil || p.slot == nil:
 		return err
 	case p.init.File == nil:
-		p.standing.traces.end()
+		p.hostFaults.traces.end()
 		if isBroken {
-			p.berth.spoil()
+			p.slot.spoil()
 		}
-		e.berths.give(p.berth)
+		e.slots.give(p.slot)
 	default:
 		p.init.hangUp()
 		_ = p.collect(func(*apiv1.Result) {})         // the error that matters is the first
 		if errors.Is(err, runtime.ErrProgramsFault) { // unless the host has failed too
-			err = cmp.Or(p.standing.loss(), err)
+			err = cmp.Or(p.hostFaults.loss(), err)
 		}
-		p.berth.spoil()
-		e.berths.give(p.berth)
+		p.slot.spoil()
+		e.slots.give(p.slot)
 	}
 	switch {
 	case isBroken:
@@ -154,17 +154,17 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, watch *startWatch) (err error) {
 	e, q := p.enclosure, newRequest()
 	defer q.close()
-	uid, err := p.uidOf(p.berth)
+	uid, err := p.uidOf(p.slot)
 	if err != nil {
 		return err
 	}
-	if err := p.standing.traces.begin(e, uid, p.memoryBytes, p.storage(), spec.Root); err != nil {
+	if err := p.hostFaults.traces.begin(e, uid, p.memoryBytes, p.storage(), spec.Root); err != nil {
 		return err
 	}
 	kept := p.takeKeptInit(watch)
-	p.usageBefore = p.berth.beginUsage()
-	p.stalls.begin(p.berth, spec.CpuMillis, p.usageBefore.cpu, p.storage().newDiskWait(), p.container.newImageWait())
-	p.earlierBuffers = p.berth.cgroups.bufferBytes()
+	p.usageBefore = p.slot.beginUsage()
+	p.stalls.begin(p.slot, spec.CpuMillis, p.usageBefore.cpu, p.storage().newDiskWait(), p.container.newImageWait())
+	p.earlierBuffers = p.slot.cgroups.bufferBytes()
 	p.root = newRootWatch(root)
 	if kept != nil {
 		err = p.describeNext(q, spec)
@@ -174,7 +174,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	}
 	e.noteDrawn()
 	if err == nil {
-		err = p.berth.setPidsMax(p.maxProcesses + p.berth.cgroups.initThreads())
+		err = p.slot.setPidsMax(p.maxProcesses + p.slot.cgroups.initThreads())
 	}
 	if err == nil {
 		err = p.describeSandbox(q, spec, runtime.TemplateOf(ctx))
@@ -190,7 +190,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 		p.init, p.initUsesLeft, p.root.mounts = kept.channel, kept.usesLeft, kept.mounts
 	}
 	if err != nil {
-		p.berth.kept = kept
+		p.slot.kept = kept
 		return err
 	}
 	watch.noteInit(p)

@@ -6,7 +6,7 @@ import "golang.org/x/sys/unix"
 // once. Each 64 more make the kernel enlarge all of those tables, under a lock that every mount
 // needs. So the first burst after a boot would be slow, and all the slower for its spare cgroups.
 
-// holdSuperblocks makes as many superblocks as the spare berths will have when they are all in use,
+// holdSuperblocks makes as many superblocks as the spare slots will have when they are all in use,
 // so that the tables grow now. They are held until the first start, so that a host's workers add up
 // whenever each began. It is only a saving, so it stops at the first failure.
 func (r *linuxRuntime) holdSuperblocks() (release func()) {
@@ -14,13 +14,13 @@ func (r *linuxRuntime) holdSuperblocks() (release func()) {
 	if r.lean {
 		perSandbox = 1
 	}
-	count := perSandbox * min(r.spareBerths, r.berths.slots)
+	count := perSandbox * min(r.spareSlots, r.slots.maxLive)
 	if !r.lean { // a spare init has all but its scratch space
 		count -= (perSandbox - 1) * r.views.ahead
 	}
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
-	return makeSuperblocks(min(count, int(limit.Cur)-r.berths.slots-reservedFiles))
+	return makeSuperblocks(min(count, int(limit.Cur)-r.slots.maxLive-reservedFiles))
 }
 
 func makeSuperblocks(count int) (release func()) {

@@ -43,8 +43,8 @@ func (f spareFiles) sandboxes() int64   { return int64(f)/2 - reservedFiles/4 }
 func (f spareFiles) unusedDisks() int64 { return int64(f) / 12 / (filesPerDisk + filesPerBase) } // and as many bases
 
 // connections is the part of the sandboxes' share that they borrow as they connect: all that a full worker leaves, or else a quarter.
-func (f spareFiles) connections(slots int) int64 {
-	return max(f.sandboxes()-int64(slots)*(filesPerContainer+egress.OwnDescriptors), f.sandboxes()/4)
+func (f spareFiles) connections(maxLive int) int64 {
+	return max(f.sandboxes()-int64(maxLive)*(filesPerContainer+egress.OwnDescriptors), f.sandboxes()/4)
 }
 
 func (r *linuxRuntime) Needs(spec *sandbox.Spec) admission.Supplies {
@@ -67,7 +67,7 @@ func (r *linuxRuntime) Supplies() admission.Supplies {
 		CPUMillis:   r.cpuMillis,
 		DiskMiB:     r.diskMiB.Load(),
 		MemoryMiB:   r.memoryMiB,
-		Descriptors: r.spareFiles.sandboxes() - r.spareFiles.connections(r.berths.slots) - r.lingeringFiles.Load(),
+		Descriptors: r.spareFiles.sandboxes() - r.spareFiles.connections(r.slots.maxLive) - r.lingeringFiles.Load(),
 		Processes:   r.processLimit.Load() - ownProcesses,
 		Exhausted:   r.exhausted(),
 	}
@@ -146,15 +146,15 @@ func (e *enclosure) measureKernelLimits() {
 	}
 	e.host.DrawFrom(sources)
 	e.processLimit.Store(limit)
-	slots := int64(e.berths.slots) * e.host.SharingProcesses(time.Now()) // taking the others to be of this worker's size
-	e.defaultProcesses.Store(defaultProcesses(limit-ownProcesses, slots, e.forks.hostLimit()))
+	maxLive := int64(e.slots.maxLive) * e.host.SharingProcesses(time.Now()) // taking the others to be of this worker's size
+	e.defaultProcesses.Store(defaultProcesses(limit-ownProcesses, maxLive, e.forks.hostLimit()))
 }
 
 func (e *enclosure) warnOfProcessLimit() {
-	fit, slots := max(e.Supplies().Processes/processesPerSandbox, 0), int64(e.containers.scratch.slots)
-	if fit < slots {
+	fit, maxLive := max(e.Supplies().Processes/processesPerSandbox, 0), int64(e.containers.scratch.maxLive)
+	if fit < maxLive {
 		e.logger.Warn("a limit on processes leaves some slots unused: raise TasksMax, the container's pids limit or kernel.threads-max",
-			"slots", slots, "usable", fit, "processes_needed", slots*processesPerSandbox+ownProcesses)
+			"slots", maxLive, "usable", fit, "processes_needed", maxLive*processesPerSandbox+ownProcesses)
 	}
 }
 

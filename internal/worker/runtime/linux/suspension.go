@@ -63,7 +63,7 @@ func (s stop) extend(by time.Duration) {
 
 // beginStop puts every timeout out of reach, however long the worker may be stopped itself. It needs the gate.
 func (p *process) beginStop() stop {
-	p.suspension.freezer.cgroups = p.berth.cgroups
+	p.suspension.freezer.cgroups = p.slot.cgroups
 	p.stalls.mu.Lock()
 	s := stop{time.Now(), slices.Clone(p.stalls.timeouts)}
 	p.stalls.mu.Unlock()
@@ -97,7 +97,7 @@ func (p *process) endStop(s stop, stoppedAny bool) {
 func (p *process) whileFrozen(ctx context.Context, do func() error) error {
 	p.suspension.gate.Lock()
 	defer p.suspension.gate.Unlock()
-	if p.live.Err() != nil { // and its berth may be another's
+	if p.live.Err() != nil { // and its slot may be another's
 		return context.Cause(p.live)
 	}
 	f, stoppedAny := &p.suspension.freezer, true
@@ -114,13 +114,13 @@ func (p *process) whileFrozen(ctx context.Context, do func() error) error {
 	return cmp.Or(f.check(still), err)
 }
 
-// leaveBerth is called once the sandbox has no processes. It waits for a thaw, since the berth's next sandbox must not be frozen.
-func (p *process) leaveBerth() {
+// leaveSlot is called once the sandbox has no processes. It waits for a thaw, since the slot's next sandbox must not be frozen.
+func (p *process) leaveSlot() {
 	p.suspension.gate.Lock()
 	p.endPauseLocked()
 	p.suspension.freezer.close()
 	p.suspension.gate.Unlock()
 	if !p.suspension.keepsFiles {
-		p.storage().close(p.standing.loss() == nil)
+		p.storage().close(p.hostFaults.loss() == nil)
 	}
 }

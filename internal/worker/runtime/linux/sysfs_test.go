@@ -12,23 +12,23 @@ import (
 )
 
 // A copy of this test does what a worker does for each sandbox, under a root that has no /sys.
-func TestABerthIsUsedWithoutGoingThroughSys(t *testing.T) {
-	const berthEnv = "SWARMBOX_TEST_BERTH"
-	if dirs := filepath.SplitList(os.Getenv(berthEnv)); len(dirs) > 0 {
+func TestASlotIsUsedWithoutGoingThroughSys(t *testing.T) {
+	const slotEnv = "SWARMBOX_TEST_SLOT"
+	if dirs := filepath.SplitList(os.Getenv(slotEnv)); len(dirs) > 0 {
 		require.NoError(t, unix.Chroot("."))
-		useBerth(t, &cgroups{v2: exists(dirs[0] + "/cgroup.controllers"), dirs: dirs})
+		useSlot(t, &cgroups{v2: exists(dirs[0] + "/cgroup.controllers"), dirs: dirs})
 		return
 	}
 	_, b := newTestHost(t).join("worker")
 	self, err := os.Executable()
 	require.NoError(t, err)
 	child := exec.Command(self, "-test.run=^"+t.Name()+"$")
-	child.Dir, child.Env = t.TempDir(), []string{berthEnv + "=" + strings.Join(b.cgroups.dirs, ":")}
+	child.Dir, child.Env = t.TempDir(), []string{slotEnv + "=" + strings.Join(b.cgroups.dirs, ":")}
 	output, err := child.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
 
-func useBerth(t *testing.T, c *cgroups) {
+func useSlot(t *testing.T, c *cgroups) {
 	require.True(t, c.reusable())
 	if c.v2 {
 		require.NoError(t, writeValue(c.cpuDir()+"/cgroup.freeze", 1))

@@ -54,7 +54,7 @@ func TestACgroupIsUsedAgainOnlyIfWhatIsLeftCanBeReclaimed(t *testing.T) {
 		h.write("memory.usage_in_bytes", 20*mib)
 		h.write("memory.kmem.usage_in_bytes", test.kernel)
 		h.write("memory.stat", test.stat)
-		b := &berth{cgroups: &cgroups{dirs: []string{h.dir}}}
+		b := &slot{cgroups: &cgroups{dirs: []string{h.dir}}}
 		require.Equal(t, test.fit, b.fitFor(limits{memoryBytes: 512 * mib}), name)
 	}
 }

@@ -21,7 +21,7 @@ func (r *linuxRuntime) openTraces(config Config) error {
 	if r.rootless {
 		tracerErr = errors.New("it is not root")
 	} else {
-		r.tracer, tracerErr = tracing.Open(sandboxes, devicesPerSandbox*berthsFor(config.Slots), r.hostDir)
+		r.tracer, tracerErr = tracing.Open(sandboxes, devicesPerSandbox*slotsFor(config.Slots), r.hostDir)
 	}
 	if tracerErr != nil {
 		tracerErr = fmt.Errorf("it cannot trace the kernel: %w", tracerErr)

@@ -37,13 +37,13 @@ func (p *process) excess(ctx context.Context, pids []int) error {
 	if held := unreadNetlinkBytes(tasks[0]) + unsentUDPBytes(tasks[0]); held > p.memoryBytes {
 		return fmt.Errorf("its sockets hold %d MiB", held>>20)
 	}
-	if held := p.berth.cgroups.bufferBytes() - p.earlierBuffers; held > 2*p.memoryBytes+spareBufferBytes {
+	if held := p.slot.cgroups.bufferBytes() - p.earlierBuffers; held > 2*p.memoryBytes+spareBufferBytes {
 		return fmt.Errorf("its connections hold %d MiB", held>>20)
 	}
 	return excessOfLocks(ctx, tasks)
 }
 
-// bufferBytes is what cgroup v1 counts apart from the rest of a berth's memory.
+// bufferBytes is what cgroup v1 counts apart from the rest of a slot's memory.
 func (c *cgroups) bufferBytes() int64 {
 	if c == nil || c.v2 {
 		return 0

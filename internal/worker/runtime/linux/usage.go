@@ -12,14 +12,14 @@ import (
 // A helper's ending has what the kernel counted for the processes that were waited for: their CPU time, and the memory of the
 // largest. That is a command's usage. A sandbox's comes from its cgroups, if it has any, which miss nothing.
 
-// usageBefore is how a berth's counters stood when its sandbox began.
+// usageBefore is how a slot's counters stood when its sandbox began.
 type usageBefore struct {
 	cpu           time.Duration
 	leftoverBytes int64 // which earlier sandboxes had left
 	peakBytes     int64 // 0 if the peak has been reset
 }
 
-func (b *berth) beginUsage() (before usageBefore) {
+func (b *slot) beginUsage() (before usageBefore) {
 	c := b.cgroups
 	if c == nil {
 		return before
@@ -33,7 +33,7 @@ func (b *berth) beginUsage() (before usageBefore) {
 }
 
 // resetPeak needs Linux 6.12 under v2, where it holds only for reads through the same descriptor.
-func (b *berth) resetPeak() (err error) {
+func (b *slot) resetPeak() (err error) {
 	if !b.cgroups.v2 {
 		return b.cgroups.resetCounter(b.cgroups.memoryDir() + "/memory.max_usage_in_bytes")
 	}
@@ -48,25 +48,25 @@ func (b *berth) resetPeak() (err error) {
 	return err
 }
 
-// closeFiles is called before the berth's cgroups are replaced or forgotten.
-func (b *berth) closeFiles() {
+// closeFiles is called before the slot's cgroups are replaced or forgotten.
+func (b *slot) closeFiles() {
 	b.alarms.stop()
 	b.peak.Close()
 	b.peak = nil
 }
 
-// completeUsage is called when the sandbox has ended, and before its berth is given back.
+// completeUsage is called when the sandbox has ended, and before its slot is given back.
 func (p *process) completeUsage(usage *apiv1.Usage) {
 	p.stalls.end()
 	usage.StalledS, usage.Starved = p.stalls.since(nil).Seconds(), p.stalls.starved(p.timeout)
-	c, before := p.berth.cgroups, p.usageBefore
+	c, before := p.slot.cgroups, p.usageBefore
 	if c == nil {
 		return
 	}
 	if used, err := c.cpuUsed(); err == nil {
 		usage.CpuS = (used - before.cpu).Seconds()
 	}
-	if peak, err := p.berth.peakBytes(); err == nil && peak > before.peakBytes {
+	if peak, err := p.slot.peakBytes(); err == nil && peak > before.peakBytes {
 		usage.PeakMemoryMib = max(usage.PeakMemoryMib, mib(peak-before.leftoverBytes)) // the leftovers may have been freed since
 	}
 }
@@ -82,7 +82,7 @@ func (c *cgroups) cpuUsed() (time.Duration, error) {
 	return time.Duration(ns), err
 }
 
-func (b *berth) peakBytes() (bytes int64, err error) {
+func (b *slot) peakBytes() (bytes int64, err error) {
 	c := b.cgroups
 	if b.peak != nil && scanAfter(b.peak, "", &bytes) {
 		return bytes, nil

@@ -107,7 +107,7 @@ const (
 	frameWantsBroker   // a program waits on the listener whose number in the init is the value; from a broker, it needs so many more threads
 	frameBase          // a namespace of a new base; the value is its place there
 	frameWatchedMounts // the body has their IDs
-	frameView          // a mount namespace for the berth's next sandbox; the value is when it was made
+	frameView          // a mount namespace for the slot's next sandbox; the value is when it was made
 	frameStays         // as frameGone, from an init or a visitor that now waits for orderNext
 )
 

@@ -1,5 +1,5 @@
 // The root of a sandbox that has an image: an overlay of its scratch disk on the image, owned by a user
-// namespace of its own. It covers a copy of its berth's base: see ../../bases.go.
+// namespace of its own. It covers a copy of its slot's base: see ../../bases.go.
 // ../../container.go is the other side.
 #include "helper.h"
 #include <limits.h>
@@ -40,7 +40,7 @@ static void make_user_namespaces(pid_t makers[NAMESPACES]) {
 static int map_users(pid_t maker) {
     char path[64], map[64];
     snprintf(map, sizeof map, "0 %u %d", sandbox.uid, IDS_PER_CONTAINER);
-    // Any process may write a map of projects that is still empty, and the berth's next container would read it.
+    // Any process may write a map of projects that is still empty, and the slot's next container would read it.
     const char *kinds[] = {"uid", "gid", "projid"};
     for (size_t i = 0; i < COUNT(kinds); i++) {
         snprintf(path, sizeof path, "proc/%d/%s_map", maker, kinds[i]);
@@ -62,7 +62,7 @@ static void make_users(void) {
     for (int i = 0; i < NAMESPACES; i++) waitpid(makers[i], NULL, __WALL); // they send no signal, which would pass for an orphan's
 }
 
-void take_base(int root, const char *berth, struct request *request) {
+void take_base(int root, const char *slot, struct request *request) {
     sandbox.shows_template = take_number(request);
     int64_t made_ns = take_number(request);
     int mounts = take_fd(request);
@@ -74,7 +74,7 @@ void take_base(int root, const char *berth, struct request *request) {
         close(mounts);
     }
     if (mounts < 0 || !sys_has_its_cgroups() || (sandbox.shows_template && !find_containers_view(root, made_ns))) {
-        clone_sys(berth, false);
+        clone_sys(slot, false);
         enter_template(root);
         must(unshare(CLONE_NEWNS), "make a mount namespace");
         attach_sys();

@@ -240,9 +240,9 @@ int make_scratch(void);                                            // likewise, 
 
 void attach(int mount, const char *path); // and closes it
 void build_sys(struct request *setup);
-// Clones a berth's cgroups, unless its name is empty. The caller must enter a template next. Or it takes the whole
+// Clones a slot's cgroups, unless its name is empty. The caller must enter a template next. Or it takes the whole
 // of /sys too, and stays where it is.
-void clone_sys(const char *berth, bool whole);
+void clone_sys(const char *slot, bool whole);
 bool sys_has_its_cgroups(void); // false if they have been removed since it was made
 void close_sys(void);
 void attach_sys(void); // what has been cloned
@@ -254,7 +254,7 @@ int prepare_views(struct request *setup); // returns the fanotify group that wat
 bool mount_containers_view(int root); // returns whether it is whole
 bool find_containers_view(int root, int64_t made_ns); // returns whether it is current
 // Any other sandbox enters a mount namespace whose root is the view, copies that, and then begins to use it.
-void take_view(int root, const char *berth, struct request *);
+void take_view(int root, const char *slot, struct request *);
 void begin_view(int root);
 bool refresh_view(void); // for an init's next sandbox; false if it no longer shows the host's root
 void watch_writable_root(struct request *);
@@ -263,7 +263,7 @@ void cover_root(const char *new_root);
 
 // ---- container.c ----
 
-void take_base(int root, const char *berth, struct request *); // whose mount namespace the caller must then copy
+void take_base(int root, const char *slot, struct request *); // whose mount namespace the caller must then copy
 void enter_container(struct request *, int root); // an init that may stay only prepares to
 void enter_next_container(struct request *);
 bool leave_container(void); // once it has no processes

@@ -42,13 +42,13 @@ static void enter_root(struct request *request) {
     int self = rootless ? must(open("/proc/self", O_PATH | O_CLOEXEC), "/proc/self") : -1;
     int root = take_number(request);
     sandbox.shares_root = root != WRITABLE_ROOT;
-    const char *berth = take_string(request);
+    const char *slot = take_string(request);
     bool has_view = take_number(request);
-    if (has_view) take_view(root, berth, request);
+    if (has_view) take_view(root, slot, request);
     if (root != WRITABLE_ROOT && take_number(request)) {
-        take_base(root, berth, request);
+        take_base(root, slot, request);
     } else if (!has_view) {
-        clone_sys(berth, root == WRITABLE_ROOT);
+        clone_sys(slot, root == WRITABLE_ROOT);
         if (root != WRITABLE_ROOT) enter_template(root);
     }
     close_templates();
@@ -217,8 +217,8 @@ void run_init(void) {
     enum purpose purpose = take_number(&request);
     if (purpose == FOR_VIEW) {
         int root = take_number(&request);
-        const char *berth = take_string(&request);
-        take_view(root, berth, &request);
+        const char *slot = take_string(&request);
+        take_view(root, slot, &request);
         _exit(0);
     }
     int network = take_fd(&request);

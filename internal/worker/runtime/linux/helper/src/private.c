@@ -133,7 +133,7 @@ static bool is_current(const struct view *view, int64_t made_ns) {
     return true;
 }
 
-void take_view(int root, const char *berth, struct request *request) {
+void take_view(int root, const char *slot, struct request *request) {
     const struct view *view = &views[root];
     int kept = take_fd(request);
     int64_t made_ns = take_number(request);
@@ -143,7 +143,7 @@ void take_view(int root, const char *berth, struct request *request) {
     if (kept < 0 || !is_current(view, made_ns) || (view->has_sys && !sys_has_its_cgroups())) {
         if (kept >= 0) close(kept);
         made_ns = now_us(CLOCK_REALTIME) * 1000;
-        if (view->has_sys) clone_sys(berth, false);
+        if (view->has_sys) clone_sys(slot, false);
         enter_template(root);
         must(unshare(CLONE_NEWNS), "make a mount namespace");
         kept = must(openat(proc, "self/ns/mnt", O_RDONLY | O_CLOEXEC), "open the mount namespace");

@@ -28,13 +28,13 @@ void attach(int mount, const char *path) {
     close(mount);
 }
 
-void clone_sys(const char *berth, bool whole) {
+void clone_sys(const char *slot, bool whole) {
     if (lean) return;
     int ours = whole ? open_own_mounts() : -1;
     must(setns(namespace, CLONE_NEWNS), "find /sys");
-    for (; *berth && cgroups_cloned < hierarchies; cgroups_cloned++) {
+    for (; *slot && cgroups_cloned < hierarchies; cgroups_cloned++) {
         char path[64];
-        snprintf(path, sizeof path, "/cgroups/%d/%s", cgroups_cloned, berth);
+        snprintf(path, sizeof path, "/cgroups/%d/%s", cgroups_cloned, slot);
         cgroup_clones[cgroups_cloned] = clone_mount(path, 0);
     }
     if (!whole) return;

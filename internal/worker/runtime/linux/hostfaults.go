@@ -17,14 +17,14 @@ import (
 // drops what it wrote. The program then goes on to a wrong answer, with any exit code. So before a result,
 // a command's exit or a file is passed on, the worker looks for such failures, and if there was one the sandbox is lost.
 
-// A standing is what the worker has found out about one sandbox's host.
-type standing struct {
+// A hostFaults is what the worker has found out about one sandbox's host.
+type hostFaults struct {
 	refusedForks int64       // the enclosure's count at the start
 	delays       delays      // likewise
 	heldTooMuch  atomic.Bool // the guard has killed it
 	sentPackets  atomic.Bool // by the time that something in it failed
 
-	mu          sync.Mutex // held while looking, so that the berth cannot pass to another sandbox meanwhile
+	mu          sync.Mutex // held while looking, so that the slot cannot pass to another sandbox meanwhile
 	settled     bool       // there is nothing more to find out
 	memoryKills int64      // at the sandbox's own limit
 	lost        error
@@ -34,7 +34,7 @@ type standing struct {
 	traces      traces // until it is settled
 }
 
-func (s *standing) loss() error {
+func (s *hostFaults) loss() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.lost
@@ -42,7 +42,7 @@ func (s *standing) loss() error {
 
 // vouch fails if the sandbox is lost. Otherwise it counts the processes that were killed at its own limit of memory.
 func (p *process) vouch() (memoryKills int64, lost error) {
-	s := &p.standing
+	s := &p.hostFaults
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p.examineLocked()
@@ -51,7 +51,7 @@ func (p *process) vouch() (memoryKills int64, lost error) {
 
 // vouchForCommand is vouch for a command that has ended.
 func (p *process) vouchForCommand(result *apiv1.Result, before delays) (memoryKills int64, lost error) {
-	s := &p.standing
+	s := &p.hostFaults
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p.examineLocked()
@@ -61,7 +61,7 @@ func (p *process) vouchForCommand(result *apiv1.Result, before delays) (memoryKi
 
 // settle returns the sandbox's last result, or nil if it is lost.
 func (p *process) settle(result *apiv1.Result) *apiv1.Result {
-	s := &p.standing
+	s := &p.hostFaults
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p.examineLocked()
@@ -74,11 +74,11 @@ func (p *process) settle(result *apiv1.Result) *apiv1.Result {
 	s.traces.end()
 	p.end(runtime.ErrEnded)
 	if s.lost != nil {
-		p.berth.spoil()
+		p.slot.spoil()
 		return nil
 	}
 	if s.memoryKills > 0 {
-		p.berth.spoil()
+		p.slot.spoil()
 		result.Reason = blameMemory(result.Reason, result.ExitCode)
 	}
 	result.Reason = s.blameGuard(result.Reason)
@@ -86,11 +86,11 @@ func (p *process) settle(result *apiv1.Result) *apiv1.Result {
 }
 
 func (p *process) examineLocked() {
-	s := &p.standing
+	s := &p.hostFaults
 	if s.settled {
 		return
 	}
-	kills, err := p.berth.ownMemoryKills(p.enclosure.oomLog)
+	kills, err := p.slot.ownMemoryKills(p.enclosure.oomLog)
 	s.memoryKills = kills + s.traces.account.Kills()
 	if err == nil {
 		err = s.traces.check()
@@ -99,7 +99,7 @@ func (p *process) examineLocked() {
 		err = p.storage().checkDisk()
 	}
 	if err == nil {
-		err = p.berth.checkForks(p.maxProcesses)
+		err = p.slot.checkForks(p.maxProcesses)
 	}
 	if err == nil {
 		err = p.enclosure.changes.check(&p.root)
@@ -139,7 +139,7 @@ func (d delays) diskHeldUpSince(before delays) bool {
 
 // hostFailedStart does not go by the init alone, which blames a slow start on the request once that has used some CPU.
 func (p *process) hostFailedStart(failed *failure) bool {
-	return !failed.own || failed.errno == unix.ETIMEDOUT && p.delays().diskHeldUpSince(p.standing.delays)
+	return !failed.own || failed.errno == unix.ETIMEDOUT && p.delays().diskHeldUpSince(p.hostFaults.delays)
 }
 
 func (p *process) delays() (d delays) {
@@ -154,9 +154,9 @@ func (p *process) delays() (d delays) {
 
 func (p *process) delaysBeforeCommand() delays {
 	d := p.delays()
-	p.standing.mu.Lock()
-	defer p.standing.mu.Unlock()
-	d.stopped = p.standing.traces.account.HostFaults().AllStops - p.standing.ownStops
+	p.hostFaults.mu.Lock()
+	defer p.hostFaults.mu.Unlock()
+	d.stopped = p.hostFaults.traces.account.HostFaults().AllStops - p.hostFaults.ownStops
 	return d
 }
 
@@ -165,8 +165,8 @@ func (p *process) doubtLocked(result *apiv1.Result, before delays) {
 	stopsCounted := p.noteFreezesLocked(result, before)
 	var why error
 	switch {
-	case p.standing.settled:
-	case result.ExitCode != 0 && result.Reason != apiv1.Reason_killed && p.enclosure.totals.exhaustedSince(before.exhaustions, p.standing.sentPackets.Load()):
+	case p.hostFaults.settled:
+	case result.ExitCode != 0 && result.Reason != apiv1.Reason_killed && p.enclosure.totals.exhaustedSince(before.exhaustions, p.hostFaults.sentPackets.Load()):
 		why = errors.New("its host ran out of open files, or of memory for TCP")
 	case result.Reason == apiv1.Reason_timeout:
 		why = p.excuse(stopsCounted, before)
@@ -190,8 +190,8 @@ func (p *process) excuse(stopsCounted bool, before delays) error {
 
 // wouldScoreTimeout reports whether a command that timed out now would be blamed for that.
 func (p *process) wouldScoreTimeout(before delays) bool {
-	p.standing.mu.Lock()
-	defer p.standing.mu.Unlock()
+	p.hostFaults.mu.Lock()
+	defer p.hostFaults.mu.Unlock()
 	var sofar apiv1.Result
 	return p.excuse(p.noteFreezesLocked(&sofar, before), before) == nil && sandbox.Scorable(sofar.Usage)
 }
@@ -202,13 +202,13 @@ func (p *process) logLoss(why error) {
 
 // lose kills the sandbox, which will have no result. Calls on it are told why.
 func (p *process) lose(why error) {
-	p.standing.mu.Lock()
-	defer p.standing.mu.Unlock()
+	p.hostFaults.mu.Lock()
+	defer p.hostFaults.mu.Unlock()
 	p.loseLocked(why)
 }
 
 func (p *process) loseLocked(why error) {
-	s := &p.standing
+	s := &p.hostFaults
 	if s.settled {
 		return
 	}
@@ -220,14 +220,14 @@ func (p *process) loseLocked(why error) {
 
 // killForMemory ends a sandbox that holds too much outside its cgroup, as the kernel would have if it had counted that.
 func (p *process) killForMemory(why error) {
-	if p.live.Err() != nil || p.standing.heldTooMuch.Swap(true) { // what was counted may be its berth's next sandbox's
+	if p.live.Err() != nil || p.hostFaults.heldTooMuch.Swap(true) { // what was counted may be its slot's next sandbox's
 		return
 	}
 	p.enclosure.logger.Warn("a sandbox is out of memory", "id", p.id, "because", why)
 	p.Kill()
 }
 
-func (s *standing) blameGuard(reason apiv1.Reason) apiv1.Reason {
+func (s *hostFaults) blameGuard(reason apiv1.Reason) apiv1.Reason {
 	if reason == apiv1.Reason_killed && s.heldTooMuch.Load() {
 		return apiv1.Reason_out_of_memory
 	}

@@ -14,8 +14,8 @@ import (
 // root, which make way when needed. Of what does not, it may have the smaller fraction, or stuckBytes if that is more.
 const maxLeftoverFraction, maxStuckFraction, stuckBytes = 16, 256, 1 << 20
 
-// A berth is a uid and, unless this user cannot have any, cgroups.
-type berth struct {
+// A slot is a uid and, unless this user cannot have any, cgroups.
+type slot struct {
 	uid     int
 	firstID int64 // of its range of IDs for containers, or 0 until it has had one
 	cgroups *cgroups
@@ -30,7 +30,7 @@ type berth struct {
 	refusedFork   atomic.Bool // its pids cgroup has counted one
 	leftoverBytes int64       // of memory, when its sandbox began
 
-	// Only the berth's holder changes the limits, under mu, which keeps debtCheck away meanwhile.
+	// Only the slot's holder changes the limits, under mu, which keeps debtCheck away meanwhile.
 	mu        sync.Mutex
 	limits    limits // that the cgroups have; zero if they must be made anew
 	pidsMax   int64  // limits.processes, and those of helpers
@@ -41,7 +41,7 @@ type berth struct {
 // inheritedLimits stands for the limits of cgroups that a killed worker left, which could be any.
 var inheritedLimits = limits{quotaMillis: -2}
 
-func (b *berth) prepare(l limits) error {
+func (b *slot) prepare(l limits) error {
 	if b.cgroups == nil {
 		return nil
 	}
@@ -77,7 +77,7 @@ func (b *berth) prepare(l limits) error {
 }
 
 // fitFor reports whether the cgroups can be used again.
-func (b *berth) fitFor(l limits) bool {
+func (b *slot) fitFor(l limits) bool {
 	if b.refusedFork.Load() {
 		return false
 	}
@@ -104,7 +104,7 @@ func (c *cgroups) stuckBytes() int64 {
 	return kernel + c.sumMemoryStat(map[string]int64{"rss": 1, "shmem": 1, "unevictable": 1})
 }
 
-func (b *berth) limit(l limits) error {
+func (b *slot) limit(l limits) error {
 	if b.limits == l {
 		return nil
 	}
@@ -116,7 +116,7 @@ func (b *berth) limit(l limits) error {
 	return nil
 }
 
-func (b *berth) setPidsMax(processes int64) error {
+func (b *slot) setPidsMax(processes int64) error {
 	dir := b.cgroups.pidsDir()
 	if dir == "" || processes == b.pidsMax {
 		return nil
@@ -129,19 +129,19 @@ func (b *berth) setPidsMax(processes int64) error {
 }
 
 // awaitVacant is for a sandbox whose init has died, which kills the rest.
-func (b *berth) awaitVacant() {
+func (b *slot) awaitVacant() {
 	if b.cgroups != nil && checkVacant(b.cgroups.memoryDir()) != nil {
 		b.unthrottle()
 		_ = retryWhile(unix.EBUSY, func() error { return checkVacant(b.cgroups.memoryDir()) }) // none can run again
 	}
 }
 
-func (b *berth) lacksCgroup() bool {
+func (b *slot) lacksCgroup() bool {
 	return b.cgroups != nil && slices.ContainsFunc(b.cgroups.dirs, func(dir string) bool { return !exists(dir) })
 }
 
 // spoil has the cgroups made anew before they are used again.
-func (b *berth) spoil() {
+func (b *slot) spoil() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.limits = limits{}
@@ -150,7 +150,7 @@ func (b *berth) spoil() {
 // unthrottle is for processes that a fence or the host has killed: before Linux 6.18 they must wait for their
 // quota even to die. Changing a quota walks every cgroup of the host under one lock, so it is not
 // done for those that are slow only because the host is busy.
-func (b *berth) unthrottle() {
+func (b *slot) unthrottle() {
 	if b.cgroups == nil || b.limits == (limits{}) {
 		return
 	}
