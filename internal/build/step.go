@@ -99,7 +99,7 @@ func (b *builder) ask(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev
 			}
 		case err != nil:
 			return nil, err
-		case resp.UnderWay && !req.Replace: // which a look could take for done
+		case resp.UnderWay:
 			next = look
 		case resp.Image != nil || req.Parent == nil:
 			return resp.Image, nil

@@ -98,10 +98,14 @@ func (c buildCluster) FindImage(ctx context.Context, tenant, name string, auth *
 
 func (c buildCluster) Step(ctx context.Context, req *nodev1.BuildStepRequest) (resp *nodev1.BuildStepResponse, err error) {
 	askedAt := time.Now()
-	err = c.images.CallAny(ctx, req.Root, func(ctx context.Context, collector nodev1.CollectorClient) (err error) {
-		resp, err = collector.BuildStep(ctx, req)
-		return err
-	})
+	if req.IsNamed && req.Parent == nil {
+		resp, err = c.images.FindBuilt(ctx, req)
+	} else {
+		err = c.images.CallAny(ctx, req.Root, func(ctx context.Context, collector nodev1.CollectorClient) (err error) {
+			resp, err = collector.BuildStep(ctx, req)
+			return err
+		})
+	}
 	if req.IsNamed && resp.GetImage() != nil { // which saves the next create a look-up
 		c.snapshots.note(req.Root, askedAt, &nodev1.FoundSnapshot{State: apiv1.Snapshot_stored, Image: resp.Image}, nil)
 	}

@@ -45,7 +45,7 @@ func (s *Scheduler) holdToShares(creates []*dispatch.Create) []*dispatch.Create 
 			continue
 		}
 		if c.Blocked == nil {
-			c.Blocked = table.CheckFitsCap(c.Spec)
+			c.Blocked = table.CheckCreate(c.Spec)
 		}
 		if c.Blocked == nil {
 			c.Blocked = s.sharing.gate.Admit(now, c.Spec)

@@ -11,8 +11,11 @@ import (
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/lab/imagetest"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/store"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -44,4 +47,22 @@ func TestANameIsInTheStoreBeforeItsImageIsReady(t *testing.T) {
 
 	require.Eventually(t, func() bool { return l.Prepare(&nodev1.PrepareImageRequest{Image: image}).Image != nil }, time.Minute, time.Millisecond)
 	require.True(t, slow.named.Load())
+}
+
+func TestACallThatHasEndedMovesNoTag(t *testing.T) {
+	objects, err := store.Open(t.TempDir())
+	require.NoError(t, err)
+	l := New(t.Context(), Config{}, objects, func() (string, error) { return ".", nil }, slog.New(slog.DiscardHandler))
+	root := sandbox.BuiltRoot("", sandbox.TaggedName("t"))
+	move := func(ctx context.Context, user string) error {
+		_, err := l.BuildStep(ctx, &nodev1.BuildStepRequest{Root: root, Replace: true, Parent: &nodev1.Image{Config: &apiv1.ImageConfig{User: user}, File: images.FileOf(&nodev1.ImageManifest{})}})
+		return err
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NoError(t, move(t.Context(), "newer"))
+	require.Error(t, move(ended, "older"))
+	found, err := l.BuildStep(t.Context(), &nodev1.BuildStepRequest{Root: root})
+	require.NoError(t, err)
+	require.Equal(t, "newer", found.Image.Config.User)
 }

@@ -42,6 +42,9 @@ func (l *Library) BuildStep(ctx context.Context, req *nodev1.BuildStepRequest) (
 	if !sandbox.IsBuiltRoot(req.Root) || !rootPattern.MatchString(req.Root) {
 		return nil, sandbox.BadRequest("%.100q is not the root of a step", req.Root)
 	}
+	if req.Replace && req.Parent != nil { // it ends with its call, or a collector that had been paused would undo a later one
+		return l.makeStep(ctx, req)
+	}
 	s, err := l.joinStep(req)
 	switch {
 	case err != nil:
@@ -108,7 +111,7 @@ func (l *Library) findStep(ctx context.Context, req *nodev1.BuildStepRequest) (*
 		return &nodev1.BuildStepResponse{Lost: true}, unavailable(err)
 	}
 	if time.Until(until) < keepFor-touchEvery {
-		_ = l.KeepRoot(ctx, req.Root, image, time.Now().Add(keepFor)) // or else its next use does
+		_ = l.changeRoot(ctx, req.Root, func() error { return l.KeepRoot(ctx, req.Root, image, time.Now().Add(keepFor)) }) // or else its next use does
 	}
 	return &nodev1.BuildStepResponse{Image: image}, nil
 }
@@ -132,9 +135,23 @@ func (l *Library) makeStep(ctx context.Context, req *nodev1.BuildStepRequest) (*
 		err = errors.New("the store lacks a layer of the image: it has lost that, or the cells do not share one store")
 	}
 	if err == nil {
-		err = l.shelf.writeCopies(ctx, rootPrefix+req.Root, &nodev1.ImageRecord{Image: image, UntilS: time.Now().Add(keepFor).Unix()})
+		record := &nodev1.ImageRecord{Image: image, UntilS: time.Now().Add(keepFor).Unix()}
+		err = l.changeRoot(ctx, req.Root, func() error { return l.shelf.writeCopies(ctx, rootPrefix+req.Root, record) })
 	}
 	return &nodev1.BuildStepResponse{Image: image}, unavailable(err)
+}
+
+// changeRoot keeps a renewal, which reads a record and writes it again, from undoing a replacement.
+func (l *Library) changeRoot(ctx context.Context, root string, change func() error) error {
+	unlock, err := l.shelf.writing.lock(ctx, root)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return change()
 }
 
 // blame gives bad_request for a step's own fault.

@@ -12,6 +12,9 @@ import (
 // storeTimeout is how long one collector has to list or remove.
 const storeTimeout = 15 * time.Second
 
+// readPatience is how long a read waits for one collector before it also asks another.
+const readPatience = 250 * time.Millisecond
+
 // List returns a page of the names that the store has.
 func (c *Cache) List(ctx context.Context, req *apiv1.ListImagesRequest) (page *apiv1.ListImagesResponse, err error) {
 	err = c.CallAny(ctx, "", func(ctx context.Context, collector nodev1.CollectorClient) (err error) {
@@ -46,4 +49,34 @@ func (c *Cache) CallAny(ctx context.Context, image string, call func(context.Con
 		c.failures.Note(peer.Address, avoidFor)
 	}
 	return err
+}
+
+// FindBuilt takes a request that only looks. Creates by tag wait for it, so it does not wait out a silent collector.
+func (c *Cache) FindBuilt(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev1.BuildStepResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	peers := c.choose(c.collectors(), req.Root)
+	answers, failures := make(chan *nodev1.BuildStepResponse, len(peers)), make(chan error, len(peers))
+	var err error = sandbox.Unavailable("no collector is known")
+	for waiting := 0; waiting+len(peers) > 0; {
+		if len(peers) > 0 {
+			collector := c.fleet.Dial(peers[0].Cell, peers[0].Address)
+			peers, waiting = peers[1:], waiting+1
+			go func() {
+				if resp, err := collector.BuildStep(ctx, req); err == nil {
+					answers <- resp
+				} else {
+					failures <- err
+				}
+			}()
+		}
+		select {
+		case resp := <-answers:
+			return resp, nil
+		case err = <-failures:
+			waiting--
+		case <-time.After(readPatience):
+		}
+	}
+	return nil, err
 }

@@ -1,14 +1,20 @@
 package names
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 func liveBytes() int64 {
@@ -28,4 +34,29 @@ func TestPasswordsAreNotKept(t *testing.T) {
 	}
 	require.Less(t, liveBytes()-before, int64(names*passwordBytes/4))
 	require.Len(t, cache.names, names)
+}
+
+type silentAtFirst struct {
+	nodev1.CollectorClient
+	asked atomic.Bool
+}
+
+func (s *silentAtFirst) BuildStep(ctx context.Context, _ *nodev1.BuildStepRequest, _ ...grpc.CallOption) (*nodev1.BuildStepResponse, error) {
+	if !s.asked.Swap(true) {
+		<-ctx.Done()
+	}
+	return &nodev1.BuildStepResponse{}, ctx.Err()
+}
+
+func TestASilentCollectorDoesNotHoldUpATag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		collectors, began := &silentAtFirst{}, time.Now()
+		cache := New(Fleet{
+			Cells: func() int { return 1 }, Collectors: func(uint32) []string { return []string{"a", "b"} },
+			Dial: func(uint32, string) nodev1.CollectorClient { return collectors },
+		})
+		_, err := cache.FindBuilt(t.Context(), &nodev1.BuildStepRequest{})
+		require.NoError(t, err)
+		require.Equal(t, readPatience, time.Since(began))
+	})
 }

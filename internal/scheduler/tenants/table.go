@@ -73,9 +73,12 @@ func (t *Table) OfToken(token string) (tenant string, found bool) {
 	return tenant, found
 }
 
-// CheckFitsCap refuses for good a sandbox that is larger than its tenant's whole cap.
-func (t *Table) CheckFitsCap(spec *sandbox.Spec) *apiv1.Error {
-	if tenant := t.Named(sandbox.TenantOf(spec.Run)); overCap(tenant, sandbox.Shape(spec)) {
+// CheckCreate refuses for good a sandbox that its tenant could never have.
+func (t *Table) CheckCreate(spec *sandbox.Spec) *apiv1.Error {
+	switch tenant := t.Named(sandbox.TenantOf(spec.Run)); {
+	case tenant == nil: // a build's call outlives its token
+		return apiv1.Errorf(apiv1.Error_forbidden, "tenant %s has been removed", sandbox.TenantOf(spec.Run))
+	case overCap(tenant, sandbox.Shape(spec)):
 		return sandbox.BadRequest("the sandbox alone is larger than tenant %s's cap on CPU or memory", sandbox.NameOfTenant(tenant.Name))
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -50,4 +51,6 @@ func TestAChangeKeepsWhatItLeavesOut(t *testing.T) {
 	require.Error(t, Remove(m, "default"))
 	require.NoError(t, Remove(m, "a"))
 	require.True(t, new(Tables).Of(m).InUse(), "what it has left is still not the default tenant's")
+	require.Nil(t, new(Tables).Of(m).CheckCreate(&sandbox.Spec{Run: "run"}))
+	require.Equal(t, apiv1.Error_forbidden, new(Tables).Of(m).CheckCreate(&sandbox.Spec{Run: sandbox.Scoped("a", "run")}).GetCode())
 }
