@@ -812,6 +812,8 @@ It broke when forks had been "refused for 10 s on end". In the record, one fork 
 A fork that runs is recorded from its first attempt, and the rule ordered calls by when they were sent. So that success came before its own refusals, which then seemed to join the later one.
 The rule now orders them by when they returned. Its planted bug is still caught, and the innocent record has this case.
 A non-author found it as strict, but for the time that a fork takes to read its file.
+So did a second: a slow read split refusals that had all come after that fork was accepted. The record now has the time of acceptance, the rule orders by that, and the case is planted.
+Only the self-test has run this last change, and nobody else has checked it.
 
 ## Cells that change
 
@@ -835,7 +837,7 @@ A non-author found it as strict, but for the time that a fork takes to read its 
 
 | change | why | verdict of a non-author |
 |---|---|---|
-| `TestAWorkerMaySendOnlyWhatAnHonestOneCould` sends a run's name of 162 bytes, and not 129 | A tenant's name and its mark come before the 128. It is still one byte over the bound. | |
+| `TestAWorkerMaySendOnlyWhatAnHonestOneCould` sends a run's name of 162 bytes, and not 129 | A tenant's name and its mark come before the 128. It is still one byte over the bound. | As strict: the bound is 32 + 1 + 128. |
 
 ## `TestUserNamespacesServeOnlyOneRun`
 

@@ -24,8 +24,10 @@ class Forker(Prober):
     async def fork(self, snapshot: dict, image: str) -> dict | None:
         """Looks at a snapshot's state and at its files, and spoils the fork's copy. A fork that is itself lost says nothing."""
         self.spawn(self.persist("GET", f"/v1/snapshots/{image}", None, self.noting(snapshot, "get", lambda reply: reply["state"])))
+        snapshot = dict(snapshot)
         t0, note = now(), self.noting(snapshot, "fork", lambda file: base64.b64decode(file["content"]).decode())
         if box := await self.start(image, note):
+            snapshot["accepted"] = now()
             answer, file = await self.persist("GET", f"/v1/sandboxes/{box['id']}/file?path=/state")
             if answer != "lost":
                 note(t0, answer, file)
