@@ -59,7 +59,7 @@ func openDisk(cfg Config) (*disk, error) {
 	}
 	d := &disk{dir: cfg.Dir, identity: identity, suspects: openSuspects(cfg.Dir)}
 	d.latestReceipt.Store(new([]byte))
-	if err := d.lock(fmt.Sprintf("worker %s in cell %d of %d", cfg.Name, cfg.Cell, len(cfg.Ledgers))); err != nil {
+	if err := d.lock(fmt.Sprintf("worker %s in cell %d of %d", cfg.Name, cfg.Cell, len(cfg.Ledgers)-cfg.AddedCells)); err != nil {
 		d.close()
 		return nil, err
 	}

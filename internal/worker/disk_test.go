@@ -35,6 +35,15 @@ func TestADirectoryKeepsItsCellAndItsOwner(t *testing.T) {
 	require.ErrorContains(t, err, "belongs to worker a in cell 0 of 1")
 }
 
+func TestADirectoryOpensAfterItsWorkerIsToldOfAnAddedCell(t *testing.T) {
+	dir := t.TempDir()
+	_, err := openTestDisk(t, dir, "a")
+	require.NoError(t, err)
+	d, err := openDisk(Config{Dir: dir, Name: "a", Ledgers: topology.Ledgers{nil, nil}, AddedCells: 1})
+	require.NoError(t, err)
+	d.close()
+}
+
 func TestAReceiptOutlivesItsWorker(t *testing.T) {
 	dir, receipt := t.TempDir(), bytes.Repeat([]byte{0xab}, 48)
 	d, err := openTestDisk(t, dir, "a")
