@@ -46,6 +46,22 @@ func TestOnlyASandboxAboveItsRequestIsEvictedThoughOthersAreLarger(t *testing.T)
 	runtimetest.RequireEnding(t, overrun, apiv1.Reason_out_of_memory, runtime.KilledExitCode)
 }
 
+func TestAPausedSandboxAboveItsRequestIsEvictedAndOneWithinItIsNot(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{CapacityMiB: 1536})
+	above, within := h.Begin(holding(700, 1000, 64, 800)), h.Begin(holding(100, 1000, 150, 800))
+	for _, s := range []*runtimetest.Sandbox{above, within} {
+		s.Output(awaitHeld)
+		require.NoError(t, s.Pause(t.Context()))
+	}
+	runtimetest.RequireEnding(t, h.Run(holding(900, 0, 0, 1024)), apiv1.Reason_completed, 0)
+	require.Nil(t, above.Wait())
+	require.Equal(t, apiv1.Supply_memory, evictionOf(above).GetShortOf())
+	within.Resume()
+	within.Output("true")
+}
+
 func TestTheKernelWouldKillABorrowerBeforeALargerSandboxWithinItsRequest(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
