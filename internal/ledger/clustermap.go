@@ -53,7 +53,13 @@ func (l *ledger) updateMap(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return l.append(ctx, []*ledgerv1.Command{{Map: first}})
+		var pauses []*ledgerv1.Command
+		if l.cfg.Cell >= len(l.cfg.firstLedgers()) {
+			if pauses, err = l.pausesToInherit(ctx, l.cfg.Cell); err != nil {
+				return err
+			}
+		}
+		return l.append(ctx, append(pauses, &ledgerv1.Command{Map: first}))
 	}
 	if peek(l, (*state.State).AwaitsFirstPanel) && l.missingComparison() != nil {
 		return l.recoverMaps(ctx)
@@ -164,7 +170,7 @@ func (l *ledger) missingComparison() *comparison {
 	})
 }
 
-// recoverMaps gets those versions back. Until then the cell might make a second map of one version, or decide keys that have left it.
+// recoverMaps gets those versions back, and the runs' pauses. Until then the cell might make a second map of one version, or decide keys that have left it.
 func (l *ledger) recoverMaps(ctx context.Context) error {
 	for due := l.missingComparison(); due != nil; due = l.missingComparison() {
 		for number := range due.cells {
@@ -173,6 +179,15 @@ func (l *ledger) recoverMaps(ctx context.Context) error {
 			}
 			if err := l.compareMaps(ctx, l.cells.Cell(uint32(number))); err != nil {
 				return sandbox.Unavailable("cell %d has been repaired, and cell %d may have a newer map: %s", l.cfg.Cell, number, apiv1.ErrorOf(err).Message)
+			}
+		}
+		if peek(l, (*state.State).AwaitsFirstPanel) {
+			pauses, err := l.pausesToInherit(ctx, due.cells)
+			if len(pauses) > 0 {
+				err = l.append(ctx, pauses)
+			}
+			if err != nil {
+				return err
 			}
 		}
 		l.comparedWithAll.Store(due)

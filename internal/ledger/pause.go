@@ -4,8 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -42,4 +44,34 @@ func (l *ledger) SetRunPaused(ctx context.Context, req *nodev1.SetRunPausedReque
 		l.env.Sleep(ctx, min(max(l.env.Now().Sub(began)/pauseLookFraction, minPauseLook), maxPauseLook))
 	}
 	return nil, ctx.Err()
+}
+
+func (l *ledger) ReadPauses(ctx context.Context, _ *apiv1.Empty) (*nodev1.PauseCalls, error) {
+	return read(ctx, l, (*state.State).PauseCalls)
+}
+
+// pausesToInherit returns the commands that pause the runs which any other of the first so many cells has paused.
+// They keep their orders, so none undoes a later call.
+func (l *ledger) pausesToInherit(ctx context.Context, cells int) (commands []*ledgerv1.Command, _ error) {
+	latest := map[string]uint64{}
+	for number := range cells {
+		if number == l.cfg.Cell {
+			continue
+		}
+		reading, cancel := l.env.WithTimeout(ctx, compareTimeout)
+		paused, err := ledgerclient.Call(reading, l.cells.Cell(uint32(number)), nodev1.LedgerClient.ReadPauses, &apiv1.Empty{})
+		if cancel(); err != nil {
+			return nil, err
+		}
+		for _, call := range paused.Calls {
+			if call.Order > latest[call.Run] {
+				latest[call.Run], commands = call.Order, append(commands, &ledgerv1.Command{SetRunPaused: call})
+			}
+		}
+	}
+	now := peek(l, func(s *state.State) int64 { return s.ClockMs(l.env.Now()) })
+	for _, c := range commands {
+		c.SetRunPaused.BeganMs, c.SetRunPaused.Inherited = now, true
+	}
+	return commands, nil
 }

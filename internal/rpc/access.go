@@ -77,6 +77,7 @@ var callers = map[string][]credentials.Role{
 	nodev1.Ledger_CancelRun_FullMethodName:     {scheduler},
 	nodev1.Ledger_DatePause_FullMethodName:     {scheduler},
 	nodev1.Ledger_SetRunPaused_FullMethodName:  {scheduler},
+	nodev1.Ledger_ReadPauses_FullMethodName:    {ledger},
 	nodev1.Ledger_Decide_FullMethodName:        {worker, scheduler, ledger},
 	nodev1.Ledger_Bindings_FullMethodName:      {worker, ledger},
 	nodev1.Ledger_Audit_FullMethodName:         {worker, ledger},

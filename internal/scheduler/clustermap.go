@@ -100,16 +100,22 @@ func (s *Scheduler) confirmCells(ctx context.Context) error {
 
 // checkCells begins a confirmation beside a call that needs every cell. What it returns says whether the call had them all.
 func (s *Scheduler) checkCells(ctx context.Context) (hadAll func() error) {
+	hadAll = sync.OnceValue(s.checkCellsLater(ctx))
+	go hadAll()
+	return hadAll
+}
+
+// checkCellsLater confirms only when it is asked. That is for a call that can pause a run or end its pause, since a cell that is
+// added meanwhile may inherit what was there before.
+func (s *Scheduler) checkCellsLater(ctx context.Context) (hadAll func() error) {
 	had := len(s.ledgers())
-	hadAll = sync.OnceValue(func() error {
+	return func() error {
 		err := s.confirmCells(ctx)
 		if err == nil && len(s.ledgers()) > had {
 			return sandbox.Unavailable("this scheduler has only just heard of a new cell; send the call again")
 		}
 		return err
-	})
-	go hadAll()
-	return hadAll
+	}
 }
 
 // checkCellsOfFeed lets a page that need not be up to date go by the digests, which bring each new map.

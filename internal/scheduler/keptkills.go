@@ -94,7 +94,7 @@ func (s *Scheduler) takeKills(ctx context.Context, keeper, cell uint32) {
 			}
 		}
 		runs.Go(func() {
-			if s.carryOut(ctx, kill) == nil {
+			if s.carryOut(ctx, kill) == nil && s.endPause(ctx, kill) == nil {
 				_, _ = askCell(ctx, s, keeper, true, readPatience, nodev1.LedgerClient.DropKills, &nodev1.KeptKills{Kills: []*nodev1.KeptKill{kill}})
 			}
 		})
@@ -119,4 +119,18 @@ func (s *Scheduler) carryOut(ctx context.Context, kill *nodev1.KeptKill) error {
 			return cmp.Or(kills.Wait(), err)
 		}
 	}
+}
+
+// endPause frees the run's name in the cell that missed its kill.
+func (s *Scheduler) endPause(ctx context.Context, kill *nodev1.KeptKill) error {
+	if kill.Resume == nil {
+		return nil
+	}
+	call := kill.Resume.CloneVT()
+	date, err := askCell(ctx, s, kill.Cell, true, readPatience, nodev1.LedgerClient.DatePause, call)
+	if err == nil {
+		call.BeganMs = date.ClockMs
+		_, err = tellWorkers(ctx, s.ledgers()[kill.Cell], nodev1.LedgerClient.SetRunPaused, call)
+	}
+	return err
 }

@@ -34,7 +34,7 @@ func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 	if err := s.checkCaller(ctx); err != nil {
 		return nil, err
 	}
-	return withAllCells(ctx, s.checkCells(ctx), s.killRun, req)
+	return withAllCells(ctx, s.checkCellsLater(ctx), s.killRun, req)
 }
 
 func (s *Scheduler) killRun(ctx context.Context, req *apiv1.KillRunRequest) (*apiv1.KillRunResponse, error) {

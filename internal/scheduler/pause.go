@@ -91,6 +91,7 @@ func (s *Scheduler) setRunPaused(ctx context.Context, req *apiv1.PauseRunRequest
 		return nil, err
 	}
 	call := &nodev1.SetRunPausedRequest{Run: req.Run, Paused: paused, Nonce: nonce, Abandoned: abandoned}
+	stillHadAll := s.checkCellsLater(ctx)
 	hadAll := s.checkCells(ctx)
 	calls, missing, err := s.datePause(ctx, call, req.Partial)
 	if err == nil {
@@ -108,6 +109,9 @@ func (s *Scheduler) setRunPaused(ctx context.Context, req *apiv1.PauseRunRequest
 		}
 		return setRunPausedIn(ctx, s.ledgers()[cell], calls[cell])
 	})
+	if err == nil {
+		err = stillHadAll()
+	}
 	return &apiv1.PauseRunResponse{Missing: missing}, err
 }
 

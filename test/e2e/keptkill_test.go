@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -66,4 +67,19 @@ func TestAKillThatAnotherCellKeptIsCarriedOutAndSparesLaterSandboxes(t *testing.
 	answer := ok[object](a, "DELETE", "/v1/runs/r?key=call&partial=true", nil)
 	require.Contains(t, answer, "missing")
 	ok[object](a, "GET", "/v1/sandboxes/"+next.ID+"/details", nil) // only a live sandbox's worker answers
+
+	// A paused run's kill reaches only the other cells.
+	a.confirm("/v1/runs/paused/pause", object{})
+	for _, other := range []int{1, 2} {
+		ledger := ledgers[(cell+other)%len(ledgers)].Replica(0)
+		within(t, patience, "a cancellation", func() bool {
+			began, err := ledger.Now(t.Context(), &apiv1.Empty{})
+			if err == nil {
+				_, err = ledger.CancelRun(t.Context(), &nodev1.CancelRunRequest{Run: "paused", Nonce: 1, Began: began})
+			}
+			return err == nil
+		})
+	}
+	keepAndAwait(1, &nodev1.KeptKills{Kills: []*nodev1.KeptKill{{Cell: uint32(cell), Run: "paused", Nonce: 1}}})
+	require.False(t, a.isPaused(a.idleInCell(c, "paused", cell)), "the name can be used anew")
 }

@@ -27,6 +27,19 @@ func (a api) post(path string, body object) (r response) {
 
 func (a api) confirm(path string, body object) { decode[object](a.t, a.post(path, body), 200) }
 
+// idleInCell creates and kills sandboxes until one is placed in a cell.
+func (a api) idleInCell(c *cluster.Cluster, run string, cell int) (id string) {
+	within(a.t, patience, "a sandbox in that cell", func() bool {
+		sb := a.waitForState(a.create(object{"run": run, "idle": true, "cpu_request_millis": 10, "memory_mib": 32}).ID, "running")
+		if id = sb.ID; c.Node(sb.Worker).Cell == cell {
+			return true
+		}
+		ok[sandbox](a, "DELETE", "/v1/sandboxes/"+id, nil)
+		return false
+	})
+	return id
+}
+
 func TestPauses(t *testing.T) {
 	c, a := start(t, cluster.Plan{Cells: 2, Workers: workers(2, 16)})
 	idleIn := func(a api, run string) string {

@@ -41,6 +41,8 @@ func TestKeysAndCursorsOutlastAnAddedAndADrainedCell(t *testing.T) {
 		require.ElementsMatch(t, ids, read)
 	}
 	allIsKept()
+	a.confirm("/v1/runs/paused/resume", object{"key": "old"})
+	a.confirm("/v1/runs/paused/pause", object{})
 
 	cell("drain", "2").failsWith(1, "there is no cell 2")
 	cell("add", c.Ledgers[0][0]).failsWith(1, "listed twice")
@@ -50,6 +52,10 @@ func TestKeysAndCursorsOutlastAnAddedAndADrainedCell(t *testing.T) {
 	require.Regexp(t, `cell 2: ID \S+ 136[56] ranges`, cell("add", added, "--if-version=1").succeeds())
 	require.NotContains(t, cell("add", added).succeeds(), "cell 3")
 	allIsKept()
+	a.confirm("/v1/runs/paused/resume", object{"key": "old"})
+	inAdded := a.idleInCell(c, "paused", 2)
+	require.True(t, a.isPaused(inAdded), "the added cell has the pause, and its order")
+	ok[sandbox](a, "DELETE", "/v1/sandboxes/"+inAdded, nil)
 
 	require.Regexp(t, `cell 0: ID \S+ 0 ranges`, cell("drain", "0").succeeds())
 	drained := c.Role(cluster.Worker)[0]

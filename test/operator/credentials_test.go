@@ -222,7 +222,7 @@ func (c secured) testRoles(t *testing.T) {
 		cluster.Worker:    "Worker/Place Worker/Kill Worker/Exec Worker/AttachExec Worker/WriteStdin Worker/SignalExec Worker/ResizeTerminal Worker/AbandonCall Worker/Inspect Worker/SetTimeout Worker/SetNetwork Worker/SetPaused Worker/ReadFile Worker/WriteFile Worker/Dial Worker/Drain",
 		cluster.Collector: "Collector/Read Collector/Recall",
 		cluster.Ledger: "Ledger/Watch Ledger/Status Ledger/List Ledger/ListRuns Ledger/CancelRun Ledger/AcceptKeyLoss Ledger/Describe Ledger/Found " +
-			"Ledger/KeepKills Ledger/TakeKills Ledger/DropKills Ledger/KeysKept Ledger/DatePause Ledger/SetRunPaused " +
+			"Ledger/KeepKills Ledger/TakeKills Ledger/DropKills Ledger/KeysKept Ledger/DatePause Ledger/SetRunPaused Ledger/ReadPauses " +
 			"Ledger/Announce Ledger/Commit Ledger/Feed Ledger/Tail Ledger/File Ledger/NoteDamage Ledger/Garbage Ledger/Reindex",
 	} {
 		conn := dialNode(t, c.intruder, c.Role(role)[0].Address)

@@ -19,6 +19,8 @@ func (s *State) keepKills(kills *nodev1.KeptKills) {
 		if i := slices.IndexFunc(s.head.KeptKills, k.SameCallAndCell); i >= 0 {
 			s.head.KeptKills[i] = s.head.KeptKills[i].NoLaterThan(k)
 		} else {
+			k = k.CloneVT()
+			k.Resume = s.resumeLike(k.Run)
 			s.head.KeptKills = append(s.head.KeptKills, k)
 		}
 	}

@@ -88,6 +88,9 @@ func (s *State) setRunPaused(req *nodev1.SetRunPausedRequest) {
 	if s.PauseOrder(req) != 0 || !s.hasRoomFor(req) || s.head.ClockMs-req.BeganMs > pauseWindow.Milliseconds() {
 		return
 	}
+	if req.Inherited && s.cancelledInThisLife(req.Run) {
+		return
+	}
 	i, p := s.findPause(req.Run)
 	if p == nil {
 		p = &ledgerv1.RunPause{Run: req.Run}
@@ -135,6 +138,39 @@ func (s *State) endPause(run string) {
 		s.listPaused(p, false)
 		p.AtMs = s.steadyMs()
 	}
+}
+
+// resumeLike returns the call that ends a run's pause in a cell which has missed its end here, or nil.
+func (s *State) resumeLike(run string) *nodev1.SetRunPausedRequest {
+	_, p := s.findPause(run)
+	if p == nil || p.Paused {
+		return nil
+	}
+	call := lastCall(p)
+	call.Nonce++ // which puts it just after that one
+	return call
+}
+
+func lastCall(p *ledgerv1.RunPause) *nodev1.SetRunPausedRequest {
+	last := p.Calls[len(p.Calls)-1]
+	return &nodev1.SetRunPausedRequest{Run: p.Run, Paused: p.Paused, Nonce: last.Nonce, Order: last.Order}
+}
+
+// PauseCalls returns the call that holds for each paused run.
+func (s *State) PauseCalls() *nodev1.PauseCalls {
+	all := &nodev1.PauseCalls{}
+	for _, p := range s.head.RunPauses {
+		if p.Paused {
+			all.Calls = append(all.Calls, lastCall(p))
+		}
+	}
+	return all
+}
+
+// cancelledInThisLife is only for a life's first epoch, in which it inherits pauses.
+func (s *State) cancelledInThisLife(run string) bool {
+	number := s.latestCancels[run]
+	return number != 0 && s.cancelsAfter(number - 1)[0].AtMs >= s.head.EpochBeganMs
 }
 
 // expirePauses keeps a paused run's calls for as long as it is paused. It ends the pause of one that has been forgotten.

@@ -99,6 +99,36 @@ func TestOnlySoManyRunsArePausedAndAKillEndsAPause(t *testing.T) {
 	require.NotNil(t, c.DatePause(extra, c.now))
 }
 
+func TestAnInheritedPauseUndoesNoResumeAndNoKill(t *testing.T) {
+	other, c := newCell(), newCell()
+	for _, run := range []string{"paused", "resumed", "killed"} {
+		other.sendPause(other.beginPause(run, true, 10))
+	}
+	c.sendPause(c.beginPause("resumed", false, 20))
+	c.sendCancel(c.beginCancel("killed", 1))
+	for _, call := range other.PauseCalls().Calls {
+		call.BeganMs, call.Inherited = c.ClockMs(c.now), true
+		c.sendPause(call)
+	}
+	c.sendPause(c.beginPause("paused", false, 5))
+	require.Equal(t, []uint64{sandbox.RunHash("paused")}, c.head.PausedRuns.Runs)
+}
+
+func TestAKeptKillEndsOnlyThePauseBeforeIt(t *testing.T) {
+	keeper, absent := newCell(), newCell()
+	for _, run := range []string{"run", "again"} {
+		absent.sendPause(keeper.sendPause(keeper.beginPause(run, true, 10)))
+		keeper.sendCancel(keeper.beginCancel(run, 1))
+		keeper.apply(&ledgerv1.Command{KeepKills: &nodev1.KeptKills{Kills: []*nodev1.KeptKill{{Cell: 1, Run: run, Nonce: 1}}}})
+	}
+	absent.sendPause(absent.beginPause("again", true, 20))
+	for _, kill := range keeper.KillsKeptFor(1) {
+		kill.Resume.BeganMs = absent.ClockMs(absent.now)
+		absent.sendPause(kill.Resume)
+	}
+	require.Equal(t, []uint64{sandbox.RunHash("again")}, absent.head.PausedRuns.Runs)
+}
+
 func TestATenantCannotKeepOthersFromPausing(t *testing.T) {
 	c := newCell()
 	for n := range maxRunPauses {

@@ -80,7 +80,7 @@ func (x AuditResponse_Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditResponse_Fate.Descriptor instead.
 func (AuditResponse_Fate) EnumDescriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type WorkerInfo struct {
@@ -1819,7 +1819,9 @@ type KeptKill struct {
 	// Another attempt of the call came first, and may have been complete.
 	Repeat bool `protobuf:"varint,6,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// It has been carried out, and is kept only to hold back other attempts of its call.
-	Done          bool `protobuf:"varint,7,opt,name=done,proto3" json:"done,omitempty"`
+	Done bool `protobuf:"varint,7,opt,name=done,proto3" json:"done,omitempty"`
+	// Ends the run's pause, if that has ended in the keeper. Any later call holds against it.
+	Resume        *SetRunPausedRequest `protobuf:"bytes,8,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1901,6 +1903,13 @@ func (x *KeptKill) GetDone() bool {
 		return x.Done
 	}
 	return false
+}
+
+func (x *KeptKill) GetResume() *SetRunPausedRequest {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
 }
 
 type FoundKills struct {
@@ -2371,7 +2380,9 @@ type SetRunPausedRequest struct {
 	// PauseDate.clock_ms when this attempt began.
 	BeganMs int64 `protobuf:"varint,5,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
 	// The nonces of calls that are to count as earlier ones, should they still come.
-	Abandoned     []uint64 `protobuf:"fixed64,6,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned []uint64 `protobuf:"fixed64,6,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// It was copied from another cell, and so may be older than a kill of its run.
+	Inherited     bool `protobuf:"varint,7,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2448,6 +2459,57 @@ func (x *SetRunPausedRequest) GetAbandoned() []uint64 {
 	return nil
 }
 
+func (x *SetRunPausedRequest) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
+}
+
+type PauseCalls struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*SetRunPausedRequest `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseCalls) Reset() {
+	*x = PauseCalls{}
+	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseCalls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseCalls) ProtoMessage() {}
+
+func (x *PauseCalls) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseCalls.ProtoReflect.Descriptor instead.
+func (*PauseCalls) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *PauseCalls) GetCalls() []*SetRunPausedRequest {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
 type PauseDate struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ClockMs int64                  `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
@@ -2461,7 +2523,7 @@ type PauseDate struct {
 
 func (x *PauseDate) Reset() {
 	*x = PauseDate{}
-	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	mi := &file_node_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2535,7 @@ func (x *PauseDate) String() string {
 func (*PauseDate) ProtoMessage() {}
 
 func (x *PauseDate) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	mi := &file_node_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2548,7 @@ func (x *PauseDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseDate.ProtoReflect.Descriptor instead.
 func (*PauseDate) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PauseDate) GetClockMs() int64 {
@@ -2520,7 +2582,7 @@ type SetRunPausedResponse struct {
 
 func (x *SetRunPausedResponse) Reset() {
 	*x = SetRunPausedResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[26]
+	mi := &file_node_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2594,7 @@ func (x *SetRunPausedResponse) String() string {
 func (*SetRunPausedResponse) ProtoMessage() {}
 
 func (x *SetRunPausedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[26]
+	mi := &file_node_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2607,7 @@ func (x *SetRunPausedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRunPausedResponse.ProtoReflect.Descriptor instead.
 func (*SetRunPausedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetRunPausedResponse) GetHeldUp() bool {
@@ -2567,7 +2629,7 @@ type PausedRuns struct {
 
 func (x *PausedRuns) Reset() {
 	*x = PausedRuns{}
-	mi := &file_node_v1_ledger_proto_msgTypes[27]
+	mi := &file_node_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2641,7 @@ func (x *PausedRuns) String() string {
 func (*PausedRuns) ProtoMessage() {}
 
 func (x *PausedRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[27]
+	mi := &file_node_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2654,7 @@ func (x *PausedRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PausedRuns.ProtoReflect.Descriptor instead.
 func (*PausedRuns) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PausedRuns) GetVersion() uint64 {
@@ -2622,7 +2684,7 @@ type PauseProgress struct {
 
 func (x *PauseProgress) Reset() {
 	*x = PauseProgress{}
-	mi := &file_node_v1_ledger_proto_msgTypes[28]
+	mi := &file_node_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2696,7 @@ func (x *PauseProgress) String() string {
 func (*PauseProgress) ProtoMessage() {}
 
 func (x *PauseProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[28]
+	mi := &file_node_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2709,7 @@ func (x *PauseProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseProgress.ProtoReflect.Descriptor instead.
 func (*PauseProgress) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PauseProgress) GetVersion() uint64 {
@@ -2688,7 +2750,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[29]
+	mi := &file_node_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2762,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[29]
+	mi := &file_node_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2775,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DecideRequest) GetEpoch() uint32 {
@@ -2762,7 +2824,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[30]
+	mi := &file_node_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2836,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[30]
+	mi := &file_node_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2849,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DecideResponse) GetWinners() []*Binding {
@@ -2818,7 +2880,7 @@ type BindingsRequest struct {
 
 func (x *BindingsRequest) Reset() {
 	*x = BindingsRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[31]
+	mi := &file_node_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2892,7 @@ func (x *BindingsRequest) String() string {
 func (*BindingsRequest) ProtoMessage() {}
 
 func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[31]
+	mi := &file_node_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2905,7 @@ func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindingsRequest.ProtoReflect.Descriptor instead.
 func (*BindingsRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BindingsRequest) GetPublished() bool {
@@ -2885,7 +2947,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[32]
+	mi := &file_node_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +2959,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[32]
+	mi := &file_node_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +2972,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AuditRequest) GetIds() []*ID {
@@ -2943,7 +3005,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[33]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3017,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[33]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3030,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AuditResponse) GetFates() []AuditResponse_Fate {
@@ -3010,7 +3072,7 @@ type AdoptRequest struct {
 
 func (x *AdoptRequest) Reset() {
 	*x = AdoptRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3084,7 @@ func (x *AdoptRequest) String() string {
 func (*AdoptRequest) ProtoMessage() {}
 
 func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3097,7 @@ func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptRequest.ProtoReflect.Descriptor instead.
 func (*AdoptRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AdoptRequest) GetWinners() []*Binding {
@@ -3071,7 +3133,7 @@ type ReindexRequest struct {
 
 func (x *ReindexRequest) Reset() {
 	*x = ReindexRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[35]
+	mi := &file_node_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3145,7 @@ func (x *ReindexRequest) String() string {
 func (*ReindexRequest) ProtoMessage() {}
 
 func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[35]
+	mi := &file_node_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3158,7 @@ func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReindexRequest.ProtoReflect.Descriptor instead.
 func (*ReindexRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReindexRequest) GetLife() uint64 {
@@ -3152,7 +3214,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_v1_ledger_proto_msgTypes[36]
+	mi := &file_node_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3226,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[36]
+	mi := &file_node_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3239,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Damage) GetIds() []*ID {
@@ -3219,7 +3281,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[37]
+	mi := &file_node_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3293,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[37]
+	mi := &file_node_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3306,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AnnounceRequest) GetZone() string {
@@ -3359,7 +3421,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[38]
+	mi := &file_node_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3433,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[38]
+	mi := &file_node_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3446,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AnnounceResponse) GetDrawCellId() bool {
@@ -3510,7 +3572,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[39]
+	mi := &file_node_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3584,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[39]
+	mi := &file_node_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3597,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CommitRequest) GetSegment() *Segment {
@@ -3592,7 +3654,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[40]
+	mi := &file_node_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3666,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[40]
+	mi := &file_node_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +3679,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CommitResponse) GetTooOld() bool {
@@ -3657,7 +3719,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[41]
+	mi := &file_node_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3669,7 +3731,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[41]
+	mi := &file_node_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3682,7 +3744,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FeedRequest) GetRun() string {
@@ -3758,7 +3820,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[42]
+	mi := &file_node_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3770,7 +3832,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[42]
+	mi := &file_node_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3783,7 +3845,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TailRequest) GetAfter() uint64 {
@@ -3836,7 +3898,7 @@ type FeedEntry struct {
 
 func (x *FeedEntry) Reset() {
 	*x = FeedEntry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[43]
+	mi := &file_node_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3848,7 +3910,7 @@ func (x *FeedEntry) String() string {
 func (*FeedEntry) ProtoMessage() {}
 
 func (x *FeedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[43]
+	mi := &file_node_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3861,7 +3923,7 @@ func (x *FeedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEntry.ProtoReflect.Descriptor instead.
 func (*FeedEntry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FeedEntry) GetPosition() uint64 {
@@ -3927,7 +3989,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[44]
+	mi := &file_node_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +4001,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[44]
+	mi := &file_node_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +4014,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FeedResponse) GetEnds() []uint64 {
@@ -4043,7 +4105,7 @@ type IndexFile struct {
 
 func (x *IndexFile) Reset() {
 	*x = IndexFile{}
-	mi := &file_node_v1_ledger_proto_msgTypes[45]
+	mi := &file_node_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4117,7 @@ func (x *IndexFile) String() string {
 func (*IndexFile) ProtoMessage() {}
 
 func (x *IndexFile) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[45]
+	mi := &file_node_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4130,7 @@ func (x *IndexFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexFile.ProtoReflect.Descriptor instead.
 func (*IndexFile) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *IndexFile) GetAfter() uint64 {
@@ -4131,7 +4193,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_ledger_proto_msgTypes[46]
+	mi := &file_node_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +4205,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[46]
+	mi := &file_node_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4184,7 +4246,7 @@ type Digest_Want struct {
 
 func (x *Digest_Want) Reset() {
 	*x = Digest_Want{}
-	mi := &file_node_v1_ledger_proto_msgTypes[47]
+	mi := &file_node_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4196,7 +4258,7 @@ func (x *Digest_Want) String() string {
 func (*Digest_Want) ProtoMessage() {}
 
 func (x *Digest_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[47]
+	mi := &file_node_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4244,7 +4306,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[49]
+	mi := &file_node_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4256,7 +4318,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[49]
+	mi := &file_node_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4269,7 +4331,7 @@ func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Entry.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{39, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *CommitRequest_Entry) GetIncarnation() uint32 {
@@ -4333,7 +4395,7 @@ type FeedResponse_Chunk struct {
 
 func (x *FeedResponse_Chunk) Reset() {
 	*x = FeedResponse_Chunk{}
-	mi := &file_node_v1_ledger_proto_msgTypes[50]
+	mi := &file_node_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4407,7 @@ func (x *FeedResponse_Chunk) String() string {
 func (*FeedResponse_Chunk) ProtoMessage() {}
 
 func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[50]
+	mi := &file_node_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4420,7 @@ func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse_Chunk.ProtoReflect.Descriptor instead.
 func (*FeedResponse_Chunk) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{44, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{45, 0}
 }
 
 func (x *FeedResponse_Chunk) GetCopies() []*Extent {
@@ -4563,7 +4625,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\bstatuses\x18\x01 \x03(\v2\x18.swarmbox.node.v1.StatusR\bstatuses\x12!\n" +
 	"\fverdict_near\x18\x02 \x01(\bR\vverdictNear\x12\x13\n" +
 	"\x04life\x18\xb4\x01 \x01(\x06R\x04life\x12*\n" +
-	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\"\xa3\x01\n" +
+	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\"\xe2\x01\n" +
 	"\bKeptKill\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x12\n" +
@@ -4571,7 +4633,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\tsteady_ms\x18\x04 \x01(\x03R\bsteadyMs\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06repeat\x18\x06 \x01(\bR\x06repeat\x12\x12\n" +
-	"\x04done\x18\a \x01(\bR\x04done\"\\\n" +
+	"\x04done\x18\a \x01(\bR\x04done\x12=\n" +
+	"\x06resume\x18\b \x01(\v2%.swarmbox.node.v1.SetRunPausedRequestR\x06resume\"\\\n" +
 	"\n" +
 	"FoundKills\x120\n" +
 	"\x05kills\x18\x01 \x03(\v2\x1a.swarmbox.node.v1.KeptKillR\x05kills\x12\x1c\n" +
@@ -4601,14 +4664,18 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x10CancelRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12.\n" +
-	"\x05began\x18\x03 \x01(\v2\x18.swarmbox.node.v1.MomentR\x05began\"\xa4\x01\n" +
+	"\x05began\x18\x03 \x01(\v2\x18.swarmbox.node.v1.MomentR\x05began\"\xc2\x01\n" +
 	"\x13SetRunPausedRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05order\x18\x04 \x01(\x04R\x05order\x12\x19\n" +
 	"\bbegan_ms\x18\x05 \x01(\x03R\abeganMs\x12\x1c\n" +
-	"\tabandoned\x18\x06 \x03(\x06R\tabandoned\"_\n" +
+	"\tabandoned\x18\x06 \x03(\x06R\tabandoned\x12\x1c\n" +
+	"\tinherited\x18\a \x01(\bR\tinherited\"I\n" +
+	"\n" +
+	"PauseCalls\x12;\n" +
+	"\x05calls\x18\x01 \x03(\v2%.swarmbox.node.v1.SetRunPausedRequestR\x05calls\"_\n" +
 	"\tPauseDate\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12!\n" +
 	"\flatest_order\x18\x02 \x01(\x04R\vlatestOrder\x12\x14\n" +
@@ -4764,7 +4831,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
 	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
 	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
-	"\x04ends\x18\a \x03(\rR\x04ends2\xd4\x15\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends2\x94\x16\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12>\n" +
@@ -4779,7 +4846,9 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x03Now\x12\x12.swarmbox.v1.Empty\x1a\x18.swarmbox.node.v1.Moment\x12C\n" +
 	"\tCancelRun\x12\".swarmbox.node.v1.CancelRunRequest\x1a\x12.swarmbox.v1.Empty\x12O\n" +
 	"\tDatePause\x12%.swarmbox.node.v1.SetRunPausedRequest\x1a\x1b.swarmbox.node.v1.PauseDate\x12]\n" +
-	"\fSetRunPaused\x12%.swarmbox.node.v1.SetRunPausedRequest\x1a&.swarmbox.node.v1.SetRunPausedResponse\x12<\n" +
+	"\fSetRunPaused\x12%.swarmbox.node.v1.SetRunPausedRequest\x1a&.swarmbox.node.v1.SetRunPausedResponse\x12>\n" +
+	"\n" +
+	"ReadPauses\x12\x12.swarmbox.v1.Empty\x1a\x1c.swarmbox.node.v1.PauseCalls\x12<\n" +
 	"\tKeepKills\x12\x1b.swarmbox.node.v1.KeptKills\x1a\x12.swarmbox.v1.Empty\x12L\n" +
 	"\tTakeKills\x12\".swarmbox.node.v1.TakeKillsRequest\x1a\x1b.swarmbox.node.v1.KeptKills\x12<\n" +
 	"\tDropKills\x12\x1b.swarmbox.node.v1.KeptKills\x1a\x12.swarmbox.v1.Empty\x12F\n" +
@@ -4821,7 +4890,7 @@ func file_node_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_node_v1_ledger_proto_goTypes = []any{
 	(AuditResponse_Fate)(0),      // 0: swarmbox.node.v1.AuditResponse.Fate
 	(*WorkerInfo)(nil),           // 1: swarmbox.node.v1.WorkerInfo
@@ -4849,209 +4918,214 @@ var file_node_v1_ledger_proto_goTypes = []any{
 	(*Moment)(nil),               // 23: swarmbox.node.v1.Moment
 	(*CancelRunRequest)(nil),     // 24: swarmbox.node.v1.CancelRunRequest
 	(*SetRunPausedRequest)(nil),  // 25: swarmbox.node.v1.SetRunPausedRequest
-	(*PauseDate)(nil),            // 26: swarmbox.node.v1.PauseDate
-	(*SetRunPausedResponse)(nil), // 27: swarmbox.node.v1.SetRunPausedResponse
-	(*PausedRuns)(nil),           // 28: swarmbox.node.v1.PausedRuns
-	(*PauseProgress)(nil),        // 29: swarmbox.node.v1.PauseProgress
-	(*DecideRequest)(nil),        // 30: swarmbox.node.v1.DecideRequest
-	(*DecideResponse)(nil),       // 31: swarmbox.node.v1.DecideResponse
-	(*BindingsRequest)(nil),      // 32: swarmbox.node.v1.BindingsRequest
-	(*AuditRequest)(nil),         // 33: swarmbox.node.v1.AuditRequest
-	(*AuditResponse)(nil),        // 34: swarmbox.node.v1.AuditResponse
-	(*AdoptRequest)(nil),         // 35: swarmbox.node.v1.AdoptRequest
-	(*ReindexRequest)(nil),       // 36: swarmbox.node.v1.ReindexRequest
-	(*Damage)(nil),               // 37: swarmbox.node.v1.Damage
-	(*AnnounceRequest)(nil),      // 38: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),     // 39: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),        // 40: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),       // 41: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),          // 42: swarmbox.node.v1.FeedRequest
-	(*TailRequest)(nil),          // 43: swarmbox.node.v1.TailRequest
-	(*FeedEntry)(nil),            // 44: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),         // 45: swarmbox.node.v1.FeedResponse
-	(*IndexFile)(nil),            // 46: swarmbox.node.v1.IndexFile
-	(*Digest_Column)(nil),        // 47: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),          // 48: swarmbox.node.v1.Digest.Want
-	nil,                          // 49: swarmbox.node.v1.Digest.ShortOfEntry
-	(*CommitRequest_Entry)(nil),  // 50: swarmbox.node.v1.CommitRequest.Entry
-	(*FeedResponse_Chunk)(nil),   // 51: swarmbox.node.v1.FeedResponse.Chunk
-	(*v1.Resources)(nil),         // 52: swarmbox.v1.Resources
-	(*Panel)(nil),                // 53: swarmbox.node.v1.Panel
-	(*ClusterMap)(nil),           // 54: swarmbox.node.v1.ClusterMap
-	(*Change)(nil),               // 55: swarmbox.node.v1.Change
-	(*SeqSet)(nil),               // 56: swarmbox.node.v1.SeqSet
-	(v1.Supply)(0),               // 57: swarmbox.v1.Supply
-	(*v1.Counts)(nil),            // 58: swarmbox.v1.Counts
-	(*ID)(nil),                   // 59: swarmbox.node.v1.ID
-	(*v1.Sandbox)(nil),           // 60: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),             // 61: swarmbox.v1.Error
-	(*Extent)(nil),               // 62: swarmbox.node.v1.Extent
-	(v1.State)(0),                // 63: swarmbox.v1.State
-	(*Binding)(nil),              // 64: swarmbox.node.v1.Binding
-	(*Segment)(nil),              // 65: swarmbox.node.v1.Segment
-	(*Notes)(nil),                // 66: swarmbox.node.v1.Notes
-	(*v1.Empty)(nil),             // 67: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),   // 68: swarmbox.v1.ListRunsRequest
-	(*FoundRequest)(nil),         // 69: swarmbox.node.v1.FoundRequest
-	(*MapNews)(nil),              // 70: swarmbox.node.v1.MapNews
-	(*ClusterMap_Move)(nil),      // 71: swarmbox.node.v1.ClusterMap.Move
-	(*Segments)(nil),             // 72: swarmbox.node.v1.Segments
-	(*v1.ListRunsResponse)(nil),  // 73: swarmbox.v1.ListRunsResponse
-	(*CopyChunk)(nil),            // 74: swarmbox.node.v1.CopyChunk
-	(*CellDescription)(nil),      // 75: swarmbox.node.v1.CellDescription
-	(*ReplicaDescription)(nil),   // 76: swarmbox.node.v1.ReplicaDescription
+	(*PauseCalls)(nil),           // 26: swarmbox.node.v1.PauseCalls
+	(*PauseDate)(nil),            // 27: swarmbox.node.v1.PauseDate
+	(*SetRunPausedResponse)(nil), // 28: swarmbox.node.v1.SetRunPausedResponse
+	(*PausedRuns)(nil),           // 29: swarmbox.node.v1.PausedRuns
+	(*PauseProgress)(nil),        // 30: swarmbox.node.v1.PauseProgress
+	(*DecideRequest)(nil),        // 31: swarmbox.node.v1.DecideRequest
+	(*DecideResponse)(nil),       // 32: swarmbox.node.v1.DecideResponse
+	(*BindingsRequest)(nil),      // 33: swarmbox.node.v1.BindingsRequest
+	(*AuditRequest)(nil),         // 34: swarmbox.node.v1.AuditRequest
+	(*AuditResponse)(nil),        // 35: swarmbox.node.v1.AuditResponse
+	(*AdoptRequest)(nil),         // 36: swarmbox.node.v1.AdoptRequest
+	(*ReindexRequest)(nil),       // 37: swarmbox.node.v1.ReindexRequest
+	(*Damage)(nil),               // 38: swarmbox.node.v1.Damage
+	(*AnnounceRequest)(nil),      // 39: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),     // 40: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),        // 41: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),       // 42: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),          // 43: swarmbox.node.v1.FeedRequest
+	(*TailRequest)(nil),          // 44: swarmbox.node.v1.TailRequest
+	(*FeedEntry)(nil),            // 45: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),         // 46: swarmbox.node.v1.FeedResponse
+	(*IndexFile)(nil),            // 47: swarmbox.node.v1.IndexFile
+	(*Digest_Column)(nil),        // 48: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),          // 49: swarmbox.node.v1.Digest.Want
+	nil,                          // 50: swarmbox.node.v1.Digest.ShortOfEntry
+	(*CommitRequest_Entry)(nil),  // 51: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),   // 52: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.Resources)(nil),         // 53: swarmbox.v1.Resources
+	(*Panel)(nil),                // 54: swarmbox.node.v1.Panel
+	(*ClusterMap)(nil),           // 55: swarmbox.node.v1.ClusterMap
+	(*Change)(nil),               // 56: swarmbox.node.v1.Change
+	(*SeqSet)(nil),               // 57: swarmbox.node.v1.SeqSet
+	(v1.Supply)(0),               // 58: swarmbox.v1.Supply
+	(*v1.Counts)(nil),            // 59: swarmbox.v1.Counts
+	(*ID)(nil),                   // 60: swarmbox.node.v1.ID
+	(*v1.Sandbox)(nil),           // 61: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),             // 62: swarmbox.v1.Error
+	(*Extent)(nil),               // 63: swarmbox.node.v1.Extent
+	(v1.State)(0),                // 64: swarmbox.v1.State
+	(*Binding)(nil),              // 65: swarmbox.node.v1.Binding
+	(*Segment)(nil),              // 66: swarmbox.node.v1.Segment
+	(*Notes)(nil),                // 67: swarmbox.node.v1.Notes
+	(*v1.Empty)(nil),             // 68: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),   // 69: swarmbox.v1.ListRunsRequest
+	(*FoundRequest)(nil),         // 70: swarmbox.node.v1.FoundRequest
+	(*MapNews)(nil),              // 71: swarmbox.node.v1.MapNews
+	(*ClusterMap_Move)(nil),      // 72: swarmbox.node.v1.ClusterMap.Move
+	(*Segments)(nil),             // 73: swarmbox.node.v1.Segments
+	(*v1.ListRunsResponse)(nil),  // 74: swarmbox.v1.ListRunsResponse
+	(*CopyChunk)(nil),            // 75: swarmbox.node.v1.CopyChunk
+	(*CellDescription)(nil),      // 76: swarmbox.node.v1.CellDescription
+	(*ReplicaDescription)(nil),   // 77: swarmbox.node.v1.ReplicaDescription
 }
 var file_node_v1_ledger_proto_depIdxs = []int32{
-	52,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	53,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	1,   // 1: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	53,  // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
-	54,  // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
-	53,  // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
-	55,  // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	56,  // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
-	52,  // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	52,  // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	57,  // 9: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
-	29,  // 10: swarmbox.node.v1.PublishRequest.pauses:type_name -> swarmbox.node.v1.PauseProgress
+	54,  // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
+	55,  // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
+	54,  // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
+	56,  // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	57,  // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
+	53,  // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	53,  // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	58,  // 9: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
+	30,  // 10: swarmbox.node.v1.PublishRequest.pauses:type_name -> swarmbox.node.v1.PauseProgress
 	6,   // 11: swarmbox.node.v1.PublishRequest.uses:type_name -> swarmbox.node.v1.Use
-	53,  // 12: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	28,  // 13: swarmbox.node.v1.PublishResponse.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
-	52,  // 14: swarmbox.node.v1.Use.held:type_name -> swarmbox.v1.Resources
-	52,  // 15: swarmbox.node.v1.Use.freed_per_ks:type_name -> swarmbox.v1.Resources
-	52,  // 16: swarmbox.node.v1.Use.asked_per_ks:type_name -> swarmbox.v1.Resources
+	54,  // 12: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	29,  // 13: swarmbox.node.v1.PublishResponse.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
+	53,  // 14: swarmbox.node.v1.Use.held:type_name -> swarmbox.v1.Resources
+	53,  // 15: swarmbox.node.v1.Use.freed_per_ks:type_name -> swarmbox.v1.Resources
+	53,  // 16: swarmbox.node.v1.Use.asked_per_ks:type_name -> swarmbox.v1.Resources
 	6,   // 17: swarmbox.node.v1.DemandRequest.uses:type_name -> swarmbox.node.v1.Use
 	6,   // 18: swarmbox.node.v1.DemandResponse.uses:type_name -> swarmbox.node.v1.Use
 	6,   // 19: swarmbox.node.v1.DemandResponse.own:type_name -> swarmbox.node.v1.Use
 	1,   // 20: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	47,  // 21: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	47,  // 22: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	47,  // 23: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	53,  // 24: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	54,  // 25: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
-	58,  // 26: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	48,  // 27: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	48,  // 21: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	48,  // 22: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	48,  // 23: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	54,  // 24: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	55,  // 25: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
+	59,  // 26: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	49,  // 27: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
 	6,   // 28: swarmbox.node.v1.Digest.uses:type_name -> swarmbox.node.v1.Use
-	49,  // 29: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
+	50,  // 29: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
 	1,   // 30: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	59,  // 31: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	60,  // 32: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	61,  // 33: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	62,  // 34: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	60,  // 31: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	61,  // 32: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	62,  // 33: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	63,  // 34: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
 	14,  // 35: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	16,  // 36: swarmbox.node.v1.FoundKills.kills:type_name -> swarmbox.node.v1.KeptKill
-	16,  // 37: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
-	16,  // 38: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
-	63,  // 39: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	59,  // 40: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	60,  // 41: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	23,  // 42: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
-	64,  // 43: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	64,  // 44: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	53,  // 45: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	59,  // 46: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	0,   // 47: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	64,  // 48: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	65,  // 49: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	59,  // 50: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	59,  // 51: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	65,  // 52: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	50,  // 53: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	66,  // 54: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	62,  // 55: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	59,  // 56: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	59,  // 57: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	44,  // 58: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	51,  // 59: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	65,  // 60: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	52,  // 61: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	57,  // 62: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
-	55,  // 63: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	62,  // 64: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	2,   // 65: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	4,   // 66: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	4,   // 67: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
-	67,  // 68: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	11,  // 69: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	9,   // 70: swarmbox.node.v1.Ledger.Meet:input_type -> swarmbox.node.v1.MeetRequest
-	7,   // 71: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
-	13,  // 72: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	21,  // 73: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	68,  // 74: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	67,  // 75: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	24,  // 76: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	25,  // 77: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	25,  // 78: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	18,  // 79: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
-	19,  // 80: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
-	18,  // 81: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
-	18,  // 82: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
-	67,  // 83: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
-	30,  // 84: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	32,  // 85: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	33,  // 86: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	35,  // 87: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	67,  // 88: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	67,  // 89: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	67,  // 90: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
-	69,  // 91: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	70,  // 92: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
-	54,  // 93: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
-	54,  // 94: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
-	71,  // 95: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
-	38,  // 96: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	40,  // 97: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	42,  // 98: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	43,  // 99: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	46,  // 100: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	37,  // 101: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	72,  // 102: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	36,  // 103: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	67,  // 104: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	3,   // 105: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	5,   // 106: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	67,  // 107: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
-	23,  // 108: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	12,  // 109: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	10,  // 110: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
-	8,   // 111: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
-	15,  // 112: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	22,  // 113: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	73,  // 114: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	23,  // 115: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	67,  // 116: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	26,  // 117: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
-	27,  // 118: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
-	67,  // 119: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
-	18,  // 120: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
-	67,  // 121: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
-	17,  // 122: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
-	20,  // 123: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
-	31,  // 124: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	74,  // 125: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	34,  // 126: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	67,  // 127: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	67,  // 128: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	75,  // 129: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	76,  // 130: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
-	67,  // 131: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	70,  // 132: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
-	67,  // 133: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
-	67,  // 134: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
-	67,  // 135: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
-	39,  // 136: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	41,  // 137: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	45,  // 138: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	45,  // 139: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	67,  // 140: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	67,  // 141: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	72,  // 142: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	72,  // 143: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	66,  // 144: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	105, // [105:145] is the sub-list for method output_type
-	65,  // [65:105] is the sub-list for method input_type
-	65,  // [65:65] is the sub-list for extension type_name
-	65,  // [65:65] is the sub-list for extension extendee
-	0,   // [0:65] is the sub-list for field type_name
+	25,  // 36: swarmbox.node.v1.KeptKill.resume:type_name -> swarmbox.node.v1.SetRunPausedRequest
+	16,  // 37: swarmbox.node.v1.FoundKills.kills:type_name -> swarmbox.node.v1.KeptKill
+	16,  // 38: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
+	16,  // 39: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
+	64,  // 40: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	60,  // 41: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	61,  // 42: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	23,  // 43: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
+	25,  // 44: swarmbox.node.v1.PauseCalls.calls:type_name -> swarmbox.node.v1.SetRunPausedRequest
+	65,  // 45: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	65,  // 46: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	54,  // 47: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	60,  // 48: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	0,   // 49: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	65,  // 50: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	66,  // 51: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	60,  // 52: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	60,  // 53: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	66,  // 54: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	51,  // 55: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	67,  // 56: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	63,  // 57: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	60,  // 58: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	60,  // 59: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	45,  // 60: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	52,  // 61: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	66,  // 62: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	53,  // 63: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	58,  // 64: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
+	56,  // 65: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	63,  // 66: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	2,   // 67: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	4,   // 68: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	4,   // 69: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
+	68,  // 70: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	11,  // 71: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	9,   // 72: swarmbox.node.v1.Ledger.Meet:input_type -> swarmbox.node.v1.MeetRequest
+	7,   // 73: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
+	13,  // 74: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	21,  // 75: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	69,  // 76: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	68,  // 77: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	24,  // 78: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	25,  // 79: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	25,  // 80: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	68,  // 81: swarmbox.node.v1.Ledger.ReadPauses:input_type -> swarmbox.v1.Empty
+	18,  // 82: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
+	19,  // 83: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
+	18,  // 84: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
+	18,  // 85: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
+	68,  // 86: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
+	31,  // 87: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	33,  // 88: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	34,  // 89: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	36,  // 90: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	68,  // 91: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	68,  // 92: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	68,  // 93: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
+	70,  // 94: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	71,  // 95: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
+	55,  // 96: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
+	55,  // 97: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
+	72,  // 98: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
+	39,  // 99: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	41,  // 100: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	43,  // 101: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	44,  // 102: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	47,  // 103: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	38,  // 104: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	73,  // 105: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	37,  // 106: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	68,  // 107: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	3,   // 108: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	5,   // 109: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	68,  // 110: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
+	23,  // 111: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	12,  // 112: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	10,  // 113: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
+	8,   // 114: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
+	15,  // 115: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	22,  // 116: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	74,  // 117: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	23,  // 118: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	68,  // 119: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	27,  // 120: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
+	28,  // 121: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
+	26,  // 122: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
+	68,  // 123: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	18,  // 124: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	68,  // 125: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	17,  // 126: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
+	20,  // 127: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	32,  // 128: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	75,  // 129: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	35,  // 130: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	68,  // 131: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	68,  // 132: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	76,  // 133: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	77,  // 134: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
+	68,  // 135: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	71,  // 136: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	68,  // 137: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
+	68,  // 138: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
+	68,  // 139: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
+	40,  // 140: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	42,  // 141: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	46,  // 142: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	46,  // 143: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	68,  // 144: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	68,  // 145: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	73,  // 146: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	73,  // 147: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	67,  // 148: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	108, // [108:149] is the sub-list for method output_type
+	67,  // [67:108] is the sub-list for method input_type
+	67,  // [67:67] is the sub-list for extension type_name
+	67,  // [67:67] is the sub-list for extension extendee
+	0,   // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_ledger_proto_init() }
@@ -5070,7 +5144,7 @@ func file_node_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_ledger_proto_rawDesc), len(file_node_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

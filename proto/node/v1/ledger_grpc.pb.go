@@ -36,6 +36,7 @@ const (
 	Ledger_CancelRun_FullMethodName     = "/swarmbox.node.v1.Ledger/CancelRun"
 	Ledger_DatePause_FullMethodName     = "/swarmbox.node.v1.Ledger/DatePause"
 	Ledger_SetRunPaused_FullMethodName  = "/swarmbox.node.v1.Ledger/SetRunPaused"
+	Ledger_ReadPauses_FullMethodName    = "/swarmbox.node.v1.Ledger/ReadPauses"
 	Ledger_KeepKills_FullMethodName     = "/swarmbox.node.v1.Ledger/KeepKills"
 	Ledger_TakeKills_FullMethodName     = "/swarmbox.node.v1.Ledger/TakeKills"
 	Ledger_DropKills_FullMethodName     = "/swarmbox.node.v1.Ledger/DropKills"
@@ -96,6 +97,8 @@ type LedgerClient interface {
 	// SetRunPaused returns once every worker has done as it says, or been given up, or a later call has replaced it. It gives
 	// conflict if the request came too late.
 	SetRunPaused(ctx context.Context, in *SetRunPausedRequest, opts ...grpc.CallOption) (*SetRunPausedResponse, error)
+	// ReadPauses gives a cell that is added or repaired the calls by which runs are paused now.
+	ReadPauses(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*PauseCalls, error)
 	// KeepKills logs cancellations for cells that are out of reach. TakeKills lends some of those to a scheduler to carry
 	// out, and DropKills says that it has.
 	KeepKills(ctx context.Context, in *KeptKills, opts ...grpc.CallOption) (*v1.Empty, error)
@@ -299,6 +302,16 @@ func (c *ledgerClient) SetRunPaused(ctx context.Context, in *SetRunPausedRequest
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetRunPausedResponse)
 	err := c.cc.Invoke(ctx, Ledger_SetRunPaused_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ReadPauses(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*PauseCalls, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PauseCalls)
+	err := c.cc.Invoke(ctx, Ledger_ReadPauses_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -606,6 +619,8 @@ type LedgerServer interface {
 	// SetRunPaused returns once every worker has done as it says, or been given up, or a later call has replaced it. It gives
 	// conflict if the request came too late.
 	SetRunPaused(context.Context, *SetRunPausedRequest) (*SetRunPausedResponse, error)
+	// ReadPauses gives a cell that is added or repaired the calls by which runs are paused now.
+	ReadPauses(context.Context, *v1.Empty) (*PauseCalls, error)
 	// KeepKills logs cancellations for cells that are out of reach. TakeKills lends some of those to a scheduler to carry
 	// out, and DropKills says that it has.
 	KeepKills(context.Context, *KeptKills) (*v1.Empty, error)
@@ -707,6 +722,9 @@ func (UnimplementedLedgerServer) DatePause(context.Context, *SetRunPausedRequest
 }
 func (UnimplementedLedgerServer) SetRunPaused(context.Context, *SetRunPausedRequest) (*SetRunPausedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRunPaused not implemented")
+}
+func (UnimplementedLedgerServer) ReadPauses(context.Context, *v1.Empty) (*PauseCalls, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadPauses not implemented")
 }
 func (UnimplementedLedgerServer) KeepKills(context.Context, *KeptKills) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method KeepKills not implemented")
@@ -1048,6 +1066,24 @@ func _Ledger_SetRunPaused_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).SetRunPaused(ctx, req.(*SetRunPausedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ReadPauses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ReadPauses(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ReadPauses_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ReadPauses(ctx, req.(*v1.Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1571,6 +1607,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetRunPaused",
 			Handler:    _Ledger_SetRunPaused_Handler,
+		},
+		{
+			MethodName: "ReadPauses",
+			Handler:    _Ledger_ReadPauses_Handler,
 		},
 		{
 			MethodName: "KeepKills",
