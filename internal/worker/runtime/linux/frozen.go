@@ -22,7 +22,7 @@ func (p *process) noteFreezesLocked(result *apiv1.Result, before delays) (stopsC
 	faults, hostFroze := p.hostFaults.traces.hostFaults(), !sandbox.Scorable(result.Usage)
 	stopped := faults.AllStops - p.hostFaults.ownStops - before.stopped
 	stoppedAlone := stopped - sandbox.Seconds(result.Usage.FrozenS)
-	longest := min(faults.LongestStop, stopped)
+	longest := max(min(faults.LongestStop, stopped), p.hostFaults.paused-before.paused) // pauses can follow each other at once
 	if p.wayOut.touched.Load() || p.needsWorker.Load() {
 		longest = max(longest, p.enclosure.awake.longestPauseAfter(before.pauses))
 		if result.Reason == apiv1.Reason_timeout {
@@ -76,12 +76,14 @@ func (p *process) noteHold(length time.Duration) {
 type ownFreeze struct {
 	began   time.Time
 	counted time.Duration // the traced stops when it was last counted
+	length  time.Duration // by then
+	isPause bool
 }
 
-func (p *process) beginOwnFreeze() {
+func (p *process) beginOwnFreeze(isPause bool) {
 	p.hostFaults.mu.Lock()
 	defer p.hostFaults.mu.Unlock()
-	p.hostFaults.ownFreeze = &ownFreeze{time.Now(), p.hostFaults.traces.hostFaults().AllStops}
+	p.hostFaults.ownFreeze = &ownFreeze{began: time.Now(), counted: p.hostFaults.traces.hostFaults().AllStops, isPause: isPause}
 }
 
 // endOwnFreeze is called after the thaw.
@@ -103,7 +105,12 @@ func (p *process) countOwnFreezeLocked() {
 	traced := max(p.hostFaults.traces.hostFaults().AllStops, freeze.counted)
 	p.hostFaults.ownStops += traced - freeze.counted
 	freeze.counted = traced
-	p.addHoldLocked(time.Since(freeze.began).Truncate(time.Millisecond) + time.Millisecond)
+	length := time.Since(freeze.began).Truncate(time.Millisecond) + time.Millisecond
+	if freeze.isPause {
+		p.hostFaults.paused += length - freeze.length
+	}
+	freeze.length = length
+	p.addHoldLocked(length)
 }
 
 // freezesSince is the usage of a command that has no ending of its own, as when its sandbox has ended under it.

@@ -30,6 +30,7 @@ type hostFaults struct {
 	lost        error
 	holds       []hold
 	ownStops    time.Duration // the part of the traced stops that were the worker's own freezes
+	paused      time.Duration // all of its pauses together
 	ownFreeze   *ownFreeze
 	traces      traces // until it is settled
 }
@@ -123,6 +124,7 @@ type delays struct {
 	exhaustions exhaustions   // of the host's totals
 	at          time.Duration // on the awake clock
 	stopped     time.Duration // by a program of the host; it is 0 at the sandbox's start
+	paused      time.Duration // by its user; likewise
 }
 
 // A slow disk may be why a program timed out if it has taken so much of its time, and at least this fraction.
@@ -157,6 +159,7 @@ func (p *process) delaysBeforeCommand() delays {
 	p.hostFaults.mu.Lock()
 	defer p.hostFaults.mu.Unlock()
 	d.stopped = p.hostFaults.traces.account.HostFaults().AllStops - p.hostFaults.ownStops
+	d.paused = p.hostFaults.paused
 	return d
 }
 

@@ -50,7 +50,7 @@ func (p *process) tryPause(ctx context.Context, patience time.Duration) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	pause := &pause{stop: p.beginStop()}
+	pause := &pause{stop: p.beginStop(true)}
 	if _, err := p.suspension.freezer.freeze(ctx, patience); err != nil {
 		p.endStop(pause.stop, true)
 		return err

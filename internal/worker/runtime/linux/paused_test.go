@@ -55,6 +55,19 @@ func TestAPauseStopsTimeoutsAndKeepsCommands(t *testing.T) {
 	runtimetest.RequireEnding(t, s.Do(req), apiv1.Reason_timeout, runtime.KilledExitCode)
 }
 
+func TestShortPausesAddUp(t *testing.T) {
+	const pauses, each = 4, sandbox.MaxFrozen / 3
+	_, s, _ := beginFreezable(t)
+	during := execute(t, s, "until [ -e end ]; do sleep 0.05; done")
+	for range pauses {
+		require.NoError(t, s.Pause(t.Context()))
+		time.Sleep(each)
+		s.Resume()
+	}
+	require.True(t, sandbox.Scorable(usageOf(t, execute(t, s, "touch end"))))
+	require.GreaterOrEqual(t, usageOf(t, during).FrozenS, (pauses * each).Seconds())
+}
+
 func TestAPauseStopsACommandThatHasOnlyJustBegun(t *testing.T) {
 	needRoot(t)
 	t.Parallel()

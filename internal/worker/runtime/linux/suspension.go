@@ -62,13 +62,13 @@ func (s stop) extend(by time.Duration) {
 }
 
 // beginStop puts every timeout out of reach, however long the worker may be stopped itself. It needs the gate.
-func (p *process) beginStop() stop {
+func (p *process) beginStop(isPause bool) stop {
 	p.suspension.freezer.cgroups = p.slot.cgroups
 	p.stalls.mu.Lock()
 	s := stop{time.Now(), slices.Clone(p.stalls.timeouts)}
 	p.stalls.mu.Unlock()
 	s.extend(sandbox.MaxPause)
-	p.beginOwnFreeze()
+	p.beginOwnFreeze(isPause)
 	return s
 }
 
@@ -102,7 +102,7 @@ func (p *process) whileFrozen(ctx context.Context, do func() error) error {
 	}
 	f, stoppedAny := &p.suspension.freezer, true
 	if p.suspension.pause.Load() == nil {
-		stop := p.beginStop()
+		stop := p.beginStop(false)
 		defer func() { p.endStop(stop, stoppedAny) }()
 	}
 	still, err := f.freeze(ctx, freezeWithin)
