@@ -29,6 +29,9 @@ The price of a true tag is that creates by tag are refused while the store is do
 - 40 builds of one failing Dockerfile all got its failure. Parallel stages finish under a cap of one sandbox. A `RUN` whose layer was deleted runs again. A `RUN` reaches a permitted port and not the next.
 - Other encodings and line ends give the same tree or a refusal, but for two: a `COPY` heredoc keeps its CRLF, and a `.dockerignore` whose lines end in CR alone hides nothing.
 
+Both checks under faults were repeated after the mends. All 140 builds were right. Of 4,014 strangers' calls, one status read got 200 and `accepted`, with its worker's name but no run and no labels.
+That came while nodes were being paused, and [the documents allow it](../docs/tenants.md#limits).
+
 ## Left open
 
 - The store has no conditional write. A collector that is paused in the very write of a tag can still undo a later move.
