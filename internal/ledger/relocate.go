@@ -7,6 +7,8 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/raftlog"
@@ -21,28 +23,42 @@ import (
 // members never change, and it does no harm that replicas hear of a move at different times.
 
 // movedFile has the map's moves, since a replica must find its peers before it can read its log.
+// Those that later ones have replaced come first, so that an old flag can be told from a new one.
 const movedFile = "moved-ledgers"
 
 var errMovedAway = errors.New("this replica has been moved to another address")
 
-// readMoved lays a replica's flag over what it had saved.
+// readMoved lays what is new in a replica's flag over what it had saved.
 func readMoved(dir string, flag topology.Moved) (moved topology.Moved, _ error) {
 	text, err := os.ReadFile(filepath.Join(dir, movedFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	_ = moved.Set(string(text)) // what a damaged file lacks is left to the flag and the map
-	maps.Copy(moved, flag)
+	known := strings.Split(string(text), ",")
+	for listed, address := range flag {
+		if moved[listed] == "" || !slices.Contains(known, listed+"="+address) {
+			moved[listed] = address
+		}
+	}
 	return moved, nil
 }
 
 func saveMoved(dir string, moved topology.Moved) error {
 	path := filepath.Join(dir, movedFile)
+	before, _ := os.ReadFile(path) // there may be none
+	var pairs []string
+	for pair := range strings.SplitSeq(string(before), ",") {
+		listed, address, _ := strings.Cut(pair, "=")
+		if _, err := topology.PeerAddress(address); err == nil && moved[listed] != "" && moved[listed] != address {
+			pairs = append(pairs, pair)
+		}
+	}
 	file, err := os.Create(path + ".new")
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteString(moved.String())
+	_, err = file.WriteString(strings.Join(append(pairs, moved.String()), ","))
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
