@@ -819,12 +819,12 @@ Only the self-test has run this last change, and nobody else has checked it.
 
 | change | why | verdict of a non-author |
 |---|---|---|
-| The SDK's `test_missing.py` no longer waits 10 s after it stops a ledger | The wait hid jobs that were placed in the silent cell. | |
-| `TestAKillIsKeptUntilItOrALaterOneHasBeenCarriedOut` is now `TestACallKeepsItsEarliestTime...`. The end-to-end test of a kept kill has three cells, and three late attempts. | It required that a later attempt's time replace an earlier one's, which was the bug. | |
+| The SDK's `test_missing.py` no longer waits 10 s after it stops a ledger | The wait hid jobs that were placed in the silent cell. | Stricter, by reading: no assertion changed. |
+| `TestAKillIsKeptUntilItOrALaterOneHasBeenCarriedOut` is now `TestACallKeepsItsEarliestTime...`. The end-to-end test of a kept kill has three cells, and three late attempts. | It required that a later attempt's time replace an earlier one's, which was the bug. | Stricter, by reading: the earliest time must hold in any order, and after the kill is done. |
 | In a history with `add_cell` or `drain_cell`, the checker lets a fault in any cell explain an abandoned candidate. Those two and `move_replica` excuse nothing themselves. | A history does not show which cell had the key. Other histories are judged as before. | No earlier history is judged differently. The excuse still needs a fault, and a sandbox that never ran. |
 | The simulation goes by a cell's own map when it excuses the keys that the cell's witnesses have lost, and its addresses have a port | Keys can move. In the earlier tests that map is the first. | As strict, by reading: with no move, `mayHold` is the old condition. |
 | The independent check has a new plan, *keys-move*, and no new rule | Its judge still takes each key's home from the first map, so the plan has no fault that needs an excuse by cell. | Sound, but it added no cell, finished no drain and moved no replica. *cell-added*, *cell-drained* and *replicas-move* now do. |
-| In `claim.pml` a panel with no seats cannot open the fast path | The code's cannot either. No earlier size reached that state. | |
+| In `claim.pml` a panel with no seats cannot open the fast path | The code's cannot either. No earlier size reached that state. | As strict, by reading the change alone: it removes only a fast path with no voter. |
 ## Measured queues
 
 | change | why | verdict of a non-author |
@@ -843,3 +843,10 @@ Only the self-test has run this last change, and nobody else has checked it.
 
 Its sandboxes are now idle, with `sleep` as a command, and its two assertions are the same. A sandbox with a program may now get an init that stays, whose user namespaces are its own and not its slot's.
 `TestOneInitServesARunsImagesAndNoOtherRun` checks that such an init serves no other run.
+
+## The rules for pauses
+
+| change | verdict of a non-author |
+|---|---|
+| `pause.holds` is new | Sound, by reading, and it loosens nothing. It drops a pause in which any call fails, so it would miss one that ends its sandbox. |
+| `pause-holds` and `pause-told` are new | Sound, by reading. Failed calls and timeouts are left to `pause-answers` and `pause-lends`. No command spans two pauses, so neither judge saw that those did not add up. |
