@@ -29,3 +29,11 @@ func LendableConnections(opened any) int {
 
 // InitOf returns a value that is equal for two sandboxes only if they have had the same init.
 func InitOf(p runtime.Process) any { return &p.(*process).root.mounts[0] }
+
+// InitThreadOf returns the thread of an init that is in a sandbox's cgroups, or 0.
+func InitThreadOf(p runtime.Process) (tid int) {
+	if thread := p.(*process).slot.cgroups.initThread.Load(); thread != nil {
+		tid = thread.tid
+	}
+	return tid
+}

@@ -19,7 +19,7 @@ for thread in range(32001, 32010):
     assert not os.path.exists(f"/proc/{thread}") or os.path.samefile(f"/proc/{thread}", "/proc/1")
 refused(time.clock_gettime, -14)
 # Nothing shows the init's age.
-for pid in (1, 32001, 32002):
+for pid in (1, 32001, 32002, 32003):
     refused(os.pidfd_open, pid, 0 if pid == 1 else os.O_EXCL)
 for get_id in (0x8008B705, 0x8008B70D):
     refused(fcntl.ioctl, os.open("/proc/self/ns/mnt", os.O_RDONLY), get_id, bytes(8))

@@ -159,7 +159,7 @@ static void hand_over_listener(int listener) {
 // A filter belongs to a thread, and to what that forks.
 void seal_thread(void) {
     if (!is_sealed) hand_over_listener(install_seal());
-    is_sealed |= is_parked(REAPER); // and not in a child that has borrowed its parent's memory
+    is_sealed |= is_parked(LAUNCHER); // and not in a child that has borrowed its parent's memory
 }
 
 static _Thread_local bool is_settled;

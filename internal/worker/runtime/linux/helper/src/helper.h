@@ -158,12 +158,12 @@ extern struct sandbox {
 static inline bool in_container(void) { return sandbox.program_users; }
 enum { IDS_PER_CONTAINER = 1 << 16 };
 
-// ---- parked.c: the threads of an init or a visitor that stays. The reaper also forks its programs. ----
+// ---- parked.c: the threads of an init or a visitor that stays. The launcher forks its programs. ----
 
-enum parked_thread { READER, REAPER, PARKED_THREADS };
+enum parked_thread { READER, LAUNCHER, REAPER, PARKED_THREADS };
 pid_t park_thread(enum parked_thread);
 bool is_parked(enum parked_thread);
-bool await_parked_until(enum parked_thread, const struct timespec *); // false if it has yet to return by then
+bool await_parked_for(enum parked_thread, int64_t wait_us); // false if it has yet to return by then
 // These return false, and do nothing, in a process that has no such thread.
 bool run_parked(enum parked_thread, void *(*run)(void *), void *argument);
 bool await_parked(enum parked_thread);

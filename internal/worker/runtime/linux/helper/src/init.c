@@ -248,7 +248,7 @@ void run_init(void) {
     }
     forget_leftovers();
     bool network_is_clean = !lean && network_is_unused();
-    end_parked(REAPER); // which is in the sandbox's cgroups, and so must not be the one to take our mounts apart
+    end_parked(LAUNCHER); // which is in the sandbox's cgroups, and so must not be the one to take our mounts apart
     send_parts(FRAME_GONE, 0, NULL, 0, network_is_clean ? network : -1);
     _exit(0);
 }

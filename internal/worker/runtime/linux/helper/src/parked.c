@@ -49,8 +49,10 @@ bool await_parked(enum parked_thread which) {
     return true;
 }
 
-bool await_parked_until(enum parked_thread which, const struct timespec *until) {
-    return sem_clockwait(&threads[which].done, CLOCK_MONOTONIC, until) == 0;
+bool await_parked_for(enum parked_thread which, int64_t wait_us) {
+    int64_t until_us = now_us(CLOCK_MONOTONIC) + wait_us;
+    struct timespec until = {until_us / 1000000, until_us % 1000000 * 1000};
+    return sem_clockwait(&threads[which].done, CLOCK_MONOTONIC, &until) == 0;
 }
 
 void end_parked(enum parked_thread which) {

@@ -33,7 +33,7 @@ static struct {
 static char **command, **variables;
 
 void forget_program(void) {
-    if (launch.is_unawaited) await_parked(REAPER);
+    if (launch.is_unawaited) await_parked(LAUNCHER);
     free(command);
     free(variables);
     environ = command = variables = NULL;
@@ -111,19 +111,30 @@ static void *spawn_sealed(void *unused) {
     return unused;
 }
 
+// An init's launcher is in the sandbox's cgroups, so once the program runs, that can keep it from the CPU. Returns false if it has yet
+// to return by then. A parent may set a child's group only until its exec, and a child that borrows our memory sets the same one itself.
+static bool await_launcher(void) {
+    enum { PROGRAM_PID = 2, LOOK_US = 20 * 1000 };
+    while (!await_parked_for(LAUNCHER, LOOK_US)) {
+        if (getpgid(PROGRAM_PID) < 0 || (launch.birth == BORROWS_MEMORY && setpgid(PROGRAM_PID, PROGRAM_PID) == 0)) continue;
+        newest_child = PROGRAM_PID;
+        return false;
+    }
+    return true;
+}
+
 // Compiling a seal is a fifth of a start, so a parked thread keeps one for its programs to inherit. Its stack has no room
 // for a long command. And under cgroup v2 a program is born by clone3, which the seal refuses.
 static void spawn_program(void) {
     struct request ahead = *launch.request;
     bool is_v2 = take_number(&ahead), has_cgroups = take_number(&ahead), is_init = getpid() == 1;
     bool by_thread = is_init ? !has_cgroups : has_cgroups && !is_v2 && ahead.size <= PIPE_BYTES; // an init's is in them already
-    if (!by_thread || !is_parked(REAPER)) return (void)spawn(launch.birth, launch.stdio, execute, launch.request);
+    if (!by_thread || !is_parked(LAUNCHER)) return (void)spawn(launch.birth, launch.stdio, execute, launch.request);
     // A sandbox can stop a command before its exec. That holds up only the thread, so there it need not be forked.
     // But a container's command parses the image's accounts, which is not to be done in our memory.
     if (!is_init && !in_container()) launch.birth = BORROWS_MEMORY;
-    run_parked(REAPER, spawn_sealed, NULL);
-    if (is_init) await_parked(REAPER);
-    launch.is_unawaited = !is_init;
+    run_parked(LAUNCHER, spawn_sealed, NULL);
+    launch.is_unawaited = !is_init || !await_launcher();
 }
 
 void start_program(struct program *program, enum birth birth, int input, struct request *request) {

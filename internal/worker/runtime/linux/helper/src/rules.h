@@ -216,7 +216,8 @@ static size_t write_seal_rules(struct filter_options options, struct sock_filter
         IF_EQUAL(__NR_mq_open, LOAD(args[1]), IF_ANY(O_CREAT, TELL_INIT), ALLOW),
         IF_EQUAL(__NR_statx, LOAD(args[3]), IF_ANY(UNIQUE_MOUNT_ID, HIDE_AGE(ENOSYS)), ALLOW),
         IF_EQUAL(__NR_name_to_handle_at, HIDE_AGE(EOPNOTSUPP)),
-        IF_EQUAL(__NR_pidfd_open, LOAD(args[0]), IF_NOT(1, IF_NOT(FIRST_PARKED_PID, IF_NOT(FIRST_PARKED_PID + 1, ALLOW))), HIDE_AGE(EPERM)),
+        IF_EQUAL(__NR_pidfd_open, LOAD(args[0]),
+                 IF_NOT(1, IF_NOT(FIRST_PARKED_PID, IF_NOT(FIRST_PARKED_PID + 1, IF_NOT(FIRST_PARKED_PID + 2, ALLOW)))), HIDE_AGE(EPERM)),
 #ifdef FOR_I386
         IF_EQUAL(__NR_ipc, LOAD(args[0]), BPF_STMT(BPF_ALU | BPF_AND | BPF_K, IPC_CALL_MASK),
                  IF_NOT(IPC_SEMGET, IF_NOT(IPC_MSGGET, IF_NOT(IPC_SHMGET, ALLOW))), TELL_INIT),

@@ -50,8 +50,8 @@ void prepare_to_stay(struct request *request) {
     set_last_pid(last_pid, FIRST_PARKED_PID - 1);
     close(last_pid);
     cover_init();
-    run_parked(REAPER, settle_thread, request);
-    await_parked(REAPER);
+    run_parked(LAUNCHER, settle_thread, request);
+    await_parked(LAUNCHER);
     fix_peak();
     syscall(SYS_close_range, FIRST_LOCK_FD, LAST_LOCK_FD, 0);
     send_frame(FRAME_OK, 0, NULL, 0);

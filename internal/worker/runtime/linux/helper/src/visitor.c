@@ -77,18 +77,12 @@ static bool kill_children(struct program *command, int wait_ms) {
     return true;
 }
 
-static struct timespec end_of_round(void) {
-    int64_t until_us = now_us(CLOCK_MONOTONIC) + ROUND_MS * 1000;
-    return (struct timespec){until_us / 1000000, until_us % 1000000 * 1000};
-}
-
 // Waits for the rest of a command's output, for as long as the worker takes. But if something in the
 // sandbox keeps us from reading it, this returns false once the time is up, and no more is sent.
 static bool finish_forwarding(struct program *command) {
     stop_reader(command->output);
     for (int stuck_rounds = 0;;) {
-        struct timespec until = end_of_round();
-        if (await_parked_until(READER, &until)) return true;
+        if (await_parked_for(READER, ROUND_MS * 1000)) return true;
         if (pthread_mutex_trylock(&sending)) {
             stuck_rounds = 0;
             continue;
@@ -151,8 +145,7 @@ static void *close_unless_held(void *argument) {
 static bool leaves_nothing(struct program *command) {
     if (command->children.has_reaper || has_live_children()) return false;
     run_parked(READER, close_unless_held, command->output);
-    struct timespec until = end_of_round();
-    if (await_parked_until(READER, &until)) return command->output->pipes[0] < 0;
+    if (await_parked_for(READER, ROUND_MS * 1000)) return command->output->pipes[0] < 0;
     leave_drain();
     await_parked(READER);
     return false;
@@ -205,7 +198,7 @@ static void serve_commands(struct request *request) {
         send_frame(FRAME_STAYS, 0, NULL, 0);
         if (!receive_next_request(request, drain_request)) return;
         take_number(request); // EXEC
-        if (!is_parked(REAPER)) park_thread(REAPER);
+        if (!is_parked(LAUNCHER)) park_thread(LAUNCHER);
     }
 }
 
