@@ -45,6 +45,11 @@ f = open("out", "w"); f.write("kept")
 import gc; f = open("out", "w"); f.write("kept"); gc.freeze()
 ### a file that a preloaded module keeps
 import numpy; numpy.kept = open("out", "w"); numpy.kept.write("kept")
+### a database that is never closed
+import sqlite3
+
+database = sqlite3.connect("out")
+database.executescript("pragma journal_mode = wal; create table t(a)")
 ### finalizers
 import weakref
 class A:

@@ -332,9 +332,12 @@ def is_inert(each: object) -> bool:
     return False
 
 
-def end_job(get_objects: object = gc.get_objects) -> bool:
+def end_job(get_objects: object = gc.get_objects, listdir: object = os.listdir) -> bool:
     """Flushes the job's output and returns True, unless the rest of Python's finalization could make a difference."""
     if thread._count() or (id(sys.stdout), id(sys.stderr)) != STREAMS:
+        return False
+    # Compiled code, such as sqlite3's, may write to its file when it is destroyed, and shows no finalizer for that.
+    if listdir("/proc/self/fd") != ["0", "1", "2", "3"]:
         return False
     objects = get_objects()  # only the job's own, since the template's are frozen
     kinds = set(map(type, objects))
