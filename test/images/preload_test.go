@@ -98,9 +98,12 @@ func TestAWarmJobDoesWhatAColdOneDoes(t *testing.T) {
 	require.Equal(t, 4*5, l.distinct(t, 4, maths, "import multiprocessing as m, numpy as n, random, sympy.core.random as r, sympy as s; "+
 		"print(n.random.rand(), random.random(), r.random(), f'{s.Dummy().dummy_index}{s.Dummy._prng.random()}', m.current_process().authkey.hex())"))
 
-	shadowed := pythonJob(numpy, "sub/main.py")
-	shadowed.Files = []*apiv1.File{{Path: "sub/main.py", Content: []byte("import numpy")}, {Path: "sub/numpy.py", Content: []byte("print('mine')")}}
-	l.compare(t, "a module beside a script", shadowed)
+	for _, args := range [][]string{{"sub/main.py"}, {"-c", "import os; os.chdir('sub'); import numpy"}} {
+		shadowed := pythonJob(numpy, args...)
+		shadowed.Files = []*apiv1.File{{Path: "sub/main.py", Content: []byte("import numpy")}, {Path: "sub/numpy.py", Content: []byte("print('mine')")}}
+		l.compare(t, "a module in a directory", shadowed)
+	}
+	l.compare(t, "a submodule that has been imported", pythonJob(numpy, "-m", "collections.abc"))
 	for why, change := range map[string]func(*apiv1.CreateRequest){
 		`its file "random.py"`: func(r *apiv1.CreateRequest) { r.Files = []*apiv1.File{{Path: "random.py", Content: []byte("exit(4)")}} },
 		"it sets PYTHONMALLOC": func(r *apiv1.CreateRequest) { r.Env = map[string]string{"PYTHONMALLOC": "none"} },
@@ -140,6 +143,7 @@ func TestAnImagesModulesArePreloadedOnlyIfJobsCanShareThem(t *testing.T) {
 	const packages = "usr/lib/python3/dist-packages/"
 	files := []imagetest.Entry{
 		imagetest.File(packages+"early.pth", 0o644, "import os, random; random.early = random.Random(); os.getenv('EARLY')"),
+		imagetest.File("opt/main.py", 0o644, "import grader"), imagetest.File("opt/grader.py", 0o644, "print('mine')"),
 		imagetest.File(packages+"grader.py", 0o644, "import os, random; fixed, own, level = random.Random(1), random.Random(), os.getenv('LEVEL')"),
 	}
 	for name, module := range unfit {
@@ -154,6 +158,7 @@ func TestAnImagesModulesArePreloadedOnlyIfJobsCanShareThem(t *testing.T) {
 	grader := &apiv1.CreateRequest{Image: image, Preload: []string{"grader"}}
 	require.Equal(t, 1+2*3, l.distinct(t, 3, grader, "import grader; print(grader.fixed.random(), grader.own.random(), grader.random.early.random())"))
 	require.Equal(t, 1, l.distinct(t, 3, grader, "import grader; print(grader.level); grader.level += 'x'; open(grader.__file__, 'w').write('level = 2')"))
+	l.compare(t, "a module beside a script", pythonJob(grader, "/opt/main.py"))
 	for _, name := range []string{"LEVEL", "EARLY"} {
 		req := pythonJob(grader, "-c", "import grader; print(grader.level)")
 		req.Env = map[string]string{name: "2"}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -90,8 +91,9 @@ func (m *manifest) check(spec *sandbox.Spec, r recipe) error {
 // checkFile fails for a file that the imports would have found.
 func (m *manifest) checkFile(name string) error {
 	first, _, _ := strings.Cut(name, "/")
-	module, _, _ := strings.Cut(first, ".")
-	matters := m.entries[first] || m.modules[module] && mayBeModule(first)
+	// Any directory can come to be first in sys.path, as by a chdir, or under pytest.
+	last := path.Base(strings.TrimSuffix(name, "/__init__.py"))
+	matters := m.entries[first] || m.mayBeImported(first) || m.mayBeImported(last)
 	for at := path.Join("/", m.directory, name); !matters; at = path.Dir(at) {
 		matters = m.searched[at] || m.paths[at] && len(at) > len(m.directory)
 		if at == "/" {
@@ -104,9 +106,9 @@ func (m *manifest) checkFile(name string) error {
 	return nil
 }
 
-func mayBeModule(name string) bool {
-	extension := path.Ext(name)
-	return extension == "" || extension == ".py" || extension == ".pyc" || extension == ".so"
+func (m *manifest) mayBeImported(name string) bool {
+	module, _, _ := strings.Cut(name, ".")
+	return m.modules[module] && slices.Contains([]string{"", ".py", ".pyc", ".so"}, path.Ext(name))
 }
 
 var (

@@ -48,7 +48,8 @@ func TestAJobsFilesAndTextMustNotChangeItsImports(t *testing.T) {
 	m, err := parseManifest("directory /app\x00variable LEVEL\x00entry link\x00module re\x00path /app\x00path /app/conf/a.json\x00searched /app/.local/lib\x00submodule urllib.parse\x00")
 	require.NoError(t, err)
 	for name, fits := range map[string]bool{
-		"main.py": true, "re.txt": true, "conf/b.json": true,
+		"main.py": true, "re.txt": true, "conf/b.json": true, "data/re/a.txt": true,
+		"tests/re.py": false, "src/re/__init__.py": false,
 		"re.py": false, "./re/__init__.py": false, "link/x": false, "conf/a.json": false, ".local/lib/x.pth": false,
 	} {
 		spec := job()

@@ -282,6 +282,11 @@ def is_shadowed(program: str) -> bool:
     return any(name.partition(".")[0] in rehearsal["modules"] for name in names)
 
 
+def is_imported_submodule(name: str) -> bool:
+    """Says whether runpy would warn of that, as it runs this module."""
+    return ("." in name and name in sys.modules) or name + ".__main__" in sys.modules
+
+
 def reseed() -> None:
     for generator in unseeded:
         if hasattr(generator, "getstate"):
@@ -301,6 +306,8 @@ def reseed() -> None:
 def begin_job(argv: list, command: list, environment: list) -> bool:
     """Makes this the job's own interpreter. If it returns False, or raises, the job runs cold."""
     if is_shadowed(argv[0]):
+        return False
+    if argv[0] == "-m" and is_imported_submodule(command[-len(argv)]):
         return False
     sys.argv[:] = argv
     marks.append(Mark())
