@@ -4,6 +4,7 @@ import (
 	goruntime "runtime"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
@@ -41,4 +42,16 @@ func TestAVerdictDoesNotWaitForTheThreadInTheSandboxsCgroups(t *testing.T) {
 
 	spec := runtimetest.Command("sh", "-c", `orphan=$(sleep 0.1 & echo $!); while [ -e /proc/$orphan ]; do sleep 0.02; done`)
 	runtimetest.RequireEnding(t, h.Begin(spec).Verdict(), apiv1.Reason_completed, 0)
+}
+
+func TestAnInitsThreadNeitherTakesNorAddsAProcess(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{Slots: 1})
+	for range 2 { // with a new init, and then with one that has stayed
+		spec := runtimetest.Shell("while :; do sleep 1000 & echo; done")
+		spec.MaxProcesses = 4
+		require.Equal(t, "\n\n\n", string(h.Run(spec).Stdout))
+		h.Run(runtimetest.Command("true"))
+	}
 }
