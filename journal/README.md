@@ -148,6 +148,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [default-kept-inits.md](default-kept-inits.md) | Closing the traces of a kept init, and taking starts off the lock on cgroups |
 | [kept-inits.md](kept-inits.md) | An init stays for the next sandbox of its run |
 | [attack-6-reuse.md](attack-6-reuse.md) | Hunting for traces of the last sandbox: those that were closed, and those that remain |
+| [attack-7-reuse.md](attack-7-reuse.md) | Breaking kept inits and warm Python: a thread that its sandbox could hold up, and an exit that was too quick |
 | [attack-6-verdicts.md](attack-6-verdicts.md) | A non-author tries pauses, evictions and `cpu_time_s` |
 | [attack-7-cells-and-pauses.md](attack-7-cells-and-pauses.md) | A non-author tries moving keys and pauses: short pauses that were scored, and old flags that stopped a cell |
 | [attack-7-tenants-and-builds.md](attack-7-tenants-and-builds.md) | A non-author tries tenants and builds: stale tags, an archive cached unopened, and Dockerfiles that kept a scheduler busy |

@@ -802,10 +802,10 @@ These followed a second failed run.
 
 | change | why | verdict of a non-author |
 |---|---|---|
-| `TestAWaitToJoinItsCgroupsIsNotACommandsTimeout` starts its commands side by side, and also has a lean sandbox and checks `Elapsed` | `Exec` now returns only after the join. | |
-| The tests of kept inits name an init from the worker's side. One after Landlock now stays, and must show nothing. They also check times of birth and serial numbers. | They went by the time of `/proc`, which was a trace. | |
-| `TestABrokersThreadsTakeNone...` reads `pids.max` in a sandbox of another run | A run's second sandbox now has its init's thread there, as its third had. | |
-| The independent plan *inits* passes no flag | Every plan now has kept inits. | |
+| `TestAWaitToJoinItsCgroupsIsNotACommandsTimeout` starts its commands side by side, and also has a lean sandbox and checks `Elapsed` | `Exec` now returns only after the join. | Stricter: the same pause, timeouts and endings, for twice the commands. |
+| The tests of kept inits name an init from the worker's side. One after Landlock now stays, and must show nothing. They also check times of birth and serial numbers. | They went by the time of `/proc`, which was a trace. | Stricter. The Landlock case is still compared with `pass`, down to its inode numbers. |
+| `TestABrokersThreadsTakeNone...` reads `pids.max` in a sandbox of another run | A run's second sandbox now has its init's thread there, as its third had. | As strict for a new init. `TestAnInitsThreadNeitherTakesNorAddsAProcess` was added for one that stays. |
+| The independent plan *inits* passes no flag | Every plan now has kept inits. | As strict: its load and rule are the same. |
 ## The independent check's `snapshot-in-time`
 
 It broke when forks had been "refused for 10 s on end". In the record, one fork was refused from 31.2 s to 33.0 s, in an outage of the store, and then ran. Another was refused once at 57.2 s, and ran 0.22 s later.
