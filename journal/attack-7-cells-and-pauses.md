@@ -11,7 +11,7 @@ Clients made 5 to 20 new keys a second, sent four old keys for each, and followe
 | A partial kill left the pause in the cell that it missed. | Mended: the kept kill carries a resume that comes just after that pause. |
 | A worker that was given a longer `--added-ledgers` refused its own directory. | Mended. |
 | A replica moved twice. Its peers restarted with the first move's `--moved-ledgers`, which beat what they had saved, and the cell stayed without a leader. | Mended: they also save the addresses that have been replaced. |
-| After that mend, the same run restarted every node 1.5 s after the last move, the replaced replicas too. The newest replica caught up, and then exited as if another had taken its place. Nothing restarted it, so after the next restart the cell waited for it. | **Open**, seen once. By reading, one replaced replica dialled another, which took that as proof of its address and took the tenure. With one of the two left stopped, one run passed. The manual says to remove their directories, but a replica that has moved should refuse to start. |
+| After that mend, the same run restarted every node 1.5 s after the last move, the replaced replicas too. The newest replica caught up, and then exited as if another had taken its place. Nothing restarted it, so after the next restart the cell waited for it. | Seen once. By reading, one replaced replica dialled another, which took that as proof of its address and took the tenure. With one of the two left stopped, one run passed. A replica that has moved now refuses to start. That run was not repeated, and one that was down during its move does not know of it. |
 | An abandoned attempt of a partial kill can hit later sandboxes. | A known issue. |
 
 Cells could instead compare their pauses all the time. But a resume is forgotten after a retention, so a cell that had been away for longer would pause the run everywhere.

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -112,6 +114,11 @@ type ledger struct {
 
 // Run serves until ctx ends, or the replica has been moved to another address.
 func Run(ctx context.Context, cfg Config) (err error) {
+	movedAway := filepath.Join(cfg.Dir, movedAwayFile)
+	if to, err := os.ReadFile(movedAway); err == nil {
+		cfg.Logger.Warn("this replica has been moved, so it does not start", "to", string(to), "according_to", movedAway)
+		return nil
+	}
 	if cfg.Network.MovedLedgers, err = readMoved(cfg.Dir, cfg.Network.MovedLedgers); err != nil {
 		return err
 	}
@@ -139,7 +146,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	group.Go(func() error { return l.followMoves(ctx, log) })
 	if err = group.Wait(); errors.Is(err, errMovedAway) {
 		cfg.Logger.Info("this replica has been moved, and its directory is no longer needed", "to", l.addressOf(cfg.Replica))
-		return nil
+		return os.WriteFile(movedAway, []byte(l.addressOf(cfg.Replica)), 0o600)
 	}
 	return err
 }

@@ -26,6 +26,9 @@ import (
 // Those that later ones have replaced come first, so that an old flag can be told from a new one.
 const movedFile = "moved-ledgers"
 
+// movedAwayFile keeps a replica that has been moved from starting again. Two such would dial each other, and take their tenures back.
+const movedAwayFile = "moved-away"
+
 var errMovedAway = errors.New("this replica has been moved to another address")
 
 // readMoved lays what is new in a replica's flag over what it had saved.

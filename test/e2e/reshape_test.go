@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -92,6 +93,10 @@ func TestEveryReplicaMovesUnderALiveSandbox(t *testing.T) {
 		move(replicas[(i+1)%3], next).failsWith(1, "was started as replica")
 		require.Contains(t, move(replicas[i], next).succeeds(), after.String())
 		within(t, patience, "the old replica to exit", func() bool { return !replicas[i].Running() })
+		require.NoError(t, replicas[i].Start())
+		within(t, patience, "the old replica to refuse to start", func() bool {
+			return !replicas[i].Running() && strings.Contains(replicas[i].LogTail(), "so it does not start")
+		})
 		replicas[i], moved = next, after
 	}
 	require.Equal(t, id, a.create(s.request("r", 0)).ID)
