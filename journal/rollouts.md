@@ -41,3 +41,18 @@ Every clock stopped within 0.8 s, the new trainer had every answer 1.4 s after t
 
 The oracle did not change. The trainer did, in two ways. Its successor waited for the old graders, which could take twice their timeout of the 30 s allowed.
 And in a small run the pause often found no rollout acting, so it now waits for one.
+
+## The first run of every clause, at an eighth of one machine's share
+
+Seed 31, at `9329e9e5`, for the full 600 s. It had 48 live, 32 in the cold launch, 8 images of a tenth of their size, and peaks of 1 GiB. Other clusters kept the load average near 120, so its times say little. **It failed 11 of 25 gates.**
+
+| | |
+|---|---|
+| held | No verdict of 120 was wrong or missing, and none was evicted. No key or result changed, and nothing was lost on a live machine, through an added cell, the store's absence, the pause and a zone's loss. |
+| | The store had 1.05 times the layers. A snapshot stopped its sandbox for 0.57 s. Clocks stopped 0.7 s after the pause, and answers came 1.1 s after the resume. The second tenant got 0.49. |
+| too slow, at the p99 | The fixed command took 2.5 times as long, the cold launch 12.3 s and a fork 13.3 s. A command added 442 ms. |
+| not measured | The baseline was not run. No fork went to another worker, and no command spanned the pause. The host has no swap, so that gate passed unexamined. |
+| not done | The upgrade. |
+| the trainer's fault | With a partition among the faults, each worker has a network namespace, and its metrics listen on that one's loopback. All 32 errors were for that, and the bytes fetched are unknown. |
+
+The run took about 25 GB of disk, which was not broken down. At that rate one machine's share needs about 200 GB, and not the 100 that was planned.
