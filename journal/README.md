@@ -126,6 +126,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [independent-check-8.md](independent-check-8.md) | The same after the last round of mends, on a quiet machine |
 | [independent-check-9.md](independent-check-9.md) | The same with usage, freezes and hung disks: late starts, and a large worker that is slow to join |
 | [independent-check-10.md](independent-check-10.md) | The same with CPU time, starvation and kept inits: a jammed lock on cgroups, and commands that read `timeout` for it |
+| [independent-check-11.md](independent-check-11.md) | The same with pauses, builds, tenants, preload and cells that change: late starts, and a paused worker's `cpu_limit` |
 | [earlier-findings.md](earlier-findings.md) | The reproductions of bugs from before 0.3.0, run again: none is back |
 | [cost-of-the-mends.md](cost-of-the-mends.md) | Those mends, timed against 0.3.0 on one machine |
 | [who-vouches-for-a-ledger.md](who-vouches-for-a-ledger.md) | Only a live worker ends a restarted ledger's doubt, and every life is marked in the store |

@@ -813,7 +813,13 @@ A fork that runs is recorded from its first attempt, and the rule ordered calls 
 The rule now orders them by when they returned. Its planted bug is still caught, and the innocent record has this case.
 A non-author found it as strict, but for the time that a fork takes to read its file.
 So did a second: a slow read split refusals that had all come after that fork was accepted. The record now has the time of acceptance, the rule orders by that, and the case is planted.
-Only the self-test has run this last change, and nobody else has checked it.
+A non-author found that last change at least as strict as either earlier order, and the plan *snapshots* held with it.
+
+## The independent check, in its eleventh run
+
+| change | why | verdict of a non-author |
+|---|---|---|
+| `recovers` counts from when a cell's nodes were made, if that is after the load began | In the new plan *cell-added* it blamed a cell that did not yet exist. No earlier plan has such a cell. | |
 
 ## Cells that change
 
