@@ -819,7 +819,7 @@ A non-author found that last change at least as strict as either earlier order, 
 
 | change | why | verdict of a non-author |
 |---|---|---|
-| `recovers` counts from when a cell's nodes were made, if that is after the load began | In the new plan *cell-added* it blamed a cell that did not yet exist. No earlier plan has such a cell. | |
+| `recovers` counts from when a cell's nodes were made, if that is after the load began | In the new plan *cell-added* it blamed a cell that did not yet exist. No earlier plan has such a cell. | As strict for cells that exist from the start. A cell cannot be asked to start keys before its ledgers exist. |
 
 ## Cells that change
 
