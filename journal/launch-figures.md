@@ -2,9 +2,64 @@
 
 **The problem.** The figures for [kept inits](kept-inits.md) and [starts in images](starts-in-images.md) came from overloads, or from a busy machine. They did not say at what rate every limit holds.
 
-**The outcome.** [benchmarks.md](../docs/benchmarks.md#single-creates-on-one-machine) has those rates. Both targets are missed, and with no image the default is slower than 0.4.0. No change that was tried raised the rate enough to pass, so none was kept.
+**The outcome.** [benchmarks.md](../docs/benchmarks.md#single-creates-on-one-machine) has those rates. Both targets are missed. Since inits stay by default, 1,000 a second in images and 5,500 with none pass in two runs of three.
+**No rate of that code was shown to pass three times of three.** The search began too near the limits, and had no time left for lower rates. 850 and 5,000 are the ones to try.
 
-## Every run
+## Every run since inits stay by default
+
+E, F and G are fresh virtual machines of 32 cores with Linux 6.18, which had 72 GiB of their memory written once beforehand. `scripts/probes/turn`, on the branch `tried/speed-probes-2`, made the runs, with the bench's default flags.
+No run lost a sandbox. Here *stolen* is the CPU time that the hypervisor withheld during the load alone.
+
+| machine | commit | offered | for, s | passed | started | ms of CPU | p99 to accepted, ms | to running | refused | stolen, s | broken, beside the workload's limits |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| **images** | | | | | | | | | | | |
+| E | `0cc8dcc` | 1,100 | 10 | no | 941 | 12.3 | 7,356 | 7,579 | 0 | 95 | `P12.no-stall` |
+| E | | 950 | 10 | no | 951 | 10.9 | 137 | 169 | 0 | 43 | |
+| E | | 800 | 10 | yes | 803 | 12.9 | 62 | 89 | 0 | 75 | |
+| F | `e6e0c44` | 1,000 | 60 | no, yes, yes | 954, 991, 992 | 12.8, 8.7, 8.7 | 8,046, 38, 46 | 8,207, 45, 56 | 936, 0, 0 | 440, 3, 3 | `P12.no-stall` and `P5.room` in the first |
+| G | `d5d2259` | 1,000 | 60 | yes, no, yes | 991, 991, 991 | 10.2, 11.7, 10.7 | 54, 166, 66 | 83, 235, 79 | 0 | 5, 8, 2 | |
+| G | | 1,150 | 60 | yes | 1,140 | 9.0 | 60 | 103 | 0 | 2 | |
+| G | | 850 | 60 | yes | 843 | 11.7 | 84 | 117 | 0 | 5 | |
+| E | 0.4.0 | 280 | 10 | yes | 281 | 12.6 | 95 | 156 | 0 | 16 | |
+| F | | 300 | 60 | no, yes, yes | 271, 299, 299 | 25.0, 12.8, 13.0 | 8,887, 10, 15 | 10,216, 17, 22 | 545, 0, 0 | 213, 1, 2 | `P12.no-stall` and `P5.room` in the first |
+| G | | 400 | 60 | 3 of 3 | 399, 399, 399 | 14.1, 13.9, 12.6 | 11, 13, 12 | 23, 29, 23 | 0 | 4, 3, 1 | |
+| **no image** | | | | | | | | | | | |
+| E | `0cc8dcc` | 5,000 | 10 | yes | 4,964 | 3.3 | 38 | 63 | 0 | 13 | |
+| E | | 5,500 | 10 | yes | 5,458 | 3.3 | 37 | 107 | 0 | 18 | |
+| E | | 6,050 | 10 | yes | 6,009 | 3.1 | 34 | 89 | 0 | 2 | |
+| F | `e6e0c44` | 6,000 | 60 | no, no, yes | 5,405, 5,856, 5,997 | 3.6, 3.4, 3.2 | 816, 521, 28 | 1,396, 947, 84 | 35,588, 8,370, 0 | 51, 31, 2 | `P12.no-stall` and `P5.room` in the first |
+| G | `d5d2259` | 5,500 | 60 | no, yes, yes | 5,235, 5,496, 5,498 | 4.0, 3.6, 3.3 | 776, 35, 31 | 1,439, 116, 71 | 13,456, 0, 0 | 46, 11, 3 | |
+| E | 0.4.0 | 3,600 | 10 | no | 1,764 | 9.8 | 139 | 2,774 | 16,259 | 56 | `P12.no-stall`, `P5.not-queued`, `P5.room` |
+| F | | 3,600 | 60 | no, yes, yes | 908, 3,601, 3,601 | 18.1, 4.6, 4.7 | 284, 21, 25 | 5,512, 23, 28 | 159,838, 0, 0 | 370, 1, 2 | those three in the first |
+
+- **Writing memory beforehand did not save the first turns** on E and F, for either commit. So new pages are not the only cause of stolen time.
+- **Ten seconds flatter a rate.** Two of the three failures with no image were on time at first, and stumbled after 6 and 30 s.
+- **One failure in images had little stolen time.** On G, two stretches had a second whose p99 to accepted was over 300 ms. That was not traced. In the same turn 850 a second was near the limit too.
+- **A new tmpfs for each sandbox costs little.** The calm runs took 3.1 to 3.3 ms, against 3.1 on C, below, where inits kept theirs.
+
+Just before these, two commits took turns in images for 10 s on another machine, with 12 to 46 s stolen in each run:
+
+| | commit | offered a second | met every limit | ms of CPU each | p99 to accepted, ms | to running, ms |
+|---|---|---|---|---|---|---|
+| in 50 images | `5718f6e` | 1,000 | 2 of 3 | 10.7, 10.3, 12.0 | 63, 317, 89 | 85, 340, 287 |
+| in turn with that, before inits stayed in images | `2dbc150` | 1,000 | 0 of 3 | 11.8, 13.5, 14.2 | 784, 7,887, 7,887 | 1,252, 8,046, 7,966 |
+
+### Pauses
+
+[benchmarks.md](../docs/benchmarks.md#pauses) has the three runs on G, from which at most 8 s were stolen. These are the runs of `0cc8dcc` on E, in seconds.
+
+| sandboxes | start | pauses | resumes | kill | stolen |
+|---|---|---|---|---|---|
+| 2,000 | 0.5 | 1.2, 1.3, 1.2 | 1.2, 1.2, 1.1 | 2.6 | 10 |
+| 10,000 | 24.7 | 4.0, 1.5, 1.5 | 1.2, 1.5, 1.6 | 8.0 | 117 |
+
+Nothing hung. The whole benchmark of 10,000 took 51 to 71 s, of which its six pauses and resumes took 10 to 12. So the [runs that were cut off at 80 s](pausing.md#cost) were probably only slow to start and end.
+On G a first pause of 10,000 used 23 to 36 s of CPU, and a later one 7 to 10. Under cgroup v1 the first makes a freezer for each sandbox and moves its processes there, which is the likely cause. It may also wait for the last starts.
+The start cost 14 to 24 ms of CPU for each sandbox, with no slots made ahead and all of them live at once. Neither was profiled.
+
+## Every run before inits stayed by default
+
+With no image the default was then slower than 0.4.0. No change that was tried raised the rate enough to pass, so none was kept.
 
 Each letter is a fresh virtual machine of 32 cores, on which the commits took turns. Machine A ran Linux 6.18. `scripts/rates` and `scripts/short-jobs`, on the branch `tried/speed-probes`, made the runs.
 The last phase lasted 10 s unless a row says otherwise. No run lost a sandbox. *Stolen* is the CPU time that the hypervisor withheld in a whole run.
@@ -68,5 +123,18 @@ What is left to try is fewer mounts for each start, and making disks ahead by de
 
 ## Short jobs, commands and forks
 
-These ran on D, and [benchmarks.md](../docs/benchmarks.md#short-jobs-commands-and-forks) has them. The hypervisor kept its CPUs waiting for 50, 23 and 40 s in the turns of 0.4.0, and 47, 8 and 8 s in the others. So a command's gain is probably overstated: 0.4.0 once took 3.3 ms on 12 cores of another machine.
+[benchmarks.md](../docs/benchmarks.md#short-jobs-commands-and-forks) has the runs on F. In the first turn of commands, both commits missed the workload's limits. 0.4.0 ran only 780 a second, and also broke `exec.in-time`, `P5.not-queued` and `P5.room`.
+These earlier ones ran on D:
+
+| | `0dd8080` | 0.4.0 |
+|---|---|---|
+| median wait for a result with one caller, ms | 9, 9, 11 | 16, 15, 14 |
+| with eight callers | 19, 21, 18 | 709, 758, 392 |
+| jobs a second, from a backlog of 500 | 435, 534, 398 | 90, 97, 95 |
+| the same since the SDK waits for its last jobs, in nine runs on another machine | 1,078 to 1,264 | not run |
+| from a backlog of 5,000 | 1,019, 1,210, 1,020 | not run |
+| a command's CPU, everything counted, ms | 3.6, 3.4, 3.7 | 5.4, 5.7, 6.5 |
+| what a command adds at the p99, ms | 15, 6, 6 | 630, 245, 403 |
+
+The hypervisor kept its CPUs waiting for 50, 23 and 40 s in the turns of 0.4.0, and 47, 8 and 8 s in the others. So a command's gain is probably overstated: 0.4.0 once took 3.3 ms on 12 cores of another machine.
 With two callers a result took 10 to 11 ms, against 38. With four it took 16 to 17, against 354 to 727.

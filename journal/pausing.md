@@ -56,7 +56,7 @@ By `python -m benchmarks.pauses` in `sdk/python`, on a shared machine with a loa
 
 Up to a second of a run's time is the wait for each worker's next publish. One sandbox's time is the wait for its status to agree, since a worker publishes four times a second at most.
 
-**The aim of 10,000 in 5 s has not been shown.** Three runs of that size on a quiet machine were cut off after 80 s, start and kill included, and their output was lost.
+Three runs of 10,000 on a quiet machine were cut off after 80 s, start and kill included, and their output was lost. [Later ones](launch-figures.md#pauses) ran to their ends.
 Each freeze and thaw takes the host's one lock on cgroups, and other tests were making cgroups beside the run of 5,000. That may be why its times vary so, but nothing was profiled.
 If it is the lock, one parent freezer for each run on a worker would make a resume one write under cgroup v1.
 
