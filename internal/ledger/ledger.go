@@ -24,6 +24,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/ledger/raftlog"
+	"github.com/swarmbox/swarmbox/internal/ledger/raftlog/core"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/process/metrics"
 	"github.com/swarmbox/swarmbox/internal/rpc"
@@ -144,7 +145,8 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	}
 	group.Go(func() error { l.askWherePeersAre(ctx); return nil })
 	group.Go(func() error { return l.followMoves(ctx, log) })
-	if err = group.Wait(); errors.Is(err, errMovedAway) {
+	// Its successor can take its tenure before it has looked at the map.
+	if err = group.Wait(); errors.Is(err, errMovedAway) || errors.Is(err, core.ErrReplaced) && l.hasMovedAway() {
 		cfg.Logger.Info("this replica has been moved, and its directory is no longer needed", "to", l.addressOf(cfg.Replica))
 		return os.WriteFile(movedAway, []byte(l.addressOf(cfg.Replica)), 0o600)
 	}

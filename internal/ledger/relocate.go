@@ -68,9 +68,16 @@ func saveMoved(dir string, moved topology.Moved) error {
 	return os.Rename(file.Name(), path)
 }
 
+func (l *ledger) ownAddress() string {
+	return topology.Moved(l.cfg.Network.MovedLedgers).Of(l.cfg.Ledgers[l.cfg.Cell][l.cfg.Replica])
+}
+
+func (l *ledger) hasMovedAway() bool {
+	return l.cells.Members(l.cfg.Cell)[l.cfg.Replica] != l.ownAddress() && peek(l, (*state.State).HasCaughtUp)
+}
+
 // followMoves keeps the log dialling its peers where they are, until ctx ends or this replica's own place has moved.
 func (l *ledger) followMoves(ctx context.Context, log *raftlog.Log) error {
-	own := topology.Moved(l.cfg.Network.MovedLedgers).Of(l.cfg.Ledgers[l.cfg.Cell][l.cfg.Replica])
 	var saved topology.Moved
 	var remindAt time.Time
 	for range l.env.Ticks(ctx, choresEvery) {
@@ -78,13 +85,13 @@ func (l *ledger) followMoves(ctx context.Context, log *raftlog.Log) error {
 			continue
 		}
 		members := l.cells.Members(l.cfg.Cell)
-		if members[l.cfg.Replica] != own && peek(l, (*state.State).HasCaughtUp) {
+		if l.hasMovedAway() {
 			return errMovedAway
 		}
 		if peers, err := peerAddresses(members); err == nil {
 			log.SetPeers(peers)
 		}
-		if moved := topology.MovedIn(l.cells.Map()); !maps.Equal(moved, saved) && members[l.cfg.Replica] == own {
+		if moved := topology.MovedIn(l.cells.Map()); !maps.Equal(moved, saved) && members[l.cfg.Replica] == l.ownAddress() {
 			err := saveMoved(l.cfg.Dir, moved)
 			if l.remindOf(err, &remindAt, "the ledger cannot save its peers' addresses"); err == nil {
 				saved = moved

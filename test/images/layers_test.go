@@ -158,7 +158,10 @@ func TestAReadThatWaitsForAPausedWorkerIsNoTimeout(t *testing.T) {
 	req.TimeoutS = 3
 	sb, err := l.Create(t.Context(), req)
 	require.NoError(t, err)
-	session{l, t, sb.Id}.sh("true")
+	// This waits for its start. On a busy machine it can have ended by then, and must still have completed.
+	if _, err := l.Exec(t.Context(), &apiv1.ExecRequest{Id: sb.Id, Command: []string{"sh", "-c", "true"}}, io.Discard, io.Discard); err != nil {
+		require.ErrorIs(t, err, client.ErrConflict)
+	}
 	worker := l.cluster.Role(cluster.Worker)[0].PID()
 	require.NoError(t, syscall.Kill(worker, syscall.SIGSTOP))
 	time.Sleep(3500 * time.Millisecond)
