@@ -108,7 +108,7 @@ func dieIfStopped() error {
 	return nil
 }
 
-// A directory has a file for any name that describes an image.
+// A directory has a file for any name that describes an image. Each name is found only once.
 type directory struct {
 	fs.Inode
 	worker    *asker
@@ -120,7 +120,7 @@ type directory struct {
 func (d *directory) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	var serial, fd int
 	var sum []byte
-	if _, err := fmt.Sscanf(name, nameFormat, &serial, &fd, &sum); err != nil {
+	if _, err := fmt.Sscanf(name, nameFormat, &serial, &fd, &sum); err != nil || d.GetChild(name) != nil {
 		return nil, unix.ENOENT
 	}
 	f := &file{name: name, directory: d}

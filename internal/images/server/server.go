@@ -106,7 +106,12 @@ func (s *Server) Open(source *Source) (*File, error) {
 	// Not by os.Open, whose poll of the file would be one more request to the server.
 	fd, openErr := -1, error(nil)
 	raw, _ := p.root.SyscallConn() // fails only for nil
-	err = raw.Control(func(root uintptr) { fd, openErr = unix.Openat(int(root), name, unix.O_RDONLY|unix.O_CLOEXEC, 0) })
+	err = raw.Control(func(root uintptr) {
+		if fd, openErr = unix.Openat(int(root), name, unix.O_RDONLY|unix.O_CLOEXEC, 0); openErr == nil {
+			// This fails, so the kernel drops the name. It then forgets the file at its last close, and the server closes the layers.
+			_ = unix.Fstatat(int(root), name, new(unix.Stat_t), 0)
+		}
+	})
 	if err := errors.Join(err, openErr); err != nil {
 		defer p.forget(name)
 		return nil, fmt.Errorf("open an image's disk: %w", errors.Join(err, p.failure(name)))
