@@ -5525,7 +5525,7 @@ func (x *PauseRequest) GetAbandonedKeys() []string {
 type PauseRunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	// These two are as in PauseRequest.
+	// These two are as in PauseRequest. The keys of KillRun calls may be abandoned too.
 	Key           string   `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	AbandonedKeys []string `protobuf:"bytes,3,rep,name=abandoned_keys,json=abandonedKeys,proto3" json:"abandoned_keys,omitempty"`
 	// See Missing.
@@ -5644,7 +5644,9 @@ type KillRunRequest struct {
 	// is created after another has succeeded. Each new call needs a new key, or none.
 	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// See Missing.
-	Partial       bool `protobuf:"varint,640,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,640,opt,name=partial,proto3" json:"partial,omitempty"`
+	// As in PauseRequest, for this run's kills, pauses and resumes.
+	AbandonedKeys []string `protobuf:"bytes,3,rep,name=abandoned_keys,json=abandonedKeys,proto3" json:"abandoned_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5698,6 +5700,13 @@ func (x *KillRunRequest) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *KillRunRequest) GetAbandonedKeys() []string {
+	if x != nil {
+		return x.AbandonedKeys
+	}
+	return nil
 }
 
 type KillRunResponse struct {
@@ -6123,7 +6132,9 @@ func (x *Tenant) GetExitsPerS() float64 {
 type Tenants struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the cluster has never had a tenant.
-	Tenants       []*Tenant `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	Tenants []*Tenant `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// The version of the cluster's map that they are from.
+	Version       *uint64 `protobuf:"varint,2,opt,name=version,proto3,oneof" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6165,6 +6176,13 @@ func (x *Tenants) GetTenants() []*Tenant {
 	return nil
 }
 
+func (x *Tenants) GetVersion() uint64 {
+	if x != nil && x.Version != nil {
+		return *x.Version
+	}
+	return 0
+}
+
 // What is left out stays as it was. A new tenant has a share of 1, no cap and no reserve.
 type SetTenantRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -6176,9 +6194,14 @@ type SetTenantRequest struct {
 	// Adds a token, by its SHA-256 in hexadecimal. Draw it at random, with at least 128 bits. A tenant may have 16.
 	TokenSha256 string `protobuf:"bytes,5,opt,name=token_sha256,json=tokenSha256,proto3" json:"token_sha256,omitempty"`
 	// Revokes all of its other tokens.
-	RevokeTokens  bool `protobuf:"varint,6,opt,name=revoke_tokens,json=revokeTokens,proto3" json:"revoke_tokens,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RevokeTokens bool `protobuf:"varint,6,opt,name=revoke_tokens,json=revokeTokens,proto3" json:"revoke_tokens,omitempty"`
+	// These two keep a late copy of the call from undoing a later call. The key makes a retry part of the same call, which
+	// takes effect once. Each new call needs a new key.
+	Key string `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
+	// Tenants.version, as read before the call. If the tenant has changed since, the call gets conflict.
+	UnchangedSince uint64 `protobuf:"varint,8,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetTenantRequest) Reset() {
@@ -6253,11 +6276,28 @@ func (x *SetTenantRequest) GetRevokeTokens() bool {
 	return false
 }
 
+func (x *SetTenantRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SetTenantRequest) GetUnchangedSince() uint64 {
+	if x != nil {
+		return x.UnchangedSince
+	}
+	return 0
+}
+
 type RemoveTenantRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// These two are as in SetTenantRequest.
+	Key            string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	UnchangedSince uint64 `protobuf:"varint,3,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RemoveTenantRequest) Reset() {
@@ -6295,6 +6335,20 @@ func (x *RemoveTenantRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveTenantRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *RemoveTenantRequest) GetUnchangedSince() uint64 {
+	if x != nil {
+		return x.UnchangedSince
+	}
+	return 0
 }
 
 type GetFleetRequest struct {
@@ -7716,11 +7770,12 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x10PauseRunResponse\x123\n" +
 	"\amissing\x18\x01 \x01(\v2\x14.swarmbox.v1.MissingH\x00R\amissing\x88\x01\x01B\n" +
 	"\n" +
-	"\b_missing\"O\n" +
+	"\b_missing\"v\n" +
 	"\x0eKillRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x19\n" +
-	"\apartial\x18\x80\x05 \x01(\bR\apartial\"R\n" +
+	"\apartial\x18\x80\x05 \x01(\bR\apartial\x12%\n" +
+	"\x0eabandoned_keys\x18\x03 \x03(\tR\rabandonedKeys\"R\n" +
 	"\x0fKillRunResponse\x123\n" +
 	"\amissing\x18\x01 \x01(\v2\x14.swarmbox.v1.MissingH\x00R\amissing\x88\x01\x01B\n" +
 	"\n" +
@@ -7763,19 +7818,26 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06tokens\x18\x05 \x01(\rR\x06tokens\x12*\n" +
 	"\x04held\x18\x06 \x01(\v2\x16.swarmbox.v1.ResourcesR\x04held\x12\"\n" +
 	"\rcreates_per_s\x18\a \x01(\x01R\vcreatesPerS\x12\x1e\n" +
-	"\vexits_per_s\x18\b \x01(\x01R\texitsPerS\"8\n" +
+	"\vexits_per_s\x18\b \x01(\x01R\texitsPerS\"c\n" +
 	"\aTenants\x12-\n" +
-	"\atenants\x18\x01 \x03(\v2\x13.swarmbox.v1.TenantR\atenants\"\xef\x01\n" +
+	"\atenants\x18\x01 \x03(\v2\x13.swarmbox.v1.TenantR\atenants\x12\x1d\n" +
+	"\aversion\x18\x02 \x01(\x04H\x00R\aversion\x88\x01\x01B\n" +
+	"\n" +
+	"\b_version\"\xaa\x02\n" +
 	"\x10SetTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\x05share\x18\x02 \x01(\rH\x00R\x05share\x88\x01\x01\x12(\n" +
 	"\x03cap\x18\x03 \x01(\v2\x16.swarmbox.v1.ResourcesR\x03cap\x120\n" +
 	"\areserve\x18\x04 \x01(\v2\x16.swarmbox.v1.ResourcesR\areserve\x12!\n" +
 	"\ftoken_sha256\x18\x05 \x01(\tR\vtokenSha256\x12#\n" +
-	"\rrevoke_tokens\x18\x06 \x01(\bR\frevokeTokensB\b\n" +
-	"\x06_share\")\n" +
+	"\rrevoke_tokens\x18\x06 \x01(\bR\frevokeTokens\x12\x10\n" +
+	"\x03key\x18\a \x01(\tR\x03key\x12'\n" +
+	"\x0funchanged_since\x18\b \x01(\x04R\x0eunchangedSinceB\b\n" +
+	"\x06_share\"d\n" +
 	"\x13RemoveTenantRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"0\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12'\n" +
+	"\x0funchanged_since\x18\x03 \x01(\x04R\x0eunchangedSince\"0\n" +
 	"\x0fGetFleetRequest\x12\x1d\n" +
 	"\n" +
 	"cells_only\x18\x01 \x01(\bR\tcellsOnly\"\xf5\b\n" +
@@ -8232,6 +8294,7 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[66].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[68].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[70].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[73].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[74].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[96].OneofWrappers = []any{}
 	type x struct{}

@@ -110,12 +110,14 @@ type Command struct {
 	// Counts if it lists this cell, and is a later version of the cell's map.
 	Map *v1.ClusterMap `protobuf:"bytes,441,opt,name=map,proto3" json:"map,omitempty"`
 	// Counts only if it was made from the cell's map.
-	ChangeMap   *v1.ClusterMap `protobuf:"bytes,820,opt,name=change_map,json=changeMap,proto3" json:"change_map,omitempty"`
-	ImportKeys  *ImportKeys    `protobuf:"bytes,821,opt,name=import_keys,json=importKeys,proto3" json:"import_keys,omitempty"`
-	Retain      *Retain        `protobuf:"bytes,51,opt,name=retain,proto3" json:"retain,omitempty"`
-	ReplicaZone *ReplicaZone   `protobuf:"bytes,640,opt,name=replica_zone,json=replicaZone,proto3" json:"replica_zone,omitempty"`
-	KeepKills   *v1.KeptKills  `protobuf:"bytes,641,opt,name=keep_kills,json=keepKills,proto3" json:"keep_kills,omitempty"`
-	DropKills   *v1.KeptKills  `protobuf:"bytes,642,opt,name=drop_kills,json=dropKills,proto3" json:"drop_kills,omitempty"`
+	ChangeMap *v1.ClusterMap `protobuf:"bytes,820,opt,name=change_map,json=changeMap,proto3" json:"change_map,omitempty"`
+	// Goes with the first change_map after a repair: the version that it makes, in place of the next.
+	MapVersion  uint64        `protobuf:"varint,900,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	ImportKeys  *ImportKeys   `protobuf:"bytes,821,opt,name=import_keys,json=importKeys,proto3" json:"import_keys,omitempty"`
+	Retain      *Retain       `protobuf:"bytes,51,opt,name=retain,proto3" json:"retain,omitempty"`
+	ReplicaZone *ReplicaZone  `protobuf:"bytes,640,opt,name=replica_zone,json=replicaZone,proto3" json:"replica_zone,omitempty"`
+	KeepKills   *v1.KeptKills `protobuf:"bytes,641,opt,name=keep_kills,json=keepKills,proto3" json:"keep_kills,omitempty"`
+	DropKills   *v1.KeptKills `protobuf:"bytes,642,opt,name=drop_kills,json=dropKills,proto3" json:"drop_kills,omitempty"`
 	// A collector's receipt. Like one in a join or a publish, it stops the cell if this log lacks what it vouches for.
 	Receipt        []byte          `protobuf:"bytes,52,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	AcceptRollback *AcceptRollback `protobuf:"bytes,53,opt,name=accept_rollback,json=acceptRollback,proto3" json:"accept_rollback,omitempty"`
@@ -219,6 +221,13 @@ func (x *Command) GetChangeMap() *v1.ClusterMap {
 		return x.ChangeMap
 	}
 	return nil
+}
+
+func (x *Command) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
 }
 
 func (x *Command) GetImportKeys() *ImportKeys {
@@ -1280,6 +1289,8 @@ type Header struct {
 	AwaitedSpools []uint32    `protobuf:"varint,320,rep,packed,name=awaited_spools,json=awaitedSpools,proto3" json:"awaited_spools,omitempty"`
 	CellId        string      `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	Retentions    *Retentions `protobuf:"bytes,51,opt,name=retentions,proto3" json:"retentions,omitempty"`
+	// The latest that the store's notes have.
+	NotedRetentions *Retentions `protobuf:"bytes,900,opt,name=noted_retentions,json=notedRetentions,proto3" json:"noted_retentions,omitempty"`
 	// A bit for each replica whose flags no longer count towards the retentions.
 	FlagsHeard uint64 `protobuf:"varint,52,opt,name=flags_heard,json=flagsHeard,proto3" json:"flags_heard,omitempty"`
 	Secret     []byte `protobuf:"bytes,53,opt,name=secret,proto3" json:"secret,omitempty"`
@@ -1448,6 +1459,13 @@ func (x *Header) GetCellId() string {
 func (x *Header) GetRetentions() *Retentions {
 	if x != nil {
 		return x.Retentions
+	}
+	return nil
+}
+
+func (x *Header) GetNotedRetentions() *Retentions {
+	if x != nil {
+		return x.NotedRetentions
 	}
 	return nil
 }
@@ -1803,6 +1821,8 @@ type Recovery struct {
 	AllRead   bool `protobuf:"varint,101,opt,name=all_read,json=allRead,proto3" json:"all_read,omitempty"`
 	// The notes have been read, and so have the segments whose sandboxes may not have expired.
 	RecentRead bool `protobuf:"varint,201,opt,name=recent_read,json=recentRead,proto3" json:"recent_read,omitempty"`
+	// When this or indexed was first set.
+	RecentReadMs int64 `protobuf:"varint,900,opt,name=recent_read_ms,json=recentReadMs,proto3" json:"recent_read_ms,omitempty"`
 	// The longest retention in any notes. If this life's is shorter, it cannot tell which segments are recent.
 	NotedRetentionMs int64 `protobuf:"varint,202,opt,name=noted_retention_ms,json=notedRetentionMs,proto3" json:"noted_retention_ms,omitempty"`
 	// The incarnations that are in doubt.
@@ -1920,6 +1940,13 @@ func (x *Recovery) GetRecentRead() bool {
 		return x.RecentRead
 	}
 	return false
+}
+
+func (x *Recovery) GetRecentReadMs() int64 {
+	if x != nil {
+		return x.RecentReadMs
+	}
+	return 0
 }
 
 func (x *Recovery) GetNotedRetentionMs() int64 {
@@ -3142,14 +3169,16 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\xe7\r\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\x89\x0e\n" +
 	"\aCommand\x12\x19\n" +
 	"\avouches\x18\x8c\x01 \x01(\bR\avouches\x12\x19\n" +
 	"\aretires\x18\xc0\x02 \x01(\bR\aretires\x128\n" +
 	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x12/\n" +
 	"\x03map\x18\xb9\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12<\n" +
 	"\n" +
-	"change_map\x18\xb4\x06 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\tchangeMap\x12@\n" +
+	"change_map\x18\xb4\x06 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\tchangeMap\x12 \n" +
+	"\vmap_version\x18\x84\a \x01(\x04R\n" +
+	"mapVersion\x12@\n" +
 	"\vimport_keys\x18\xb5\x06 \x01(\v2\x1e.swarmbox.ledger.v1.ImportKeysR\n" +
 	"importKeys\x122\n" +
 	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12C\n" +
@@ -3253,7 +3282,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xe7\x12\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xb3\x13\n" +
 	"\x06Header\x12/\n" +
 	"\x03map\x18\xb8\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x1e\n" +
 	"\n" +
@@ -3268,7 +3297,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12>\n" +
 	"\n" +
 	"retentions\x183 \x01(\v2\x1e.swarmbox.ledger.v1.RetentionsR\n" +
-	"retentions\x12\x1f\n" +
+	"retentions\x12J\n" +
+	"\x10noted_retentions\x18\x84\a \x01(\v2\x1e.swarmbox.ledger.v1.RetentionsR\x0fnotedRetentions\x12\x1f\n" +
 	"\vflags_heard\x184 \x01(\x04R\n" +
 	"flagsHeard\x12\x16\n" +
 	"\x06secret\x185 \x01(\fR\x06secret\x12\x18\n" +
@@ -3326,7 +3356,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\brecovery\x18< \x01(\v2\x1c.swarmbox.ledger.v1.RecoveryR\brecovery\x12/\n" +
 	"\x05spent\x18= \x03(\v2\x19.swarmbox.node.v1.SegmentR\x05spent\x12\x19\n" +
 	"\bspent_ms\x18> \x01(\x03R\aspentMsB\x0e\n" +
-	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\xa0\x04\n" +
+	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\xc7\x04\n" +
 	"\bRecovery\x12\x1b\n" +
 	"\bsuspects\x18\xb8\x03 \x03(\rR\bsuspects\x12(\n" +
 	"\x0fwitnesses_heard\x18\x80\x05 \x03(\tR\x0ewitnessesHeard\x12(\n" +
@@ -3340,7 +3370,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"notes_read\x18d \x01(\bR\tnotesRead\x12\x19\n" +
 	"\ball_read\x18e \x01(\bR\aallRead\x12 \n" +
 	"\vrecent_read\x18\xc9\x01 \x01(\bR\n" +
-	"recentRead\x12-\n" +
+	"recentRead\x12%\n" +
+	"\x0erecent_read_ms\x18\x84\a \x01(\x03R\frecentReadMs\x12-\n" +
 	"\x12noted_retention_ms\x18\xca\x01 \x01(\x03R\x10notedRetentionMs\x12\x19\n" +
 	"\bin_doubt\x18f \x03(\rR\ainDoubt\x12\x1e\n" +
 	"\n" +
@@ -3565,49 +3596,50 @@ var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	33, // 36: swarmbox.ledger.v1.Header.map:type_name -> swarmbox.node.v1.ClusterMap
 	47, // 37: swarmbox.ledger.v1.Header.kept_kills:type_name -> swarmbox.node.v1.KeptKill
 	6,  // 38: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
-	18, // 39: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
-	19, // 40: swarmbox.ledger.v1.Header.eras:type_name -> swarmbox.ledger.v1.Era
-	48, // 41: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	49, // 42: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
-	49, // 43: swarmbox.ledger.v1.Header.noted_panel:type_name -> swarmbox.node.v1.Panel
-	21, // 44: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
-	22, // 45: swarmbox.ledger.v1.Header.run_pauses:type_name -> swarmbox.ledger.v1.RunPause
-	50, // 46: swarmbox.ledger.v1.Header.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
-	23, // 47: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	51, // 48: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
-	42, // 49: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	20, // 50: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	17, // 51: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
-	16, // 52: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
-	51, // 53: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
-	49, // 54: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
-	39, // 55: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	30, // 56: swarmbox.ledger.v1.RunPause.calls:type_name -> swarmbox.ledger.v1.RunPause.Call
-	51, // 57: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	52, // 58: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	45, // 59: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	25, // 60: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	53, // 61: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
-	53, // 62: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	53, // 63: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
-	53, // 64: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	53, // 65: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
-	53, // 66: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
-	53, // 67: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
-	53, // 68: swarmbox.ledger.v1.Incarnation.unstored:type_name -> swarmbox.node.v1.SeqSet
-	53, // 69: swarmbox.ledger.v1.Incarnation.losses_read:type_name -> swarmbox.node.v1.SeqSet
-	53, // 70: swarmbox.ledger.v1.Incarnation.withheld:type_name -> swarmbox.node.v1.SeqSet
-	49, // 71: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
-	31, // 72: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	24, // 73: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	32, // 74: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	28, // 75: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	48, // 76: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	6,  // 39: swarmbox.ledger.v1.Header.noted_retentions:type_name -> swarmbox.ledger.v1.Retentions
+	18, // 40: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
+	19, // 41: swarmbox.ledger.v1.Header.eras:type_name -> swarmbox.ledger.v1.Era
+	48, // 42: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	49, // 43: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	49, // 44: swarmbox.ledger.v1.Header.noted_panel:type_name -> swarmbox.node.v1.Panel
+	21, // 45: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
+	22, // 46: swarmbox.ledger.v1.Header.run_pauses:type_name -> swarmbox.ledger.v1.RunPause
+	50, // 47: swarmbox.ledger.v1.Header.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
+	23, // 48: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	51, // 49: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
+	42, // 50: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	20, // 51: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	17, // 52: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
+	16, // 53: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
+	51, // 54: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
+	49, // 55: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
+	39, // 56: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	30, // 57: swarmbox.ledger.v1.RunPause.calls:type_name -> swarmbox.ledger.v1.RunPause.Call
+	51, // 58: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	52, // 59: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	45, // 60: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	25, // 61: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	53, // 62: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
+	53, // 63: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	53, // 64: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
+	53, // 65: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	53, // 66: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
+	53, // 67: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
+	53, // 68: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
+	53, // 69: swarmbox.ledger.v1.Incarnation.unstored:type_name -> swarmbox.node.v1.SeqSet
+	53, // 70: swarmbox.ledger.v1.Incarnation.losses_read:type_name -> swarmbox.node.v1.SeqSet
+	53, // 71: swarmbox.ledger.v1.Incarnation.withheld:type_name -> swarmbox.node.v1.SeqSet
+	49, // 72: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
+	31, // 73: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	24, // 74: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	32, // 75: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	28, // 76: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	48, // 77: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }

@@ -57,6 +57,7 @@ func (m *Command) CloneVT() *Command {
 	r.Vouches = m.Vouches
 	r.Retires = m.Retires
 	r.Founding = m.Founding.CloneVT()
+	r.MapVersion = m.MapVersion
 	r.ImportKeys = m.ImportKeys.CloneVT()
 	r.Retain = m.Retain.CloneVT()
 	r.ReplicaZone = m.ReplicaZone.CloneVT()
@@ -515,6 +516,7 @@ func (m *Header) CloneVT() *Header {
 	r.MapNotedMs = m.MapNotedMs
 	r.CellId = m.CellId
 	r.Retentions = m.Retentions.CloneVT()
+	r.NotedRetentions = m.NotedRetentions.CloneVT()
 	r.FlagsHeard = m.FlagsHeard
 	r.Entries = m.Entries
 	r.RolledBack = m.RolledBack
@@ -720,6 +722,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.NotesRead = m.NotesRead
 	r.AllRead = m.AllRead
 	r.RecentRead = m.RecentRead
+	r.RecentReadMs = m.RecentReadMs
 	r.NotedRetentionMs = m.NotedRetentionMs
 	r.Over = m.Over
 	if rhs := m.Suspects; rhs != nil {
@@ -1311,6 +1314,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MapVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.ImportKeys != nil {
 		size, err := m.ImportKeys.MarshalToSizedBufferVT(dAtA[:i])
@@ -2696,6 +2706,18 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NotedRetentions != nil {
+		size, err := m.NotedRetentions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.MapNotedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapNotedMs))
 		i--
@@ -3364,6 +3386,13 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecentReadMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecentReadMs))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.WitnessesHeard) > 0 {
 		for iNdEx := len(m.WitnessesHeard) - 1; iNdEx >= 0; iNdEx-- {
@@ -5154,6 +5183,9 @@ func (m *Command) SizeVT() (n int) {
 		l = m.ImportKeys.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MapVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5743,6 +5775,10 @@ func (m *Header) SizeVT() (n int) {
 	if m.MapNotedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MapNotedMs))
 	}
+	if m.NotedRetentions != nil {
+		l = m.NotedRetentions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5824,6 +5860,9 @@ func (m *Recovery) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RecentReadMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecentReadMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7739,6 +7778,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapVersion", wireType)
+			}
+			m.MapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11045,6 +11103,42 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 900:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotedRetentions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NotedRetentions == nil {
+				m.NotedRetentions = &Retentions{}
+			}
+			if err := m.NotedRetentions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11607,6 +11701,25 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WitnessesHeard = append(m.WitnessesHeard, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentReadMs", wireType)
+			}
+			m.RecentReadMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecentReadMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16024,6 +16137,25 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapVersion", wireType)
+			}
+			m.MapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19337,6 +19469,42 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 900:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotedRetentions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NotedRetentions == nil {
+				m.NotedRetentions = &Retentions{}
+			}
+			if err := m.NotedRetentions.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19907,6 +20075,25 @@ func (m *Recovery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WitnessesHeard = append(m.WitnessesHeard, stringValue)
 			iNdEx = postIndex
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentReadMs", wireType)
+			}
+			m.RecentReadMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecentReadMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

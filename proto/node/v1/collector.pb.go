@@ -333,8 +333,9 @@ type Notes struct {
 	Incarnations []*Notes_Incarnation   `protobuf:"bytes,1,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	// The cell's witnesses, if it has any. A new life waits for them, whatever its workers say.
 	Panel *Panel `protobuf:"bytes,2,opt,name=panel,proto3" json:"panel,omitempty"`
-	// How long the cell keeps finished sandboxes.
-	RetentionMs int64 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	// How long the cell keeps finished sandboxes, and results.
+	RetentionMs       int64 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	ResultRetentionMs int64 `protobuf:"varint,5,opt,name=result_retention_ms,json=resultRetentionMs,proto3" json:"result_retention_ms,omitempty"`
 	// For each life, the last to be born of its segments that have expired. They may have been deleted.
 	LatestDropped []*Segment `protobuf:"bytes,4,rep,name=latest_dropped,json=latestDropped,proto3" json:"latest_dropped,omitempty"`
 	// Now and then, once it has changed. A rebuilt cell may have no other that knows of the cells which were added.
@@ -390,6 +391,13 @@ func (x *Notes) GetPanel() *Panel {
 func (x *Notes) GetRetentionMs() int64 {
 	if x != nil {
 		return x.RetentionMs
+	}
+	return 0
+}
+
+func (x *Notes) GetResultRetentionMs() int64 {
+	if x != nil {
+		return x.ResultRetentionMs
 	}
 	return 0
 }
@@ -927,11 +935,12 @@ const file_node_v1_collector_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\bR\x05index\x12\x16\n" +
 	"\x06folder\x18\x04 \x01(\x06R\x06folder\x12\x14\n" +
-	"\x05notes\x18d \x01(\bR\x05notes\"\x9d\x06\n" +
+	"\x05notes\x18d \x01(\bR\x05notes\"\xcd\x06\n" +
 	"\x05Notes\x12G\n" +
 	"\fincarnations\x18\x01 \x03(\v2#.swarmbox.node.v1.Notes.IncarnationR\fincarnations\x12-\n" +
 	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12!\n" +
-	"\fretention_ms\x18\x03 \x01(\x03R\vretentionMs\x12@\n" +
+	"\fretention_ms\x18\x03 \x01(\x03R\vretentionMs\x12.\n" +
+	"\x13result_retention_ms\x18\x05 \x01(\x03R\x11resultRetentionMs\x12@\n" +
 	"\x0elatest_dropped\x18\x04 \x03(\v2\x19.swarmbox.node.v1.SegmentR\rlatestDropped\x12/\n" +
 	"\x03map\x18\xb4\x06 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x1a\x85\x04\n" +
 	"\vIncarnation\x12\x16\n" +

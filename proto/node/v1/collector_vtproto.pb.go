@@ -167,6 +167,7 @@ func (m *Notes) CloneVT() *Notes {
 	r := new(Notes)
 	r.Panel = m.Panel.CloneVT()
 	r.RetentionMs = m.RetentionMs
+	r.ResultRetentionMs = m.ResultRetentionMs
 	r.Map = m.Map.CloneVT()
 	if rhs := m.Incarnations; rhs != nil {
 		tmpContainer := make([]*Notes_Incarnation, len(rhs))
@@ -845,6 +846,11 @@ func (m *Notes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.ResultRetentionMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResultRetentionMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.LatestDropped) > 0 {
 		for iNdEx := len(m.LatestDropped) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LatestDropped[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1458,6 +1464,9 @@ func (m *Notes) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ResultRetentionMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResultRetentionMs))
 	}
 	if m.Map != nil {
 		l = m.Map.SizeVT()
@@ -2875,6 +2884,25 @@ func (m *Notes) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultRetentionMs", wireType)
+			}
+			m.ResultRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResultRetentionMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 820:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Map", wireType)
@@ -5203,6 +5231,25 @@ func (m *Notes) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultRetentionMs", wireType)
+			}
+			m.ResultRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResultRetentionMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 820:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Map", wireType)

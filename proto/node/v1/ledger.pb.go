@@ -3647,9 +3647,13 @@ type CommitResponse struct {
 	// The segment is too old, or in another folder, and will never be committed. Its results must be shipped again.
 	TooOld bool `protobuf:"varint,1,opt,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"`
 	// The indexes of the entries that will never count, since the ledger does not know their incarnations as their workers'.
-	Refused       []uint32 `protobuf:"varint,2,rep,packed,name=refused,proto3" json:"refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refused []uint32 `protobuf:"varint,2,rep,packed,name=refused,proto3" json:"refused,omitempty"`
+	// A receipt for this commit, and the number of the cell's next incarnation. Whenever that number has changed, the collector
+	// stores the receipt before it acknowledges anything. Neither is set for the notes of a cell that has no workers.
+	Receipt         []byte `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	NextIncarnation uint32 `protobuf:"varint,4,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
@@ -3694,6 +3698,20 @@ func (x *CommitResponse) GetRefused() []uint32 {
 		return x.Refused
 	}
 	return nil
+}
+
+func (x *CommitResponse) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *CommitResponse) GetNextIncarnation() uint32 {
+	if x != nil {
+		return x.NextIncarnation
+	}
+	return 0
 }
 
 // A cell has one feed, for all its runs. A position in it counts results and losses.
@@ -4784,10 +4802,12 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x16\n" +
 	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x12\n" +
 	"\x04size\x18\x06 \x01(\rR\x04size\x12\x18\n" +
-	"\adamaged\x18< \x01(\bR\adamaged\"C\n" +
+	"\adamaged\x18< \x01(\bR\adamaged\"\x88\x01\n" +
 	"\x0eCommitResponse\x12\x17\n" +
 	"\atoo_old\x18\x01 \x01(\bR\x06tooOld\x12\x18\n" +
-	"\arefused\x18\x02 \x03(\rR\arefused\"\xdb\x01\n" +
+	"\arefused\x18\x02 \x03(\rR\arefused\x12\x18\n" +
+	"\areceipt\x18\x03 \x01(\fR\areceipt\x12)\n" +
+	"\x10next_incarnation\x18\x04 \x01(\rR\x0fnextIncarnation\"\xdb\x01\n" +
 	"\vFeedRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +

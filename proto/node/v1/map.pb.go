@@ -29,7 +29,7 @@ type ClusterMap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A hash of the first cells' IDs, which are random and outlive every repair.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Counts up from 1.
+	// Counts up from 1. The first change after a repair skips the versions that may have been lost.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// A node whose own level is lower does not serve this cluster.
 	FeatureLevel uint32 `protobuf:"varint,3,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
@@ -226,7 +226,11 @@ type MapNews struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Set if the other node's is older.
-	Map           *ClusterMap `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
+	Map *ClusterMap `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
+	// From a ledger: the ID that its map has for the cell that it asks. It shows an empty ledger that it is not new.
+	CellId string `protobuf:"bytes,3,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	// From a scheduler: a ledger whose map may be old, as after a restore, is to refuse.
+	OnlyIfCurrent bool `protobuf:"varint,4,opt,name=only_if_current,json=onlyIfCurrent,proto3" json:"only_if_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,10 +279,28 @@ func (x *MapNews) GetMap() *ClusterMap {
 	return nil
 }
 
+func (x *MapNews) GetCellId() string {
+	if x != nil {
+		return x.CellId
+	}
+	return ""
+}
+
+func (x *MapNews) GetOnlyIfCurrent() bool {
+	if x != nil {
+		return x.OnlyIfCurrent
+	}
+	return false
+}
+
 type Tenancy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In order of name.
-	Tenants       []*Tenancy_Tenant `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	Tenants []*Tenancy_Tenant `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// The version of the map in which a tenant was last removed.
+	RemovedIn uint64 `protobuf:"varint,2,opt,name=removed_in,json=removedIn,proto3" json:"removed_in,omitempty"`
+	// The nonces of the latest calls that had keys, oldest first.
+	Calls         []uint64 `protobuf:"fixed64,3,rep,packed,name=calls,proto3" json:"calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +338,20 @@ func (*Tenancy) Descriptor() ([]byte, []int) {
 func (x *Tenancy) GetTenants() []*Tenancy_Tenant {
 	if x != nil {
 		return x.Tenants
+	}
+	return nil
+}
+
+func (x *Tenancy) GetRemovedIn() uint64 {
+	if x != nil {
+		return x.RemovedIn
+	}
+	return 0
+}
+
+func (x *Tenancy) GetCalls() []uint64 {
+	if x != nil {
+		return x.Calls
 	}
 	return nil
 }
@@ -417,7 +453,10 @@ type ReplicaDescription struct {
 	// Where it takes each of them to be.
 	Members []string `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// Empty if it counts towards its group's majority.
-	WhyNotReady   string `protobuf:"bytes,3,opt,name=why_not_ready,json=whyNotReady,proto3" json:"why_not_ready,omitempty"`
+	WhyNotReady string `protobuf:"bytes,3,opt,name=why_not_ready,json=whyNotReady,proto3" json:"why_not_ready,omitempty"`
+	// The address that its flags give it, and their list of its cell's replicas.
+	Address       string   `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	Listed        []string `protobuf:"bytes,5,rep,name=listed,proto3" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +510,20 @@ func (x *ReplicaDescription) GetWhyNotReady() string {
 		return x.WhyNotReady
 	}
 	return ""
+}
+
+func (x *ReplicaDescription) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ReplicaDescription) GetListed() []string {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
 }
 
 type FoundRequest struct {
@@ -655,11 +708,13 @@ func (x *ClusterMap_Move) GetRanges() []uint32 {
 type Tenancy_Tenant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the default tenant.
-	Name          string        `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Share         uint32        `protobuf:"varint,2,opt,name=share,proto3" json:"share,omitempty"`
-	Cap           *v1.Resources `protobuf:"bytes,3,opt,name=cap,proto3" json:"cap,omitempty"`
-	Reserve       *v1.Resources `protobuf:"bytes,4,opt,name=reserve,proto3" json:"reserve,omitempty"`
-	TokenSha256   []string      `protobuf:"bytes,5,rep,name=token_sha256,json=tokenSha256,proto3" json:"token_sha256,omitempty"`
+	Name        string        `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Share       uint32        `protobuf:"varint,2,opt,name=share,proto3" json:"share,omitempty"`
+	Cap         *v1.Resources `protobuf:"bytes,3,opt,name=cap,proto3" json:"cap,omitempty"`
+	Reserve     *v1.Resources `protobuf:"bytes,4,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	TokenSha256 []string      `protobuf:"bytes,5,rep,name=token_sha256,json=tokenSha256,proto3" json:"token_sha256,omitempty"`
+	// The version of the map in which it last changed.
+	ChangedIn     uint64 `protobuf:"varint,6,opt,name=changed_in,json=changedIn,proto3" json:"changed_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +784,13 @@ func (x *Tenancy_Tenant) GetTokenSha256() []string {
 	return nil
 }
 
+func (x *Tenancy_Tenant) GetChangedIn() uint64 {
+	if x != nil {
+		return x.ChangedIn
+	}
+	return 0
+}
+
 var File_node_v1_map_proto protoreflect.FileDescriptor
 
 const file_node_v1_map_proto_rawDesc = "" +
@@ -765,18 +827,25 @@ const file_node_v1_map_proto_rawDesc = "" +
 	"\x06ranges\x18\x02 \x01(\rR\x06ranges\x12\x1f\n" +
 	"\vfirst_cells\x18\x03 \x01(\rR\n" +
 	"firstCells\x12\x16\n" +
-	"\x06bounds\x18\x04 \x03(\rR\x06bounds\"S\n" +
+	"\x06bounds\x18\x04 \x03(\rR\x06bounds\"\x94\x01\n" +
 	"\aMapNews\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
-	"\x03map\x18\x02 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\"\xf9\x01\n" +
+	"\x03map\x18\x02 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x17\n" +
+	"\acell_id\x18\x03 \x01(\tR\x06cellId\x12&\n" +
+	"\x0fonly_if_current\x18\x04 \x01(\bR\ronlyIfCurrent\"\xcd\x02\n" +
 	"\aTenancy\x12:\n" +
-	"\atenants\x18\x01 \x03(\v2 .swarmbox.node.v1.Tenancy.TenantR\atenants\x1a\xb1\x01\n" +
+	"\atenants\x18\x01 \x03(\v2 .swarmbox.node.v1.Tenancy.TenantR\atenants\x12\x1d\n" +
+	"\n" +
+	"removed_in\x18\x02 \x01(\x04R\tremovedIn\x12\x14\n" +
+	"\x05calls\x18\x03 \x03(\x06R\x05calls\x1a\xd0\x01\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\rR\x05share\x12(\n" +
 	"\x03cap\x18\x03 \x01(\v2\x16.swarmbox.v1.ResourcesR\x03cap\x120\n" +
 	"\areserve\x18\x04 \x01(\v2\x16.swarmbox.v1.ResourcesR\areserve\x12!\n" +
-	"\ftoken_sha256\x18\x05 \x03(\tR\vtokenSha256\"\xcd\x01\n" +
+	"\ftoken_sha256\x18\x05 \x03(\tR\vtokenSha256\x12\x1d\n" +
+	"\n" +
+	"changed_in\x18\x06 \x01(\x04R\tchangedIn\"\xcd\x01\n" +
 	"\x0fCellDescription\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\tR\x06cellId\x12\x1a\n" +
 	"\bfounding\x18\x02 \x01(\x06R\bfounding\x12.\n" +
@@ -784,11 +853,13 @@ const file_node_v1_map_proto_rawDesc = "" +
 	"\x06in_use\x18\x04 \x01(\bR\x05inUse\x12\x1e\n" +
 	"\vwhy_not_new\x18\x05 \x01(\tR\twhyNotNew\x12\x1e\n" +
 	"\n" +
-	"has_worker\x18\xb4\x06 \x01(\bR\thasWorker\"l\n" +
+	"has_worker\x18\xb4\x06 \x01(\bR\thasWorker\"\x9e\x01\n" +
 	"\x12ReplicaDescription\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\"\n" +
-	"\rwhy_not_ready\x18\x03 \x01(\tR\vwhyNotReady\"*\n" +
+	"\rwhy_not_ready\x18\x03 \x01(\tR\vwhyNotReady\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06listed\x18\x05 \x03(\tR\x06listed\"*\n" +
 	"\fFoundRequest\x12\x1a\n" +
 	"\bfounding\x18\x01 \x01(\x06R\bfoundingB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
 

@@ -1138,14 +1138,16 @@ class PauseRunResponse(_message.Message):
     def __init__(self, missing: _Optional[_Union[Missing, _Mapping]] = ...) -> None: ...
 
 class KillRunRequest(_message.Message):
-    __slots__ = ("run", "key", "partial")
+    __slots__ = ("run", "key", "partial", "abandoned_keys")
     RUN_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     PARTIAL_FIELD_NUMBER: _ClassVar[int]
+    ABANDONED_KEYS_FIELD_NUMBER: _ClassVar[int]
     run: str
     key: str
     partial: bool
-    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., partial: bool = ...) -> None: ...
+    abandoned_keys: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., partial: bool = ..., abandoned_keys: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class KillRunResponse(_message.Message):
     __slots__ = ("missing",)
@@ -1222,32 +1224,42 @@ class Tenant(_message.Message):
     def __init__(self, name: _Optional[str] = ..., share: _Optional[int] = ..., cap: _Optional[_Union[Resources, _Mapping]] = ..., reserve: _Optional[_Union[Resources, _Mapping]] = ..., tokens: _Optional[int] = ..., held: _Optional[_Union[Resources, _Mapping]] = ..., creates_per_s: _Optional[float] = ..., exits_per_s: _Optional[float] = ...) -> None: ...
 
 class Tenants(_message.Message):
-    __slots__ = ("tenants",)
+    __slots__ = ("tenants", "version")
     TENANTS_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
     tenants: _containers.RepeatedCompositeFieldContainer[Tenant]
-    def __init__(self, tenants: _Optional[_Iterable[_Union[Tenant, _Mapping]]] = ...) -> None: ...
+    version: int
+    def __init__(self, tenants: _Optional[_Iterable[_Union[Tenant, _Mapping]]] = ..., version: _Optional[int] = ...) -> None: ...
 
 class SetTenantRequest(_message.Message):
-    __slots__ = ("name", "share", "cap", "reserve", "token_sha256", "revoke_tokens")
+    __slots__ = ("name", "share", "cap", "reserve", "token_sha256", "revoke_tokens", "key", "unchanged_since")
     NAME_FIELD_NUMBER: _ClassVar[int]
     SHARE_FIELD_NUMBER: _ClassVar[int]
     CAP_FIELD_NUMBER: _ClassVar[int]
     RESERVE_FIELD_NUMBER: _ClassVar[int]
     TOKEN_SHA256_FIELD_NUMBER: _ClassVar[int]
     REVOKE_TOKENS_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    UNCHANGED_SINCE_FIELD_NUMBER: _ClassVar[int]
     name: str
     share: int
     cap: Resources
     reserve: Resources
     token_sha256: str
     revoke_tokens: bool
-    def __init__(self, name: _Optional[str] = ..., share: _Optional[int] = ..., cap: _Optional[_Union[Resources, _Mapping]] = ..., reserve: _Optional[_Union[Resources, _Mapping]] = ..., token_sha256: _Optional[str] = ..., revoke_tokens: bool = ...) -> None: ...
+    key: str
+    unchanged_since: int
+    def __init__(self, name: _Optional[str] = ..., share: _Optional[int] = ..., cap: _Optional[_Union[Resources, _Mapping]] = ..., reserve: _Optional[_Union[Resources, _Mapping]] = ..., token_sha256: _Optional[str] = ..., revoke_tokens: bool = ..., key: _Optional[str] = ..., unchanged_since: _Optional[int] = ...) -> None: ...
 
 class RemoveTenantRequest(_message.Message):
-    __slots__ = ("name",)
+    __slots__ = ("name", "key", "unchanged_since")
     NAME_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    UNCHANGED_SINCE_FIELD_NUMBER: _ClassVar[int]
     name: str
-    def __init__(self, name: _Optional[str] = ...) -> None: ...
+    key: str
+    unchanged_since: int
+    def __init__(self, name: _Optional[str] = ..., key: _Optional[str] = ..., unchanged_since: _Optional[int] = ...) -> None: ...
 
 class GetFleetRequest(_message.Message):
     __slots__ = ("cells_only",)
