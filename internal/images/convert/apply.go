@@ -70,8 +70,8 @@ type move struct {
 }
 
 func (t *Tree) apply(entries *bufio.Reader, files images.Blob) error {
-	t.layer++
-	start, moves, detached := t.fileBytes, map[string]move{}, false
+	t.layer, t.moves = t.layer+1, map[string]move{}
+	start, detached := t.fileBytes, false
 	for e := new(nodev1.ImageEntry); ; {
 		err := readEntry(entries, e)
 		if err == io.EOF {
@@ -84,14 +84,14 @@ func (t *Tree) apply(entries *bufio.Reader, files images.Blob) error {
 		}
 		if e.Kind != nodev1.ImageEntry_DETACH && !detached { // only now, since one may lie within another
 			detached = true
-			for _, m := range moves {
+			for _, m := range t.moves {
 				delete(m.parent.entries, m.name)
 			}
 		}
 		if detached {
-			err = t.change(e, moves)
+			err = t.change(e)
 		} else {
-			moves[string(e.Path)], err = t.findDirectory(string(e.Path))
+			t.moves[string(e.Path)], err = t.findDirectory(string(e.Path))
 		}
 		if err != nil {
 			return fmt.Errorf("%.200q: %w", e.Path, err)
@@ -134,7 +134,7 @@ func (t *Tree) findDirectory(at string) (move, error) {
 	return move{found, path.Base(at)}, nil
 }
 
-func (t *Tree) change(e *nodev1.ImageEntry, moves map[string]move) error {
+func (t *Tree) change(e *nodev1.ImageEntry) error {
 	at, name := path.Split(string(e.Path))
 	if e.Kind == nodev1.ImageEntry_EMPTY {
 		at += name
@@ -166,9 +166,9 @@ func (t *Tree) change(e *nodev1.ImageEntry, moves map[string]move) error {
 			return fmt.Errorf("it is a hard link to %.200q, which is not a file of the image", e.Target)
 		}
 		return t.link(dir, name, target)
-	case e.Kind == nodev1.ImageEntry_MOVE && moves[string(e.Target)].inode != nil:
-		moved := moves[string(e.Target)].inode
-		delete(moves, string(e.Target))
+	case e.Kind == nodev1.ImageEntry_MOVE && t.moves[string(e.Target)].inode != nil:
+		moved := t.moves[string(e.Target)].inode
+		delete(t.moves, string(e.Target))
 		return t.link(dir, name, moved)
 	case e.Kind != nodev1.ImageEntry_MAKE || fileTypes[uint16(e.Mode)&unix.S_IFMT] == 0:
 		return errors.New("the entry is not valid")
@@ -189,10 +189,8 @@ func (t *Tree) change(e *nodev1.ImageEntry, moves map[string]move) error {
 
 func (t *Tree) describe(n *inode, e *nodev1.ImageEntry) error {
 	n.mode, n.modified, n.uid, n.gid, n.attributes = uint16(e.Mode), time.Unix(e.ModifiedS, int64(e.ModifiedNs)), e.Uid, e.Gid, nil
-	bytes := 0
 	for _, attribute := range e.Attributes {
 		n.attributes = append(n.attributes, string(attribute))
-		bytes += bytesPerEntry + 2*len(attribute) // Disk copies it
 	}
-	return t.grow(bytes)
+	return t.grow(n.attributeBytes())
 }

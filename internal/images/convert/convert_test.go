@@ -331,3 +331,23 @@ func FuzzConvert(f *testing.F) {
 	f.Add(seed, seed)
 	f.Fuzz(func(t *testing.T, lower, upper []byte) { _, _ = convert(t, 1<<20, lower, upper) })
 }
+
+func TestOnlyFilesThatStillHaveANameCountTowardsTheLimit(t *testing.T) {
+	generations := func(dirOf func(generation int) string) error {
+		s := &stack{}
+		for generation := range 10 {
+			require.NoError(t, s.add(1<<30, func(l *LayerWriter) error {
+				dir := dirOf(generation)
+				err := errors.Join(l.Remove(dir), l.AddExact(&tar.Header{Name: dir + "/first", Typeflag: tar.TypeSymlink, Linkname: strings.Repeat("x", 4000)}, nil, nil))
+				for i := 0; i < 16_000 && err == nil; i++ {
+					err = l.AddExact(&tar.Header{Name: fmt.Sprint(dir, "/", i), Typeflag: tar.TypeLink, Linkname: dir + "/first"}, nil, nil)
+				}
+				return err
+			}, (*LayerWriter).CloseUnique))
+		}
+		_, err := s.disk()
+		return err
+	}
+	require.NoError(t, generations(func(int) string { return "tree" }))
+	require.ErrorContains(t, generations(func(generation int) string { return fmt.Sprint("tree", generation) }), "too many files")
+}

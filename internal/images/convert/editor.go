@@ -81,7 +81,7 @@ func (t *Tree) Edit(writer *LayerWriter) *Editor {
 		if e.Changed = true; t.steps > maxEditSteps {
 			return errors.New("it makes too many changes, or follows too many links")
 		}
-		return t.change(entry, nil)
+		return t.change(entry)
 	}
 	return e
 }

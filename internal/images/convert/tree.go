@@ -7,6 +7,7 @@ package convert
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"strings"
 	"time"
@@ -47,9 +48,10 @@ type Tree struct {
 	Budget
 	root      *inode
 	steps     int
-	layer     int           // the number of the one being applied
-	blobs     []images.Blob // each layer's files
-	fileBytes int64         // of all those
+	layer     int             // the number of the one being applied
+	blobs     []images.Blob   // each layer's files
+	fileBytes int64           // of all those
+	moves     map[string]move // the present layer's, by their old paths
 }
 
 // An inode is a directory, a regular file, a symbolic link, a FIFO or a socket.
@@ -97,9 +99,44 @@ func (b *Budget) grow(bytes int) error {
 	return nil
 }
 
+// grow first takes off what later layers have removed or replaced, if the tree would otherwise be too large.
+func (t *Tree) grow(bytes int) error {
+	if t.treeBytes+bytes > maxTreeBytes {
+		t.treeBytes = min(t.treeBytes, t.liveBytes())
+	}
+	return t.Budget.grow(bytes)
+}
+
+func (t *Tree) liveBytes() (bytes int) {
+	dirs := []*inode{t.root}
+	for _, m := range t.moves {
+		dirs = append(dirs, m.inode)
+	}
+	for ; len(dirs) > 0 && bytes < t.treeBytes; dirs = dirs[1:] {
+		bytes, t.steps = bytes+bytesPerDirectory, t.steps+len(dirs[0].entries)
+		for name, e := range dirs[0].entries {
+			bytes += e.nameBytes(name) + e.attributeBytes()
+			if e.is(unix.S_IFDIR) {
+				dirs = append(dirs, e.inode)
+			}
+		}
+		dirs[0].entries = maps.Collect(maps.All(dirs[0].entries)) // a map keeps the room of what it has lost
+	}
+	return bytes
+}
+
+func (n *inode) nameBytes(name string) int { return bytesPerEntry + len(name) + len(n.target) }
+
+func (n *inode) attributeBytes() (bytes int) {
+	for _, attribute := range n.attributes {
+		bytes += bytesPerEntry + 2*len(attribute) // Disk copies it
+	}
+	return bytes
+}
+
 // link gives an inode a name, in place of whatever had that name.
 func (t *Tree) link(dir *inode, name string, n *inode) error {
-	if err := t.grow(bytesPerEntry + len(name) + len(n.target)); err != nil {
+	if err := t.grow(n.nameBytes(name)); err != nil {
 		return err
 	}
 	switch {
