@@ -20,13 +20,17 @@ func (w *worker) openImages(peers *rpc.Peers) (*cache.Cache, error) {
 	dial := func(p *nodev1.Peer) grpc.ClientConnInterface {
 		return peers.Conn(rpc.Target{Address: p.Address, Cell: p.Cell})
 	}
-	return cache.Open(cache.Config{
+	images, err := cache.Open(cache.Config{
 		Dir: filepath.Join(w.cfg.Dir, "images"), MaxBytes: cmp.Or(w.cfg.ImageCacheBytes, cache.DefaultMaxBytes),
 		Mount: w.runtime.MountImage, Logger: w.cfg.Logger,
 		Self:      &nodev1.Peer{Cell: uint32(w.cfg.Cell), Address: w.info.Address},
 		Collector: func(p *nodev1.Peer) nodev1.CollectorClient { return nodev1.NewCollectorClient(dial(p)) },
 		Worker:    func(p *nodev1.Peer) nodev1.WorkerClient { return nodev1.NewWorkerClient(dial(p)) },
 	})
+	if err == nil {
+		w.runtime.ShareDisk(images.Disk)
+	}
+	return images, err
 }
 
 // useImage keeps a box's image mounted until the box is released, or says why it cannot.

@@ -165,7 +165,7 @@ func (w *worker) start(inc *incarnation, b *box) {
 	var err error
 	if !killed {
 		process, err = inc.enclosure.Start(b.warm.Context(ctx), b.id, spec, func(result *apiv1.Result) { w.finish(inc, b, result) }, func() {
-			inc.snapshots.TakeAtExit(b.snapshots) // it keeps its room until then
+			inc.snapshots.TakeAtExit(b.snapshots, vacate)
 			vacate()
 		})
 	}

@@ -25,19 +25,30 @@ func (w *worker) reserveDisks(inc *incarnation, boxes []*box, admitted []int, re
 	var reserving sync.WaitGroup
 	for _, i := range admitted {
 		b := boxes[i]
-		if b.image == nil || b.ticket.Void || w.cfg.ScratchMiB != 0 {
+		if b.image == nil || b.ticket.Void || w.cfg.ScratchMiB != 0 && !b.spec.SnapshotAtExit {
 			continue
 		}
 		reserving.Go(func() {
-			var err error
-			if b.releaseDisk, err = w.runtime.ReserveDisk(b.spec); err != nil {
+			if refusal, err := w.reserveDisk(inc, b); err != nil {
 				w.cfg.Logger.Debug("a create is refused", "because", err)
 				w.decide(inc, b, &nodev1.Binding{}) // as if it had lost its key
-				resp.Placements[i].Refusal = admission.DiskRefusal
-				refusalsMetric.WithLabelValues(admission.DiskRefusal).Inc()
+				resp.Placements[i].Refusal = refusal
+				refusalsMetric.WithLabelValues(refusal).Inc()
 			}
 		})
 	}
 	reserving.Wait()
 	return slices.DeleteFunc(admitted, func(i int) bool { return resp.Placements[i].Refusal != "" })
+}
+
+func (w *worker) reserveDisk(inc *incarnation, b *box) (refusal string, err error) {
+	if b.spec.SnapshotAtExit {
+		if err := inc.snapshots.CheckBacklog(); err != nil {
+			return "it has no room for another pending snapshot", err
+		}
+	}
+	if w.cfg.ScratchMiB == 0 {
+		b.releaseDisk, err = w.runtime.ReserveDisk(b.spec)
+	}
+	return admission.DiskRefusal, err
 }

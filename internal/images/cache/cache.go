@@ -8,14 +8,17 @@ package cache
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/swarmbox/swarmbox/internal/diskspace"
 	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/images/server"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -31,6 +34,8 @@ const (
 	maxLoads = 16
 	// restAfterFailure is how long an image that could not be had is left alone.
 	restAfterFailure = 2 * time.Second
+	// retriedWithin is how soon a create comes back that was refused while its image was fetched.
+	retriedWithin = 5 * time.Second
 )
 
 // Config is what a cache needs.
@@ -49,6 +54,9 @@ type Config struct {
 // A Cache is safe for concurrent use. Locks are taken in the order evicting, mu, and then a layer's.
 type Cache struct {
 	Config
+	// Disk is the account of the disk that has Dir. Whoever takes room from it can have that of unused layers.
+	Disk *diskspace.Account
+
 	ctx        context.Context
 	stop       func()
 	background sync.WaitGroup
@@ -63,7 +71,9 @@ type Cache struct {
 	entries map[string]*entry // by SHA-256
 	files   map[string]*file  // by name
 	bytes   int64             // on the disk, or set aside there
-	loads   int
+	// pendingBytes are the part of those that wait for the store. They do not count towards MaxBytes, so they displace nothing.
+	pendingBytes int64
+	loads        int
 }
 
 // An entry is an image. It is ready if it has a mount and is not busy.
@@ -73,6 +83,7 @@ type entry struct {
 	*mount
 	users           int
 	askedAt, usedAt time.Time
+	refusedAt       time.Time // zero once a create has been accepted since
 	failure         error
 	failedAt        time.Time
 	progress        progress
@@ -85,7 +96,14 @@ func Open(config Config) (*Cache, error) {
 	c := &Cache{Config: config, entries: map[string]*entry{}, files: map[string]*file{}, sending: rate.NewLimiter(maxSentBytesPerS, maxSentBytesPerS/4)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.noteNeed()
-	return c, c.findFiles()
+	c.Disk = &diskspace.Account{Dir: filepath.Dir(c.Dir), Cache: c}
+	if err := c.findFiles(); err != nil {
+		return nil, err
+	}
+	if len(c.files) > 0 {
+		c.beginTending()
+	}
+	return c, nil
 }
 
 // Close is called once no sandbox is left.
@@ -105,18 +123,23 @@ func (c *Cache) noteNeed() { c.neededAt.Store(new(time.Now())) }
 func (c *Cache) Use(spec *sandbox.Spec, image *nodev1.Image) (release func(), err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	e, err := c.want(image, func(e *entry) { c.prepare(e, spec) })
+	// A snapshot's size counts all that its ancestors have ever written, most of which may never be read.
+	if int64(image.File.Bytes) > c.MaxBytes && (spec.WholeImage || !sandbox.IsSnapshot(spec.Image)) {
+		return nil, fmt.Errorf("that has %d MiB, which is more than its --image-cache-mib", image.File.Bytes>>20)
+	}
+	e, err := c.want(image, func(e *entry) { e.refusedAt = time.Now(); c.prepare(e, spec) })
 	switch {
 	case err != nil:
 		return nil, err
 	case e == nil:
 		return nil, sandbox.ImageOnItsWay(&apiv1.Image{Name: spec.Image, Digest: image.Digest, Step: "waiting for a worker that is fetching others"}, time.Second)
 	case e.busy == nil && c.prepare(e, spec) && !e.Waits.IsJammed(): // or its start would miss its deadline
-		e.hasRun = true
+		e.hasRun, e.refusedAt = true, time.Time{}
 		return c.hold(e, spec.WholeImage), nil
 	case e.failure != nil:
 		return nil, fmt.Errorf("fetching it has failed: %v", e.failure)
 	}
+	e.refusedAt = time.Now()
 	return nil, sandbox.ImageOnItsWay(&apiv1.Image{
 		Name: spec.Image, Digest: image.Digest, Step: "copying to a worker", DoneBytes: uint64(e.progress.done.Load()), TotalBytes: uint64(e.progress.total.Load()),
 	}, time.Since(e.askedAt))
@@ -140,10 +163,10 @@ func (c *Cache) want(image *nodev1.Image, whenLoaded func(*entry)) (*entry, erro
 		}
 		c.Logger.Warn("a read of an image has failed, so it will be mounted again", "digest", image.Digest, "error", failure)
 	case time.Since(e.failedAt) < restAfterFailure:
+		if unfit, ok := errors.AsType[server.UnfitError](e.failure); ok {
+			return nil, unfit
+		}
 		return nil, fmt.Errorf("fetching it has failed: %v", e.failure)
-	}
-	if int64(image.File.Bytes) > c.MaxBytes {
-		return nil, fmt.Errorf("that has %d MiB, which is more than its --image-cache-mib", image.File.Bytes>>20)
 	}
 	if c.loads == maxLoads || c.ctx.Err() != nil {
 		return nil, nil
@@ -157,10 +180,7 @@ func (c *Cache) want(image *nodev1.Image, whenLoaded func(*entry)) (*entry, erro
 	e.beginFetching()
 	c.loads++
 	c.background.Go(func() { c.load(e, image, old, whenLoaded) })
-	c.tending.Do(func() {
-		c.background.Go(c.tendLoop)
-		c.background.Go(c.fillLoop)
-	})
+	c.beginTending()
 	return e, nil
 }
 
@@ -168,6 +188,16 @@ func (e *entry) beginFetching() {
 	e.askedAt = time.Now()
 	e.progress.done.Store(0)
 	e.progress.total.Store(0)
+}
+
+// Hold keeps an image mounted that a sandbox is using now, until release is called.
+func (c *Cache) Hold(image *nodev1.Image) (release func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e := c.entries[string(image.File.Sha256)]; e != nil && e.mount != nil {
+		return c.hold(e, false)
+	}
+	return func() {}
 }
 
 // hold keeps a ready image mounted, and with pin keeps all that its layers' files have. It is called with mu held, and release without.

@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/diskspace"
 	"github.com/swarmbox/swarmbox/internal/images"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -124,7 +126,9 @@ func (l *layer) try(f *flight) (isOurs bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	return true, l.write(ranges, data)
+	err = l.write(ranges, data)
+	// The room of pending snapshots comes back with the store, and a read waits for that.
+	return !errors.Is(err, diskspace.ErrNoRoom) || l.cache.PendingBytes() == 0, err
 }
 
 func (l *layer) fetchIndex(ctx context.Context) error {
@@ -141,7 +145,7 @@ func (l *layer) fetchIndex(ctx context.Context) error {
 
 func (l *layer) write(ranges []*nodev1.ByteRange, data []byte) error {
 	room := int64(len(data) + 2*len(ranges)*images.BlockBytes)
-	if err := l.cache.reserve(room); err != nil {
+	if err := l.reserve(room); err != nil {
 		return err
 	}
 	defer l.cache.account(-room)

@@ -3,7 +3,6 @@ package cache
 import (
 	"context"
 	"errors"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -22,35 +21,25 @@ import (
 // A collector has keepTimeout to write a root or take a piece of a layer. To store one it also has the time of its bytes at a slow store's rate.
 const keepTimeout, slowStoreBytesPerS = 10 * time.Second, 2 << 20
 
-// MakeLayer writes a new layer, which stays on the disk until release is called.
-func (c *Cache) MakeLayer(write func(*convert.LayerWriter) error) (_ *nodev1.ImageLayer, release func(), _ error) {
-	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
-		return nil, nil, err
-	}
-	file, err := os.CreateTemp(c.Dir, temporaryPrefix)
+// A RoomTaker calls write once the disk has room for so many bytes. It may call it again if the disk was full after all.
+type RoomTaker func(bytes int64, write func() error) error
+
+// MakeLayer writes a new layer, which is pending, and stays on the disk, until release is called.
+func (c *Cache) MakeLayer(take RoomTaker, write func(*convert.LayerWriter) error) (_ *nodev1.ImageLayer, release func(), _ error) {
+	l, unpin, err := c.writeLayer(take, write)
 	if err != nil {
 		return nil, nil, err
 	}
-	out := &reservingWriter{cache: c, to: file}
-	defer func() {
-		file.Close()
-		_ = os.Remove(file.Name()) // if all has gone well, it has been renamed
-		c.account(-out.reserved)
-	}()
-	writer := convert.NewLayerWriter(out, sandbox.MaxDiskMiB<<20)
-	if err := write(writer); err != nil {
-		return nil, nil, err
+	countPending := func(sign int64) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.pendingBytes += sign * images.FileBytes(l.name)
 	}
-	name, err := writer.CloseUnique()
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := os.Rename(file.Name(), filepath.Join(c.Dir, fileNameOf(name))); err != nil {
-		return nil, nil, err
-	}
-	l, release, err := c.pinLayer(name)
-	if err != nil {
-		return nil, nil, err
+	countPending(+1)
+	release = func() {
+		unpin()
+		countPending(-1)
+		c.EvictUnused(func() bool { return c.fits(0) })
 	}
 	l.measure()
 	if err := l.loadIndex(c.ctx, &progress{}); err != nil {
@@ -63,21 +52,76 @@ func (c *Cache) MakeLayer(write func(*convert.LayerWriter) error) (_ *nodev1.Ima
 		l.setPresent(chunk, true)
 	}
 	l.isPrepared.Store(true)
-	return name, release, nil
+	return l.name, release, nil
 }
 
-type reservingWriter struct {
-	cache    *Cache
-	to       io.Writer
-	reserved int64
-}
-
-func (w *reservingWriter) Write(data []byte) (int, error) {
-	if err := w.cache.reserve(int64(len(data))); err != nil {
-		return 0, err
+// writeLayer returns a layer that is pinned.
+func (c *Cache) writeLayer(take RoomTaker, write func(*convert.LayerWriter) error) (_ *layer, unpin func(), _ error) {
+	out := &accountedWriter{take: take}
+	err := take(0, func() (err error) {
+		if err = os.MkdirAll(c.Dir, 0o700); err == nil {
+			out.to, err = os.CreateTemp(c.Dir, temporaryPrefix)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
 	}
-	w.reserved += int64(len(data))
-	return w.to.Write(data)
+	defer os.Remove(out.to.Name()) // if all has gone well, it has been renamed
+	defer out.to.Close()
+	writer := convert.NewLayerWriter(out, sandbox.MaxDiskMiB<<20)
+	if err := write(writer); err != nil {
+		return nil, nil, err
+	}
+	name, err := writer.CloseUnique()
+	if err == nil {
+		err = take(0, func() error { return os.Rename(out.to.Name(), filepath.Join(c.Dir, fileNameOf(name))) })
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return c.pinLayer(name)
+}
+
+type accountedWriter struct {
+	take    RoomTaker
+	to      *os.File
+	written int64
+}
+
+func (w *accountedWriter) Write(data []byte) (n int, err error) {
+	err = w.take(int64(len(data)), func() (err error) {
+		n, err = w.to.WriteAt(data, w.written)
+		return err
+	})
+	w.written += int64(n)
+	return n, err
+}
+
+// PendingBytes is the size of the layers that MakeLayer has made, and that have not been released.
+func (c *Cache) PendingBytes() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pendingBytes
+}
+
+// KeepUnstored keeps those layers of a mounted image that the store may lack. Their makers may die before they are stored.
+func (c *Cache) KeepUnstored(image *nodev1.Image) (release func()) {
+	var kept []*layer
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e := c.entries[string(image.File.Sha256)]; e != nil && e.mount != nil {
+		for _, l := range e.layers {
+			if l.mayBeOnlyHere() {
+				l.users, kept = l.users+1, append(kept, l)
+			}
+		}
+	}
+	return func() {
+		for _, l := range kept {
+			l.close()
+		}
+	}
 }
 
 func (c *Cache) pinLayer(name *nodev1.ImageLayer) (_ *layer, release func(), _ error) {

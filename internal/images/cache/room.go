@@ -10,17 +10,19 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/diskspace"
 )
 
 const (
 	suffix, temporaryPrefix = ".layer", "new-"
-	// spareDiskBytes are left free on the disk, for results, or this fraction of a small one.
-	spareDiskBytes, spareFraction = 1 << 30, 32
+	// Reads always have this fraction of the cache, however much else cannot be evicted.
+	readsFraction = 4
 	// maxOpen bounds the descriptors of mounts and layers, unless sandboxes use more. An image that is unmounted keeps its files.
 	maxOpen = 256
 )
 
-var errFull = errors.New("its disk or its cache is full of what is in use")
+var errFull = errors.New("its cache is full of what is in use")
 
 // A file is a layer on the disk. The cache's mu guards it.
 type file struct {
@@ -73,51 +75,113 @@ func (l *layer) measure() {
 	}
 }
 
-// reserve sets room aside for what a sandbox needs. Failing all else it empties layers that are in use, which can be fetched again.
-func (c *Cache) reserve(bytes int64) error {
+// reserve sets room aside for a fetch. Failing all else it empties layers that are in use, which can be fetched again.
+// A layer that cannot be emptied itself leaves room for reads of those that can, in the cache and on the disk.
+func (l *layer) reserve(bytes int64) error {
+	c := l.cache
 	c.evicting.Lock()
 	defer c.evicting.Unlock()
-	for emptied := map[*layer]bool{}; !c.evictUnusedFor(bytes, bytes, 0); {
-		if !c.emptyOldest(emptied) {
-			return errFull
+	c.mu.Lock()
+	use := diskspace.Reads
+	if l.isFixed() {
+		use = diskspace.PromisedSnapshots
+	}
+	c.mu.Unlock()
+	fitsDisk := func() bool { return c.Disk.Measure().Spare(use) >= bytes }
+	for emptied := map[*layer]bool{}; !c.evictUntil(func() bool { return c.fits(bytes) && fitsDisk() }, 0, (*entry).hasNoUsers); {
+		if use == diskspace.Reads && c.fits(bytes-c.overdraft()) && fitsDisk() {
+			break
 		}
+		if c.emptyOldest(emptied) {
+			continue
+		}
+		if !fitsDisk() {
+			return diskspace.ErrNoRoom
+		}
+		return errFull
 	}
 	c.account(bytes)
 	return nil
 }
 
-// evictUnusedFor reports whether it has made room for so many bytes in the cache, and on the disk. It is called with evicting held.
-func (c *Cache) evictUnusedFor(bytes, onDisk int64, unusedFor time.Duration) bool {
-	for {
-		var disk unix.Statfs_t
-		err := unix.Statfs(filepath.Dir(c.Dir), &disk)
-		free := int64(disk.Bavail)*disk.Bsize - min(spareDiskBytes, int64(disk.Blocks)*disk.Bsize/spareFraction)
-		c.mu.Lock()
-		fits := c.bytes+bytes <= c.MaxBytes && (err != nil || free >= onDisk) // the write will say what is wrong
-		c.mu.Unlock()
-		if fits {
-			return true
+// isFixed is true of a layer whose chunks must stay. It is called with the cache's mu held.
+func (l *layer) isFixed() bool { return l.pins > 0 || l.mayBeOnlyHere() }
+
+// fits reports whether so many more bytes would be within MaxBytes.
+func (c *Cache) fits(bytes int64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bytes-c.pendingBytes+bytes <= c.MaxBytes
+}
+
+// overdraft is how much of the reads' share fixed layers have taken.
+func (c *Cache) overdraft() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	fixedBytes := -c.pendingBytes
+	for _, f := range c.files {
+		if f.open != nil && f.open.isFixed() {
+			fixedBytes += f.bytes
 		}
-		if !c.removeOldest() && !c.unmountOldest(func(e *entry) bool { return e.users == 0 && time.Since(e.usedAt) >= unusedFor }) {
+	}
+	return max(fixedBytes+c.MaxBytes/readsFraction-c.MaxBytes, 0)
+}
+
+func (e *entry) hasNoUsers() bool { return e.users == 0 }
+func (e *entry) isUnused() bool   { return e.users == 0 && time.Since(e.refusedAt) > retriedWithin }
+func (e *entry) isIdle() bool     { return e.users == 0 && time.Since(e.usedAt) >= inUseFor }
+
+// UnusedBytes implements diskspace.Cache.
+func (c *Cache) UnusedBytes() (bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	unusedMounts := map[*layer]int{}
+	for _, e := range c.entries {
+		for i := 0; e.mount != nil && i < len(e.layers) && e.isUnused(); i++ {
+			unusedMounts[e.layers[i]]++
+		}
+	}
+	for _, f := range c.files {
+		if f.open == nil || f.open.users == unusedMounts[f.open] {
+			bytes += f.bytes
+		}
+	}
+	return bytes
+}
+
+// EvictUnused implements diskspace.Cache.
+func (c *Cache) EvictUnused(enough func() bool) {
+	c.evicting.Lock()
+	defer c.evicting.Unlock()
+	c.evictUntil(enough, 0, (*entry).isUnused)
+}
+
+// evictUntil reports whether it has freed enough. It removes files that have gone unused for some time, and when there is none,
+// unmounts an image for which may is true. It is called with evicting held.
+func (c *Cache) evictUntil(enough func() bool, unusedFor time.Duration, may func(*entry) bool) bool {
+	for !enough() {
+		if !c.removeOldest(unusedFor) && !c.unmountOldest(may) {
 			return false
 		}
 	}
+	return true
 }
 
 // removeOldest removes a layer that no mounted image has.
-func (c *Cache) removeOldest() bool {
+func (c *Cache) removeOldest(unusedFor time.Duration) bool {
 	var name string
 	var oldest *file
 	c.mu.Lock()
 	for n, f := range c.files {
-		if f.open == nil && (oldest == nil || f.usedAt.Before(oldest.usedAt)) {
+		if f.open == nil && (oldest == nil || f.usedAt.Before(oldest.usedAt)) && (unusedFor == 0 || time.Since(f.usedAt) >= unusedFor) {
 			name, oldest = n, f
 		}
 	}
 	delete(c.files, name)
 	c.mu.Unlock()
 	if oldest != nil {
-		_ = os.Remove(filepath.Join(c.Dir, name)) // an operator may have
+		_ = os.Truncate(filepath.Join(c.Dir, name), 0) // the server may have yet to close it, and the room is wanted now
+		_ = os.Remove(filepath.Join(c.Dir, name))      // an operator may have
 		c.account(-oldest.bytes)
 	}
 	return oldest != nil
@@ -150,7 +214,6 @@ func (c *Cache) unmountOldest(may func(*entry) bool) bool {
 
 // trimMounts also forgets old failures. It spares an image that a refused create may be about to come back for.
 func (c *Cache) trimMounts() {
-	const retriedWithin = 5 * time.Second
 	for {
 		c.mu.Lock()
 		maps.DeleteFunc(c.entries, func(_ string, e *entry) bool {

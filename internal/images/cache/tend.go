@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
-	"github.com/swarmbox/swarmbox/internal/wal"
+	"github.com/swarmbox/swarmbox/internal/diskspace"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -22,6 +22,26 @@ const (
 	// Between pieces of fillChunks, it looks whether another launch has begun. After a failure it rests for fillAgainAfter.
 	fillChunks, fillsAtOnce, fillAgainAfter = 256, 4, 10 * time.Second
 )
+
+func (c *Cache) beginTending() {
+	c.tending.Do(func() {
+		c.background.Go(c.tendLoop)
+		c.background.Go(c.fillLoop)
+		c.background.Go(c.yieldLoop)
+	})
+}
+
+// yieldLoop leaves room for the other workers on the disk, which cannot ask this one for it.
+func (c *Cache) yieldLoop() {
+	hasRoom := func(u diskspace.Use) func() bool { return func() bool { return c.Disk.Measure().Spare(u) >= 0 } }
+	for ctxtime.Beat(c.ctx, time.Second) {
+		c.evicting.Lock()
+		if !c.evictUntil(hasRoom(diskspace.IdleLayers), inUseFor, (*entry).isIdle) {
+			c.evictUntil(hasRoom(diskspace.Snapshots), 0, (*entry).isUnused)
+		}
+		c.evicting.Unlock()
+	}
+}
 
 func (c *Cache) tendLoop() {
 	for ctxtime.Sleep(c.ctx, tendEvery) {
@@ -115,10 +135,10 @@ func (c *Cache) fill(m *mount, callsAllowed func() int) {
 
 // hasRoomToFill leaves an eighth of the cache for what sandboxes need, so that they seldom empty what it has filled.
 func (c *Cache) hasRoomToFill(bytes int64) bool {
-	if free, err := wal.OS.FreeBytes(c.Dir); err != nil || free < bytes+spareDiskForFillBytes {
+	if c.Disk.Measure().FreeBytes < bytes+spareDiskForFillBytes {
 		return false
 	}
 	c.evicting.Lock()
 	defer c.evicting.Unlock()
-	return c.evictUnusedFor(bytes+c.MaxBytes/8, bytes, inUseFor)
+	return c.evictUntil(func() bool { return c.fits(bytes + c.MaxBytes/8) }, 0, (*entry).isIdle)
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -63,8 +64,9 @@ func (f *file) compose(tablesFD int, sum []byte) error {
 	if err != nil {
 		return err
 	}
-	tree := convert.New()
-	err = tree.Compose(manifest, func(i int) ([]byte, images.Blob, error) {
+	tree, isReadable := convert.New(), true
+	err = tree.Compose(manifest, func(i int) (_ []byte, _ images.Blob, err error) {
+		defer func() { isReadable = err == nil }()
 		layer, err := f.openWorkers(o.Layers[i], os.O_RDONLY)
 		if err != nil {
 			return nil, images.Blob{}, err
@@ -84,6 +86,9 @@ func (f *file) compose(tablesFD int, sum []byte) error {
 	}
 	if err == nil {
 		f.disk, err = tree.Disk(tables)
+	}
+	if _, ofDisk := errors.AsType[*os.PathError](err); err != nil && isReadable && !ofDisk {
+		return fmt.Errorf("%s%w", unfitMark, err)
 	}
 	return err
 }

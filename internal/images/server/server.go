@@ -50,6 +50,14 @@ type process struct {
 
 var errEnded = errors.New("the process that serves its image has ended")
 
+// An UnfitError says that an image's layers make no filesystem, however sound they and the worker are.
+type UnfitError string
+
+func (e UnfitError) Error() string { return string(e) }
+
+// unfitMark begins the report of one.
+const unfitMark = "unfit: "
+
 // A Source is what an image's disk is made of.
 type Source struct {
 	Image *nodev1.ImageFile
@@ -256,6 +264,9 @@ func (p *process) readReports() {
 		}
 		name, why, _ := strings.Cut(line, " ")
 		p.failures[name], p.received = errors.New(why), rest
+		if why, isUnfit := strings.CutPrefix(why, unfitMark); isUnfit {
+			p.failures[name] = UnfitError(why)
+		}
 	}
 }
 

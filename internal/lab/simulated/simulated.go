@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/diskspace"
 	"github.com/swarmbox/swarmbox/internal/lab/payload"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
@@ -49,6 +50,7 @@ func (simulator) Supplies() admission.Supplies { return admission.Supplies{} }
 
 func (simulator) DiskMiB() int64 { return 0 }
 
+func (simulator) ShareDisk(*diskspace.Account)              {}
 func (simulator) ReserveDisk(*sandbox.Spec) (func(), error) { return func() {}, nil }
 
 func (simulator) Needs(*sandbox.Spec) admission.Supplies { return admission.Supplies{} }

@@ -12,3 +12,4 @@ var errNoFiles = sandbox.BadRequest("a simulated sandbox has no filesystem")
 func (*process) ReadFiles(context.Context, runtime.FilesReader) error { return errNoFiles }
 
 func (*process) ReadLastFiles(context.Context, runtime.FilesReader) error { return errNoFiles }
+func (*process) TrimLastFiles()                                           {}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/diskspace"
 	"github.com/swarmbox/swarmbox/internal/images/server"
 	"github.com/swarmbox/swarmbox/internal/rpc/tunnel"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -54,6 +55,8 @@ type Runtime interface {
 	Needs(*sandbox.Spec) admission.Supplies
 	// DiskMiB is the most that its disk could ever hold for sandboxes, or 0 if that has no bound.
 	DiskMiB() int64
+	// ShareDisk has it take its room from an account that others use too.
+	ShareDisk(*diskspace.Account)
 	// ReserveDisk takes the room that a spec with an image requests, for a later Start of that very spec. release does not
 	// wait, and is called once the sandbox is gone or will never start.
 	ReserveDisk(*sandbox.Spec) (release func(), err error)
@@ -126,6 +129,8 @@ type Process interface {
 	ReadFiles(ctx context.Context, read FilesReader) error
 	// ReadLastFiles must be called once after gone, if the spec asked for a snapshot at exit.
 	ReadLastFiles(ctx context.Context, read FilesReader) error
+	// TrimLastFiles is for the reader of those. It gives the worker's disk the room that they no longer take.
+	TrimLastFiles()
 	// Dial connects to a port on the sandbox's loopback. The connection outlives ctx. It outlives the sandbox's own end
 	// for as long as its last bytes are being read, and breaks at once if the sandbox is lost.
 	Dial(ctx context.Context, port uint16) (tunnel.End, error)

@@ -55,7 +55,7 @@ func TestALargeFileIsCopiedAsItWasAtOneStop(t *testing.T) {
 			require.NoError(t, err)
 			defer upper.Close()
 
-			c := &changes{spool: spool, checkRoom: func(_, _ int64) error { return nil }}
+			c := &changes{spool: spool, takeRoom: func(_ int64, write func() error) error { return write() }}
 			require.NoError(t, c.readLive(t.Context(), func(ctx context.Context, read runtime.FilesReader) error {
 				defer copy(small, "new")
 				defer change()

@@ -4,14 +4,17 @@ import (
 	"archive/tar"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
+	"io/fs"
+	"os"
 	"path"
 	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/swarmbox/swarmbox/internal/images/cache"
+	"github.com/swarmbox/swarmbox/internal/diskspace"
 	"github.com/swarmbox/swarmbox/internal/images/convert"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
@@ -38,10 +41,14 @@ type layerMaker struct {
 
 func (c *changes) writeTo(ctx context.Context, layer *convert.LayerWriter) error {
 	err := (&layerMaker{c, ctx, layer, map[uint64]string{}}).addDirectory(&c.root, "/", "/")
-	if err == nil || ctx.Err() != nil || cache.IsWorkersFault(err) {
+	if _, ofDisk := errors.AsType[*fs.PathError](err); err == nil || ctx.Err() != nil || ofDisk || errors.Is(err, diskspace.ErrNoRoom) {
 		return err
 	}
-	return sandbox.BadRequest("no image can hold the sandbox's files: %v", err)
+	return errUnfit(err)
+}
+
+func errUnfit(why error) error {
+	return sandbox.BadRequest("no image can hold the sandbox's files: %v", why)
 }
 
 // addDirectory also takes the path at which the image has the directory's parent.
@@ -82,15 +89,23 @@ func (m *layerMaker) addFile(e *entry, name string) error {
 	if e.stat.Nlink > 1 {
 		m.firstNames[e.stat.Ino] = name
 	}
-	var extents []convert.Extent
-	var parts []io.Reader
-	if e.data != nil {
-		for _, part := range e.data.extents {
-			extents = append(extents, convert.Extent{Offset: part.offset, Bytes: part.bytes})
-			parts = append(parts, io.NewSectionReader(m.spool, part.inSpool, part.bytes))
-		}
+	if e.data == nil || len(e.data.extents) == 0 {
+		return m.layer.AddExact(e.header(name), nil, nil)
 	}
-	return m.layer.AddExact(e.header(name), extents, io.MultiReader(parts...))
+	return m.withContent(name, unix.O_RDONLY, func(content *os.File) error {
+		var extents []convert.Extent
+		var parts []io.Reader
+		file := spentFile{name: name}
+		for _, part := range e.data.extents {
+			section := io.NewSectionReader(content, part.inSpool, part.bytes)
+			extents = append(extents, convert.Extent{Offset: part.offset, Bytes: part.bytes})
+			parts, file.parts = append(parts, section), append(file.parts, section)
+		}
+		if m.spent = append(m.spent, file); len(m.spent) > maxSpentFiles {
+			m.freeSpent()
+		}
+		return m.layer.AddExact(e.header(name), extents, io.MultiReader(parts...))
+	})
 }
 
 // header has all the attributes. A layer takes only those that a program can see.

@@ -1,6 +1,7 @@
 // Package snapshots turns sandboxes' files into images, and has those stored.
 //
 // upper.go copies what a sandbox has changed while it is frozen, layer.go makes a layer of the copy, and take.go has the steps.
+// room.go fits them on the disk.
 // table.go keeps each snapshot's state. It is only in memory: what is still pending when its incarnation ends is lost, as the sandboxes are.
 package snapshots
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/images/cache"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -21,8 +23,10 @@ import (
 )
 
 const (
-	// maxPending snapshots may wait for the store, and maxTaking of those be copied and compressed at once.
+	// Once maxPending snapshots wait for the store, only those that have been promised are added. maxTaking are copied and compressed at once.
 	maxPending, maxTaking = 1024, 4
+	// The same goes once maxUnslotted sandboxes have given up their slots before their files were read, since each still has a scratch disk.
+	maxUnslotted = 32
 	// maxRemembered of those that are stored or lost can be found without the store.
 	maxRemembered = 4096
 	maxPerSandbox = 10_000
@@ -45,9 +49,11 @@ type Config struct {
 // A Table has the snapshots of one incarnation. It is safe for concurrent use.
 type Table struct {
 	Config
-	ctx             context.Context
-	pending, taking chan struct{} // each holds a token for every such snapshot
-	busy            sync.WaitGroup
+	ctx                context.Context
+	taking             chan struct{} // holds a token for every such snapshot
+	pending, unslotted atomic.Int64
+	warnOfRoom         rate.Sometimes
+	busy               sync.WaitGroup
 
 	mu      sync.Mutex
 	named   map[string]*snapshot // those whose names a client may have
@@ -59,6 +65,7 @@ type snapshot struct {
 	keep  time.Duration
 	taken chan struct{} // closed once it has an image or an error
 
+	isPromised  bool // by a result
 	mayBeStored atomic.Bool
 
 	state apiv1.Snapshot_State
@@ -78,12 +85,12 @@ func (s *snapshot) found() *nodev1.FoundSnapshot {
 func NewTable(ctx context.Context, config Config) *Table {
 	return &Table{
 		Config: config, ctx: ctx, named: map[string]*snapshot{},
-		pending: make(chan struct{}, maxPending), taking: make(chan struct{}, maxTaking),
+		taking: make(chan struct{}, maxTaking), warnOfRoom: rate.Sometimes{Interval: time.Minute},
 	}
 }
 
 // Pending counts the snapshots that would be lost with the worker.
-func (t *Table) Pending() int { return len(t.pending) }
+func (t *Table) Pending() int { return int(t.pending.Load()) }
 
 // Wait is called once the context has ended, and every sandbox is gone.
 func (t *Table) Wait() {
@@ -130,6 +137,7 @@ func (t *Table) Take(ctx context.Context, source *Source, name string, keep time
 }
 
 func (t *Table) begin(source *Source, name string, keep time.Duration) (*snapshot, error) {
+	backlog := t.CheckBacklog() // which waits for the disk
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch s := source.snapshots[name]; {
@@ -139,19 +147,16 @@ func (t *Table) begin(source *Source, name string, keep time.Duration) (*snapsho
 		return nil, errFenced
 	case len(source.snapshots) == maxPerSandbox:
 		return nil, sandbox.BadRequest("a sandbox may have %d snapshots", maxPerSandbox)
+	case backlog != nil:
+		return nil, t.explain(backlog)
 	case source.snapshots == nil:
 		source.snapshots = map[string]*snapshot{}
 	}
-	select {
-	case t.pending <- struct{}{}:
-	default:
-		return nil, sandbox.Refused("the worker has %d snapshots that wait for the store", maxPending)
-	}
+	t.pending.Add(1)
 	s := newSnapshot(name, keep)
 	source.snapshots[name], t.named[name] = s, s
 	t.busy.Go(func() {
-		read := func(c *changes) error { return c.readLive(t.ctx, source.process.ReadFiles) }
-		if err := t.take(s, source.parent, read); err != nil {
+		if err := t.take(s, source, t.copyLive); err != nil {
 			t.abandon(source, s, err)
 		}
 	})
@@ -176,7 +181,7 @@ func (t *Table) Promise(id sandbox.ID, source *Source, result *apiv1.Result) *st
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s := newSnapshot(sandbox.ExitSnapshotName(id), source.exitKeep)
-	source.promised, t.named[s.name] = s, s
+	s.isPromised, source.promised, t.named[s.name] = true, s, s
 	return &s.name
 }
 

@@ -5,14 +5,15 @@ import (
 	"context"
 	"errors"
 	"os"
-	"sync"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/diskspace"
 	"github.com/swarmbox/swarmbox/internal/images"
+	"github.com/swarmbox/swarmbox/internal/images/cache"
 	"github.com/swarmbox/swarmbox/internal/images/convert"
+	"github.com/swarmbox/swarmbox/internal/images/server"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/wal"
-	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -20,14 +21,13 @@ import (
 const (
 	// expiredFor is how long the store keeps a snapshot that has expired, so that it can say so.
 	expiredFor = time.Hour
-	// A copy leaves spareDiskBytes free for results, and looks after every lookEveryBytes.
-	spareDiskBytes, lookEveryBytes = 1 << 30, 32 << 20
+	// A sandbox that has ended keeps its slot for at most so long while its files are read, which slows creates down to the pace of snapshots.
+	keepSlotFor = 2 * time.Second
+	// The image of a snapshot at exit is mounted so many times, with such pauses, before it is given up.
+	mountTries, mountRetryPause = 20, time.Second
 )
 
-var (
-	errFenced   = sandbox.Unavailable("the sandbox's worker has lost its lease")
-	errDiskFull = errors.New("its disk is too full")
-)
+var errFenced = sandbox.Unavailable("the sandbox's worker has lost its lease")
 
 // explain keeps the errors that are the sandbox's own. Any other is the worker's, and worth a retry.
 func (t *Table) explain(err error) *apiv1.Error {
@@ -40,8 +40,8 @@ func (t *Table) explain(err error) *apiv1.Error {
 	return sandbox.Refused("the worker could not take the snapshot: %v", err)
 }
 
-// TakeAtExit is called once a sandbox is gone, and returns when its files are no longer needed.
-func (t *Table) TakeAtExit(source *Source) {
+// TakeAtExit is called once a sandbox is gone, and returns when its files are no longer needed. If that takes long, it calls vacate first.
+func (t *Table) TakeAtExit(source *Source, vacate func()) {
 	if source == nil || !source.atExit {
 		return
 	}
@@ -49,18 +49,22 @@ func (t *Table) TakeAtExit(source *Source) {
 	t.mu.Lock()
 	s := source.promised
 	t.mu.Unlock()
-	var once sync.Once
-	readOnce := func(read runtime.FilesReader) (err error) {
-		once.Do(func() { err = source.process.ReadLastFiles(t.ctx, read) })
-		return err
-	}
-	defer readOnce(func(context.Context, *os.File) error { return nil }) // which frees them, if nothing else has
 	if s == nil {
+		_ = source.process.ReadLastFiles(t.ctx, func(context.Context, *os.File) error { return nil }) // which frees them
 		return
 	}
-	err := t.acquire(t.pending)
-	if err == nil {
-		err = t.take(s, source.parent, func(c *changes) error { return readOnce(c.read) })
+	t.pending.Add(1)
+	defer t.Images.Hold(source.parent)()
+	taken := make(chan error)
+	go func() { taken <- t.take(s, source, t.readLast) }()
+	var err error
+	select {
+	case err = <-taken:
+	case <-time.After(keepSlotFor):
+		t.unslotted.Add(1)
+		vacate()
+		err = <-taken
+		t.unslotted.Add(-1)
 	}
 	if err != nil {
 		t.Logger.Warn("a snapshot is lost", "name", s.name, "because", err)
@@ -72,20 +76,78 @@ func (t *Table) TakeAtExit(source *Source) {
 	}
 }
 
-func (t *Table) acquire(tokens chan<- struct{}) error {
+// inTurn calls do once fewer than maxTaking are running.
+func (t *Table) inTurn(do func() error) error {
 	select {
-	case tokens <- struct{}{}:
-		return nil
+	case t.taking <- struct{}{}:
+		defer func() { <-t.taking }()
+		return do()
 	case <-t.ctx.Done():
 		return errFenced
 	}
 }
 
-// take makes a snapshot's image, and has it stored in the background. It is given a token of pending, and returns that in the end.
-func (t *Table) take(s *snapshot, parent *nodev1.Image, read func(*changes) error) error {
-	image, release, err := t.makeImage(parent, read)
+// A newLayer stays on the disk until release is called.
+type newLayer struct {
+	name    *nodev1.ImageLayer
+	release func()
+}
+
+func (t *Table) makeLayer(c *changes, take cache.RoomTaker) (layer newLayer, err error) {
+	layer.name, layer.release, err = t.Images.MakeLayer(take, func(l *convert.LayerWriter) error { return c.writeTo(t.ctx, l) })
+	return layer, err
+}
+
+// copyLive makes a layer of the files of a sandbox that goes on running.
+func (t *Table) copyLive(source *Source) (layer newLayer, err error) {
+	err = t.inTurn(func() error {
+		spool, err := os.CreateTemp(t.Dir, "snapshot-")
+		if err != nil {
+			return err
+		}
+		defer spool.Close()
+		c := &changes{spool: spool, takeRoom: func(bytes int64, write func() error) error {
+			return t.Images.Disk.Take(diskspace.Snapshots, bytes, write)
+		}}
+		if err := os.Remove(spool.Name()); err != nil {
+			return err
+		}
+		if err = c.readLive(t.ctx, source.process.ReadFiles); err == nil {
+			layer, err = t.makeLayer(c, t.roomOrRefusal(c))
+		}
+		return err
+	})
+	return layer, err
+}
+
+// readLast makes a layer of the files of a sandbox that has ended, and frees them.
+func (t *Table) readLast(source *Source) (layer newLayer, err error) {
+	err = source.process.ReadLastFiles(t.ctx, func(ctx context.Context, upper *os.File) error {
+		if !t.Images.Disk.Has(diskspace.Snapshots, 0) { // those that have the turns may be waiting for room
+			source.process.TrimLastFiles()
+		}
+		return t.inTurn(func() (err error) {
+			c := &changes{upper: upper}
+			if err = c.read(ctx, upper); err == nil {
+				layer, err = t.makeLayer(c, t.roomInTheEnd(c, source.process.TrimLastFiles))
+			}
+			return err
+		})
+	})
+	if err != nil && layer.release != nil { // its scratch disk has turned out to be unsound
+		layer.release()
+	}
+	return layer, err
+}
+
+// take makes a snapshot's image, and has it stored in the background. The caller has counted it as pending.
+func (t *Table) take(s *snapshot, source *Source, read func(*Source) (newLayer, error)) error {
+	parent := source.parent
+	releaseParent := t.Images.KeepUnstored(parent)
+	image, release, err := t.makeImage(s, source, read)
 	if err != nil {
-		<-t.pending
+		releaseParent()
+		t.pending.Add(-1)
 		return err
 	}
 	expires := time.Now().Add(cmp.Or(s.keep, t.DefaultKeep))
@@ -97,7 +159,8 @@ func (t *Table) take(s *snapshot, parent *nodev1.Image, read func(*changes) erro
 
 	pendingMetric.Inc()
 	t.busy.Go(func() {
-		defer func() { <-t.pending }()
+		defer t.pending.Add(-1)
+		defer releaseParent()
 		defer pendingMetric.Dec()
 		defer release()
 		switch err := t.Images.Store(t.ctx, image, sandbox.SnapshotRoot(s.name), expires.Add(expiredFor), func() { s.mayBeStored.Store(true) }); {
@@ -112,47 +175,39 @@ func (t *Table) take(s *snapshot, parent *nodev1.Image, read func(*changes) erro
 }
 
 // makeImage returns an image that is mounted. Its new layer stays on the disk until release is called.
-func (t *Table) makeImage(parent *nodev1.Image, read func(*changes) error) (image *nodev1.Image, release func(), err error) {
-	if err := t.acquire(t.taking); err != nil {
-		return nil, nil, err
-	}
-	defer func() { <-t.taking }()
-	spool, err := os.CreateTemp(t.Dir, "snapshot-")
+func (t *Table) makeImage(s *snapshot, source *Source, read func(*Source) (newLayer, error)) (image *nodev1.Image, release func(), err error) {
+	layer, err := read(source)
 	if err != nil {
 		return nil, nil, err
 	}
-	defer spool.Close()
-	copied := &changes{spool: spool, checkRoom: t.checkRoom}
-	if err := os.Remove(spool.Name()); err != nil {
-		return nil, nil, err
-	}
-	if err := read(copied); err != nil {
-		return nil, nil, err
-	}
-	layer, release, err := t.Images.MakeLayer(func(l *convert.LayerWriter) error { return copied.writeTo(t.ctx, l) })
-	if err != nil {
-		return nil, nil, err
-	}
-	if image, err = images.Compose(parent, layer); err != nil {
+	if image, err = images.Compose(source.parent, layer.name); err != nil {
 		err = sandbox.BadRequest("%v", err)
 	} else {
 		image.Maker, image.Cell, image.Collectors = t.Images.Self, t.Images.Self.Cell, t.Collectors()
-		err = t.Images.Load(t.ctx, image)
+		err = t.mount(image, s.isPromised)
 	}
 	if err != nil {
-		release()
+		layer.release()
 	}
-	return image, release, err
+	return image, layer.release, err
 }
 
-// checkRoom is called before a spool grows from one size to another.
-func (t *Table) checkRoom(from, to int64) error {
-	if from/lookEveryBytes == to/lookEveryBytes {
-		return nil
+// mount shows that the layers make a filesystem. Nobody can ask again for a promised snapshot, so that is tried again here.
+// A try does not count while the disk has no room for the filesystem's tables.
+func (t *Table) mount(image *nodev1.Image, isPromised bool) error {
+	for tries := 0; ; {
+		err := t.Images.Load(t.ctx, image)
+		if unfit, ok := errors.AsType[server.UnfitError](err); ok {
+			return errUnfit(unfit)
+		}
+		if err == nil || !isPromised {
+			return err
+		}
+		if t.Images.Disk.MakeRoom(diskspace.Borrowers, 0) {
+			tries++
+		}
+		if tries == mountTries || !ctxtime.Sleep(t.ctx, mountRetryPause) {
+			return err
+		}
 	}
-	free, err := wal.OS.FreeBytes(t.Dir)
-	if err == nil && free-(to-from) < spareDiskBytes {
-		return errDiskFull
-	}
-	return err
 }

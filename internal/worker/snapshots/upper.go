@@ -15,6 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/images"
+	"github.com/swarmbox/swarmbox/internal/images/cache"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
@@ -46,17 +48,21 @@ type fileData struct {
 	extents []extent
 }
 
-// An extent is a part of a file that is no hole.
+// An extent is a part of a file that is no hole. It has blocks of its own in the spool. If there is none, inSpool is its offset.
 type extent struct{ offset, bytes, inSpool int64 }
+
+func wholeBlocks(bytes int64) int64 {
+	return (bytes + images.BlockBytes - 1) &^ (images.BlockBytes - 1)
+}
 
 func (e *entry) kind() uint32 { return e.stat.Mode & unix.S_IFMT }
 
-// changes are a copy of an upper directory.
+// changes are what an upper directory has. The files of a live sandbox are copied to a spool. Those of one that has ended stay in upper.
 type changes struct {
-	root  entry
-	spool *os.File
-	// checkRoom is called before the spool grows.
-	checkRoom func(from, to int64) error
+	root         entry
+	spool, upper *os.File
+	takeRoom     cache.RoomTaker // for the spool
+	spent        []spentFile     // see room.go
 
 	spooled, treeBytes atomic.Int64
 	linked             sync.Map // of *fileData, by inode number
@@ -231,12 +237,16 @@ func (w *walk) readFile(fd int, e *entry) error {
 		if err != nil {
 			return err
 		}
-		part := extent{offset: start, bytes: end - start, inSpool: w.spooled.Add(end-start) - (end - start)}
-		if err := cmp.Or(w.checkRoom(part.inSpool, part.inSpool+part.bytes), w.grow(bytesPerEntry/8)); err != nil {
+		if err := w.grow(bytesPerEntry / 8); err != nil {
 			return err
 		}
-		if err := w.copy(fd, part); err != nil {
-			return err
+		part := extent{offset: start, bytes: end - start, inSpool: start}
+		if w.spool != nil {
+			padded := wholeBlocks(part.bytes)
+			part.inSpool = w.spooled.Add(padded) - padded
+			if err := w.copy(fd, part); err != nil {
+				return err
+			}
 		}
 		e.data.extents = append(e.data.extents, part)
 	}
@@ -251,7 +261,10 @@ func (w *walk) copy(fd int, part extent) error {
 		if size <= 0 {
 			return cmp.Or(err, io.ErrUnexpectedEOF)
 		}
-		_, err = w.spool.WriteAt(buffer[:size], part.inSpool+done)
+		err = w.takeRoom(int64(size), func() error {
+			_, err := w.spool.WriteAt(buffer[:size], part.inSpool+done)
+			return err
+		})
 		if err := cmp.Or(err, context.Cause(w.ctx)); err != nil {
 			return err
 		}

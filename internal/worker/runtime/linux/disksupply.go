@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/diskspace"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -20,14 +21,15 @@ func (diskSupply) kind() apiv1.Supply    { return apiv1.Supply_disk }
 func (diskSupply) setShared(bool)        {}
 func (diskSupply) bytesPerSecond() int64 { return writeBytesPerSecond }
 
-// headroom lends half of what reservations leave free. The rest is for results and images.
+// evictLayers frees unused layers until so many bytes are spare, so that no sandbox gives way for their sake.
+func (s diskSupply) evictLayers(bytes int64) headroom {
+	s.account().MakeRoom(diskspace.Borrowers, bytes)
+	return s.headroom()
+}
+
 func (s diskSupply) headroom() headroom {
-	const leastMarginBytes = 64 << 20 // a spool wants half of that
-	var disk unix.Statfs_t
-	if unix.Statfs(s.dir, &disk) != nil {
-		return headroom{freeBytes: math.MaxInt64 / 2} // which is no reason to evict
-	}
-	return headroom{int64(disk.Bavail) * int64(disk.Bsize), max(keptFreeMiB(&disk)<<20/2, leastMarginBytes)}
+	disk := s.account().Measure()
+	return headroom{disk.FreeBytes, diskspace.Borrowers.Floor(disk.SizeBytes)}
 }
 
 // usedBy counts what its file takes of the host's disk. That includes the blocks of removed files, until they are reclaimed.
@@ -41,18 +43,23 @@ func (diskSupply) usedBy(b *borrower) int64 {
 
 // reclaim gives back the free blocks of a scratch disk, but for those that are reserved.
 func (s diskSupply) reclaim(p *process, _ int64) {
-	const fitrim = 0xc0185879
 	s.discardFreeIf(func(d *scratchDisk) bool { return d.reservedMiB > 0 })
 	p.hostFaults.mu.Lock() // so that the disk cannot pass to a sandbox with a larger request
 	defer p.hostFaults.mu.Unlock()
 	if d := p.container.disk; !p.hostFaults.settled {
 		from, bytes := d.firstData(d.reservedMiB)
-		trimmed := [3]uint64{uint64(from + bytes), math.MaxUint64, 0} // struct fstrim_range
-		_ = d.withRoot(func(fd int) error {
-			_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), fitrim, uintptr(unsafe.Pointer(&trimmed)))
-			return errno
-		})
+		d.trim(from + bytes)
 	}
+}
+
+// trim gives the host the disk's free blocks from an offset on.
+func (d *scratchDisk) trim(from int64) {
+	const fitrim = 0xc0185879
+	trimmed := [3]uint64{uint64(from), math.MaxUint64, 0} // struct fstrim_range
+	_ = d.withRoot(func(fd int) error {                   // or else it frees nothing
+		_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), fitrim, uintptr(unsafe.Pointer(&trimmed)))
+		return errno
+	})
 }
 
 // abandon gives a lost sandbox's room back at once. Otherwise all that it has left in memory would be written first.

@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,21 +13,22 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/diskspace"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
 // A scratch disk's file is sparse, and anything on the host could take the room that it was promised. So the room for a
 // sandbox's request is allocated before the sandbox is accepted. See journal/disk-requests.md.
 
-const (
-	// Reservations leave this fraction of a disk free, up to maxKeptFreeMiB, for results, images and whatever else is on it.
-	keptFreeFraction, maxKeptFreeMiB = 16, 4 << 10
-	// reservationLasts is how long an unused disk keeps its room, in case another sandbox wants as much.
-	reservationLasts = time.Second
-)
+// reservationLasts is how long an unused disk keeps its room, in case another sandbox wants as much.
+const reservationLasts = time.Second
 
-func keptFreeMiB(disk *unix.Statfs_t) int64 {
-	return min(int64(disk.Blocks)*int64(disk.Bsize)>>20/keptFreeFraction, maxKeptFreeMiB)
+func (r *linuxRuntime) ShareDisk(account *diskspace.Account) {
+	r.containers.scratch.shared.Store(account)
+}
+
+func (p *scratchPool) account() *diskspace.Account {
+	return cmp.Or(p.shared.Load(), &diskspace.Account{Dir: p.dir})
 }
 
 // canReserve is false for a filesystem that cannot allocate ahead, and for one in memory, where that is as costly as writing.
@@ -77,14 +79,12 @@ func (p *scratchPool) takeReserved(spec *sandbox.Spec) (*scratchDisk, error) {
 		return nil, err
 	}
 	if err := p.reserve(d, requestMiB); err != nil {
-		p.give(d, errors.Is(err, errNoRoom)) // otherwise it may hold part of the room
+		p.give(d, err == diskspace.ErrNoRoom) // otherwise it may hold part of the room
 		p.discardFreeIf(func(d *scratchDisk) bool { return d.reservedMiB > 0 })
 		return nil, fmt.Errorf("reserve %d MiB: %w", requestMiB, err)
 	}
 	return d, nil
 }
-
-var errNoRoom = errors.New("the disk has too little free room")
 
 func (p *scratchPool) reserve(d *scratchDisk, requestMiB uint32) error {
 	more := int64(requestMiB) - int64(d.reservedMiB)
@@ -93,14 +93,7 @@ func (p *scratchPool) reserve(d *scratchDisk, requestMiB uint32) error {
 	}
 	p.reserving.Lock()
 	defer p.reserving.Unlock()
-	var disk unix.Statfs_t
-	if err := unix.Statfs(p.dir, &disk); err != nil {
-		return err
-	}
-	if int64(disk.Bavail)*int64(disk.Bsize)>>20-more < keptFreeMiB(&disk) {
-		return errNoRoom
-	}
-	if err := d.allocate(requestMiB); err != nil {
+	if err := p.account().Take(diskspace.Requests, more<<20, func() error { return d.allocate(requestMiB) }); err != nil {
 		return err
 	}
 	d.reservedMiB = requestMiB

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/diskspace"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
@@ -44,6 +45,7 @@ type scratchDisk struct {
 	sizeMiB     uint32
 	pool        *scratchPool
 	reservedMiB uint32 // of its file, from the start
+	isTrimmed   bool   // so it has given that back
 	timesKept   int    // guarded by the pool's mu
 
 	skippedInodes int64    // those below its window
@@ -68,7 +70,9 @@ func (d *scratchDisk) close() {
 	d.inodeGoal.Close()
 	d.loop.Close()
 	d.file.Close()
-	d.pool.reservedMiB.Add(-int64(d.reservedMiB))
+	if !d.isTrimmed {
+		d.pool.reservedMiB.Add(-int64(d.reservedMiB))
+	}
 }
 
 // A scratchPool is one worker's unused disks.
@@ -78,6 +82,8 @@ type scratchPool struct {
 	maxFree    int
 	sparesGate *gate
 	busy       sync.WaitGroup // disks that are being made or emptied
+
+	shared atomic.Pointer[diskspace.Account] // nil until ShareDisk
 
 	statistics  *os.File     // of dir's device
 	reserves    bool         // see canReserve
@@ -131,8 +137,8 @@ func (p *scratchPool) users() []*container {
 	return slices.Collect(maps.Keys(p.inUse))
 }
 
-// roomMiB is what sandboxes' requests may add up to: the free room on the host's disk, and what they have already taken of those.
-// It is 0 if that cannot be known. The free room is read last, so that what they write meanwhile is not counted twice.
+// roomMiB is what sandboxes' requests may add up to: the free room on the host's disk, that of unused layers, and what they have already taken.
+// The free room is read last, so that what they write meanwhile is not counted twice.
 func (p *scratchPool) roomMiB() int64 {
 	p.mu.Lock()
 	unreserved := map[*os.File]uint32{}
@@ -151,11 +157,7 @@ func (p *scratchPool) roomMiB() int64 {
 			bytes += min(info.Sys().(*syscall.Stat_t).Blocks*512, int64(requestMiB)<<20)
 		}
 	}
-	var disk unix.Statfs_t
-	if unix.Statfs(p.dir, &disk) != nil {
-		return 0
-	}
-	return (bytes + int64(disk.Bavail)*int64(disk.Bsize)) >> 20
+	return (bytes + p.account().UnusedBytes() + p.account().Measure().FreeBytes) >> 20
 }
 
 func (p *scratchPool) takeFree(sizeMiB, reservedMiB uint32) *scratchDisk {

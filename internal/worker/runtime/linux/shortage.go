@@ -149,7 +149,8 @@ func (v *evictor) check(all []*borrower, now time.Time) time.Duration {
 	// Turns begin while one sandbox could still reach its limit, if that is no great part of the supply.
 	const maxTurnMargins = 3
 	largest := slices.MaxFunc(all, func(a, b *borrower) int { return cmp.Compare(a.limitBytes, b.limitBytes) })
-	if plenty := room.spareBytes() - max(room.marginBytes, min(largest.limitBytes, maxTurnMargins*room.marginBytes)); plenty > 0 {
+	turnBytes := max(room.marginBytes, min(largest.limitBytes, maxTurnMargins*room.marginBytes))
+	if plenty := room.spareBytes() - turnBytes; plenty > 0 {
 		v.isShort.Store(false)
 		for _, b := range all {
 			b.setHeld(false, now)
@@ -168,6 +169,9 @@ func (v *evictor) check(all []*borrower, now time.Time) time.Duration {
 			b.setHeld(false, now)
 			b.firstHeldAt = time.Time{}
 		}
+	}
+	if disk, ok := v.supply.(diskSupply); ok && len(above) > 0 {
+		room = disk.evictLayers(turnBytes + 1)
 	}
 	slices.SortFunc(above, func(a, b *borrower) int { return cmp.Compare(b.excessBytes(), a.excessBytes()) })
 	v.isShort.Store(len(above) > 0 && room.spareBytes() < room.marginBytes)

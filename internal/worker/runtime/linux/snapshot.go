@@ -7,6 +7,8 @@ import (
 	"os"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
@@ -52,8 +54,18 @@ func (p *process) ReadLastFiles(ctx context.Context, read runtime.FilesReader) e
 	if err == nil {
 		err = cmp.Or(p.readUpper(ctx, read), p.container.checkDisk())
 	}
-	p.container.close(err == nil)
+	p.container.close(err == nil && !p.container.disk.isTrimmed)
 	return err
+}
+
+func (p *process) TrimLastFiles() {
+	d := p.container.disk
+	_ = d.withRoot(unix.Syncfs) // while what it has yet to write still has its room. checkDisk reports a failure.
+	d.trim(0)
+	if !d.isTrimmed {
+		d.isTrimmed = true
+		d.pool.reservedMiB.Add(-int64(d.reservedMiB))
+	}
 }
 
 func (p *process) readUpper(ctx context.Context, read runtime.FilesReader) error {

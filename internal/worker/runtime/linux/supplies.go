@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/diskspace"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/egress"
@@ -93,7 +94,7 @@ func (r *linuxRuntime) findSupplies(config Config) (err error) {
 		return fmt.Errorf("measure the disk of %s: %w", config.Dir, err)
 	}
 	rootsOwn := disk.Bfree - disk.Bavail
-	r.diskSizeMiB = max(int64(disk.Blocks-rootsOwn)*int64(disk.Bsize)>>20-max(ownDiskMiB, 3*keptFreeMiB(&disk)/2), 1)
+	r.diskSizeMiB = max(int64(disk.Blocks-rootsOwn)*int64(disk.Bsize)>>20-max(ownDiskMiB, 3*diskspace.Requests.Floor(int64(disk.Blocks)*int64(disk.Bsize))>>20/2), 1)
 	r.cpuMillis, r.memoryMiB = cmp.Or(config.CPUMillis, math.MaxInt64), cmp.Or(config.MemoryMiB, math.MaxInt64)
 
 	// The same addresses are another cluster's in another network namespace.

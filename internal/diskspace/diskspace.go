@@ -1,0 +1,110 @@
+// Package diskspace is the one account of a worker's disk. Each writer takes its bytes from it, and each kind of writer leaves
+// more of the disk free than the next, so they give way in a fixed order. See journal/one-account-for-the-disk.md.
+//
+// The balance is the filesystem's own count of free blocks, so it also shows what other workers and programs have taken.
+package diskspace
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Use is a kind of writer. They are in the order in which they give way. Results have all that the last leaves.
+type Use int
+
+const (
+	// IdleLayers are cached in case they are wanted again.
+	IdleLayers Use = iota
+	// Requests are the scratch disks that creates reserve.
+	Requests
+	// Snapshots are those of live sandboxes, which can be refused.
+	Snapshots
+	// Borrowers are sandboxes above their requests, which can be evicted.
+	Borrowers
+	// PromisedSnapshots are those at exit, which wait for room.
+	PromisedSnapshots
+	// Reads are the parts of images that sandboxes wait for.
+	Reads
+)
+
+// Floor is how many bytes a use leaves free on a disk of some size. Those of a disk of 64 GiB or more are 12, 4, 2.5, 2, 1.5 and 1 GiB.
+// On one of under 2 GiB, requests may go below the next three, or few would fit.
+func (u Use) Floor(diskBytes int64) int64 {
+	const leastMarginBytes = 64 << 20 // a spool wants half of that
+	unrequested := min(diskBytes/16, 4<<30)
+	margin := max(unrequested/2, leastMarginBytes)
+	return [...]int64{
+		IdleLayers: 3 * unrequested, Requests: unrequested, Snapshots: margin * 5 / 4, Borrowers: margin,
+		PromisedSnapshots: margin * 3 / 4, Reads: min(margin, unrequested) / 2,
+	}[u]
+}
+
+// ErrNoRoom matches the error of a write that the account or the disk had no room for.
+var ErrNoRoom = errors.New("its disk has too little free room")
+
+// A Cache holds room that anybody may have.
+type Cache interface {
+	// UnusedBytes is what EvictUnused could free.
+	UnusedBytes() int64
+	// EvictUnused goes on until enough is true, or nothing unused is left.
+	EvictUnused(enough func() bool)
+}
+
+// An Account is that of the filesystem which has Dir. Its Cache may be nil.
+type Account struct {
+	Dir   string
+	Cache Cache
+}
+
+// A Balance is a disk at one moment.
+type Balance struct{ FreeBytes, SizeBytes int64 }
+
+// Spare is how much more a use may take, without the cache's room. It can be negative.
+func (b Balance) Spare(u Use) int64 { return b.FreeBytes - u.Floor(b.SizeBytes) }
+
+// Measure takes a disk that cannot be measured for an empty one. A write to it will say what is wrong.
+func (a *Account) Measure() Balance {
+	var disk unix.Statfs_t
+	if unix.Statfs(a.Dir, &disk) != nil {
+		return Balance{FreeBytes: 1 << 60}
+	}
+	return Balance{int64(disk.Bavail) * int64(disk.Bsize), int64(disk.Blocks) * int64(disk.Bsize)}
+}
+
+// UnusedBytes is the room that the cache would give up.
+func (a *Account) UnusedBytes() int64 {
+	if a.Cache == nil {
+		return 0
+	}
+	return a.Cache.UnusedBytes()
+}
+
+// Has reports whether Take would find room. It evicts nothing.
+func (a *Account) Has(u Use, bytes int64) bool {
+	spare := a.Measure().Spare(u)
+	return spare >= bytes || spare+a.UnusedBytes() >= bytes
+}
+
+// Take calls write if a use has room for so many bytes. It evicts from the cache first if need be, but not in vain.
+// Callers that take much at once must take turns, since the bytes are not counted until they are written.
+func (a *Account) Take(u Use, bytes int64, write func() error) error {
+	if a.Measure().Spare(u) < bytes && !(a.Has(u, bytes) && a.MakeRoom(u, bytes)) {
+		return ErrNoRoom
+	}
+	err := write()
+	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrNoRoom, err)
+	}
+	return err
+}
+
+// MakeRoom evicts from the cache until a use has so many bytes to spare, and reports whether it has.
+func (a *Account) MakeRoom(u Use, bytes int64) bool {
+	enough := func() bool { return a.Measure().Spare(u) >= bytes }
+	if a.Cache != nil {
+		a.Cache.EvictUnused(enough)
+	}
+	return enough()
+}
