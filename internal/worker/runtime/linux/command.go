@@ -72,6 +72,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 	if req.CpuTimeS > 0 {
 		c.cpuIfAlone = p.meterCommand()
 	}
+	c.timeout = p.stalls.newTimeout(cmp.Or(sandbox.Seconds(req.TimeoutS), sandbox.MaxTimeout))
 	c.ask(q)
 	started, err := c.next()
 	if failed, ok := errors.AsType[*failure](err); ok && !failed.own {
@@ -81,7 +82,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 	}
 	c.pid, c.startErr = uint32(started.number()), err
 	c.startedAwake = p.runningTime()
-	c.timeout = p.stalls.watch(c.channel, cmp.Or(sandbox.Seconds(req.TimeoutS), sandbox.MaxTimeout))
+	p.stalls.watch(c.timeout, c.channel, started.value)
 	c.cpuBudget = newCPUBudget(req.CpuTimeS)
 	c.stopBudget = c.limitCPUTime()
 	p.raiseOOMScore()
@@ -241,11 +242,10 @@ func forwardLastOutput(last []frame, emit func(*apiv1.ExecEvent) error) error {
 }
 
 func (c *command) parseExit(ending frame) (*apiv1.ExecEvent_Exit, error) {
-	result, err := c.process.parseEnding(ending.body)
+	result, err := c.process.parseEnding(ending, c.timeout)
 	if err != nil {
 		return nil, err
 	}
-	result.EndedUs = ending.value
 	c.judgeCPUTime(result)
 	c.process.loseIfCutShort(c.timeout, result)
 	kills, err := c.process.vouchForCommand(result, c.delaysBefore)

@@ -38,18 +38,69 @@ type cpuInterval struct {
 	limitCores   float64
 	throttled    bool // by its own quota
 	threads      []busyThread
+	host         hostLoad
 	// earlierWait is the recent intervals' waitRatio. The threads that are alive at one look are a poor sample of those that were not.
 	earlierWait float64
 	isRunnable  func() bool // at the second look
 }
 
-func (t busyThread) wait() time.Duration { return max(t.waited-time.Duration(t.turns)*wakeTime, 0) }
+// wait leaves out the time that idle CPUs took to wake, which cannot be more than they were idle.
+func (i cpuInterval) wait(t busyThread) time.Duration {
+	idle := i.host.idle(t.cpus, i.length) / time.Duration(max(t.cpus.Count(), 1))
+	return max(t.waited-min(time.Duration(t.turns)*wakeTime, idle), 0)
+}
+
+// stolen is what a hypervisor has taken from each live thread, and from all threads together.
+func (i cpuInterval) stolen() (each []time.Duration, all time.Duration) {
+	ratio, unseen := i.host.stealRatio(unionOf(i.demand()), i.used, i.length), i.used
+	for _, t := range i.threads {
+		stolen := max(min(time.Duration(ratio*float64(t.ran)), i.length-t.ran-i.wait(t)), 0)
+		each, all, unseen = append(each, stolen), all+stolen, unseen-t.ran
+	}
+	return each, all + time.Duration(ratio*float64(max(unseen, 0)))
+}
+
+// demand is how many of its threads have each affinity.
+func (i cpuInterval) demand() map[unix.CPUSet]int {
+	demand := map[unix.CPUSet]int{}
+	for _, t := range i.threads {
+		demand[t.cpus]++
+	}
+	return demand
+}
+
+// takenByOthers is the longest stall that others can have caused, by what they used or stole of the sandbox's CPUs.
+func (i cpuInterval) takenByOthers() (most time.Duration) {
+	// Threads that outnumber their CPUs wait for each other. Others add to that only while they fill every CPU, give or take
+	// this much imbalance between CPUs.
+	const imbalance = 2
+	if len(i.threads) == 0 {
+		return i.length
+	}
+	var ran time.Duration
+	ranOn := map[unix.CPUSet]time.Duration{}
+	for _, t := range i.threads {
+		ran += t.ran
+		ranOn[t.cpus] += t.ran
+	}
+	for cpus, threads := range i.demand() {
+		count := time.Duration(cpus.Count())
+		own := time.Duration(float64(i.used) * float64(ranOn[cpus]) / float64(ran))
+		others := count*i.length - i.host.idle(cpus, i.length) - own
+		if threads > cpus.Count() {
+			others = min(others, others*imbalance/max(count, 1))
+		}
+		most = max(most, others)
+	}
+	_, stolen := i.stolen()
+	return most + stolen
+}
 
 // waitRatio is how long its live threads have waited for each second that they ran.
 func (i cpuInterval) waitRatio() float64 {
 	var ran, waited time.Duration
 	for _, t := range i.threads {
-		ran, waited = ran+t.ran, waited+t.wait()
+		ran, waited = ran+t.ran, waited+i.wait(t)
 	}
 	return float64(waited) / float64(max(ran, i.used/maxUnseenRatio, 1))
 }
@@ -58,14 +109,16 @@ func (i cpuInterval) waitRatio() float64 {
 // of its quota. rest is the part of the interval in which the sandbox is not known to have wanted one.
 func (i cpuInterval) stall() (stall, rest time.Duration) {
 	var ran, waited, longest float64
-	demand, wantedOf := map[unix.CPUSet]int{}, map[unix.CPUSet]float64{}
-	for _, t := range i.threads {
-		ran, waited, longest = ran+float64(t.ran), waited+float64(t.wait()), max(longest, float64(t.ran+t.wait()))
-		demand[t.cpus]++
-		wantedOf[t.cpus] += float64(t.ran + t.wait())
+	demand, wantedOf := i.demand(), map[unix.CPUSet]float64{}
+	stolenFrom, stolen := i.stolen()
+	for n, t := range i.threads {
+		wait := i.wait(t)
+		wanted := float64(t.ran + wait + stolenFrom[n])
+		ran, waited, longest = ran+float64(t.ran), waited+float64(wait), max(longest, wanted)
+		wantedOf[t.cpus] += wanted
 	}
 	used := float64(i.used)
-	waited += max(used-ran, 0) * max(i.waitRatio(), i.earlierWait)
+	waited += max(used-ran, 0)*max(i.waitRatio(), i.earlierWait) + float64(stolen)
 	if waited == 0 {
 		return 0, max(i.length-i.used, 0)
 	}
@@ -126,14 +179,20 @@ func (c *waitCheck) believes(rate float64, isRunnable func() bool) bool {
 
 // usableCPUs is how many CPUs some threads could use at once, given how many of them have each affinity.
 func usableCPUs(demand map[unix.CPUSet]int) (usable int) {
-	var union unix.CPUSet
 	for cpus, threads := range demand {
 		usable += min(threads, cpus.Count())
+	}
+	union := unionOf(demand)
+	return max(min(usable, union.Count()), 1)
+}
+
+func unionOf(demand map[unix.CPUSet]int) (union unix.CPUSet) {
+	for cpus := range demand {
 		for word := range cpus {
 			union[word] |= cpus[word]
 		}
 	}
-	return max(min(usable, union.Count()), 1)
+	return union
 }
 
 // threadsSince returns the times of a slot's threads, and what those that have run have done since the earlier ones were read.

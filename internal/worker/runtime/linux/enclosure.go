@@ -40,6 +40,7 @@ type enclosure struct {
 
 	forks   forkRefusals
 	awake   awakeClock
+	cpus    hostCPUs
 	pings   pings
 	guard   guard
 	changes rootChanges

@@ -7,12 +7,12 @@ import (
 )
 
 func FuzzParseEnding(f *testing.F) {
-	f.Add(make([]byte, 40))
+	f.Add(make([]byte, 64))
 	f.Add([]byte("short"))
-	f.Add([]byte("its stdout is longer than all of this body"))
+	f.Add([]byte("its stdout is longer than all of this body, which has a whole header"))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if result, err := new(process).parseEnding(body); err == nil {
-			require.Len(t, body, 36+len(result.Stdout)+len(result.Stderr))
+		if result, err := new(process).parseEnding(frame{body: body}, nil); err == nil {
+			require.Len(t, body, 60+len(result.Stdout)+len(result.Stderr))
 		}
 	})
 }

@@ -126,11 +126,11 @@ func (p *process) readResult() (*apiv1.Result, error) {
 		case f.kind == frameSlowToDie:
 			p.noteSlowDeath(&death, f.file)
 		case f.kind == frameEnded:
-			result, err := p.parseEnding(f.body)
+			result, err := p.parseEnding(f, p.timeout)
 			if err != nil {
 				return nil, err
 			}
-			result.Files, result.UnreadFiles, result.StartedUs, result.EndedUs = files, unread, p.startedUs, f.value
+			result.Files, result.UnreadFiles, result.StartedUs = files, unread, p.startedUs
 			return result, nil
 		case f.kind != frameOK: // which follows the failure of a start
 			f.file.Close()
@@ -143,10 +143,12 @@ func (p *process) readResult() (*apiv1.Result, error) {
 // not be able to crash the worker.
 var errBadFrame = errors.New("a helper sent a frame that makes no sense")
 
-// parseEnding reads what send_ending writes, in helper/src/program.c.
-func (p *process) parseEnding(body []byte) (*apiv1.Result, error) {
+// parseEnding reads what send_ending writes, in helper/src/program.c, for the program that has this timeout.
+func (p *process) parseEnding(f frame, t *timeout) (*apiv1.Result, error) {
+	body := f.body
+	counter := func(i int) int64 { return int64(binary.NativeEndian.Uint64(body[20+8*i:])) }
 	field := func(i int) int32 { return int32(binary.NativeEndian.Uint32(body[4*i:])) }
-	const headerBytes = 36
+	const headerBytes = 60
 	if len(body) < headerBytes || field(3) < 0 || int(field(3)) > len(body)-headerBytes {
 		return nil, errBadFrame
 	}
@@ -155,10 +157,12 @@ func (p *process) parseEnding(body []byte) (*apiv1.Result, error) {
 		p.hostFaults.sentPackets.Store(true)
 	}
 	output, stdoutBytes := body[headerBytes:], field(3)
-	cpuUs, peakKiB := int64(binary.NativeEndian.Uint64(body[20:])), int64(binary.NativeEndian.Uint64(body[28:]))
-	return &apiv1.Result{
+	cpuUs, peakKiB := counter(0), counter(1)
+	ending := &apiv1.Result{
 		ExitCode: field(0), Reason: apiv1.Reason(field(1)), Truncated: field(2)&truncated != 0,
-		Stdout: output[:stdoutBytes:stdoutBytes], Stderr: output[stdoutBytes:],
+		Stdout: output[:stdoutBytes:stdoutBytes], Stderr: output[stdoutBytes:], EndedUs: f.value,
 		Usage: &apiv1.Usage{CpuS: float64(cpuUs) / 1e6, PeakMemoryMib: mib(peakKiB << 10), FrozenS: float64(field(4)) / 1000},
-	}, nil
+	}
+	p.stalls.noteEnding(t, ending, lastThreads{time.Duration(counter(2)), time.Duration(counter(3)), counter(4)}, t != p.timeout)
+	return ending, nil
 }

@@ -22,6 +22,10 @@ const (
 	usualLookGap, ageFraction, minLookGap = 500 * time.Millisecond, 8, 25 * time.Millisecond
 	// lookGapPerThread keeps a sandbox with thousands of threads from keeping its worker busy.
 	lookGapPerThread = 100 * time.Microsecond
+	// The host's counters move in steps of hostTick. An interval may begin with a reading as old as staleSample, so that starts share one.
+	hostTick, staleSample = 10 * time.Millisecond, 250 * time.Millisecond
+	// The kernel counts a throttled period when it ends.
+	throttleShowsWithin = 3 * cpuPeriod
 	// lateLook is how late a worker on a busy host is expected to be.
 	lateLook = 250 * time.Millisecond
 	// recentDecay is how much of a sandbox's waitRatio and recentRate is left at the next look.
@@ -38,6 +42,7 @@ var errStalledTooLong = errors.New("it ran out of time while it waited for a CPU
 type stallMeter struct {
 	mu         sync.Mutex
 	cgroups    *cgroups // nil if it has none, or has ended
+	host       *hostCPUs
 	disk       *diskWait
 	image      *imageWait
 	limitCores float64
@@ -58,6 +63,8 @@ type stallMeter struct {
 	waitRatio             float64       // the highest of late
 	uncounted             time.Duration // of the last interval, which may have ended in a wait that the next will count
 	threads               map[int]threadTimes
+	sample                *cpuSample
+	unwatched             unwatched // the latest
 	check                 waitCheck
 	quota                 quotaBalance
 }
@@ -68,6 +75,7 @@ type timeout struct {
 	length        time.Duration
 	began         time.Time
 	stalledBefore time.Duration
+	leastStall    time.Duration // by its helper's reading, if its program ended unwatched
 	extended      time.Duration
 	forImage      time.Duration
 	// leastExcess is the lowest that its stall, less starvedFraction of its age, has been. The worst stretch begins there.
@@ -87,7 +95,8 @@ func (t *timeout) stallAllowed() time.Duration {
 }
 
 // begin is called before the sandbox has a process.
-func (m *stallMeter) begin(b *slot, cpuMillis uint32, used time.Duration, disk *diskWait, image *imageWait) {
+func (m *stallMeter) begin(b *slot, host *hostCPUs, cpuMillis uint32, used time.Duration, disk *diskWait, image *imageWait) {
+	m.host, m.sample = host, host.sample(staleSample)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	m.cgroups, m.disk, m.image, m.limitCores = b.cgroups, disk, image, float64(cpuMillis)/1000
@@ -123,6 +132,7 @@ func (m *stallMeter) noteHoldLocked(begins bool) {
 	} else {
 		m.throttles, _ = m.cgroups.timesThrottled()
 		m.threads, _ = m.cgroups.threadsSince(nil)
+		m.sample = m.host.sample(staleSample)
 	}
 	if m.timer != nil {
 		m.timer.Reset(0)
@@ -151,36 +161,58 @@ func (m *stallMeter) projected(now time.Time, used time.Duration) time.Duration 
 	return time.Duration(max(0, min(m.rate*since, since-unhindered)))
 }
 
-// watch extends the timeout that a helper has just begun to keep, until forget is called.
-func (m *stallMeter) watch(helper channel, length time.Duration) *timeout {
+// newTimeout is called just before a helper is asked to start a program.
+func (m *stallMeter) newTimeout(length time.Duration) *timeout {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	t := &timeout{helper: helper}
-	m.timeouts = append(m.timeouts, t)
-	m.restartLocked(t, length)
+	t := &timeout{}
+	m.beginLocked(t, length)
 	return t
+}
+
+// watch extends the timeout that a helper has kept since startedUs, until forget is called.
+func (m *stallMeter) watch(t *timeout, helper channel, startedUs int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	t.helper = helper
+	t.began = t.began.Add(min(max(time.UnixMicro(startedUs).Sub(t.began), 0), time.Since(t.began))) // the wall clock can be set
+	m.timeouts = append(m.timeouts, t)
+	m.lookSoonAfter(t.began)
 }
 
 // restart is for a timeout that its helper is to count from now.
 func (m *stallMeter) restart(t *timeout, length time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.restartLocked(t, length)
+	m.beginLocked(t, length)
+	m.lookSoonAfter(t.began)
 }
 
-func (m *stallMeter) restartLocked(t *timeout, length time.Duration) {
+// beginLocked counts a timeout's stalls from a measurement. A projection that a later look dropped would cancel as much real stall.
+func (m *stallMeter) beginLocked(t *timeout, length time.Duration) {
 	m.catchUp()
 	now := time.Now()
-	t.length, t.began, t.stalledBefore, t.extended, t.leastExcess = length, now, m.total(now), 0, 0
+	if m.cgroups != nil && m.timer != nil && !m.paused && now.Sub(m.lookedAt) >= m.leastGap() {
+		check := m.check // a sandbox is asleep between its commands, which is no reason to doubt it
+		m.measure(now)
+		m.check = check
+	}
+	t.length, t.began, t.stalledBefore, t.extended, t.leastExcess = length, now, m.stalled, 0, 0
+	if m.holds > 0 { // all of which is certain to be a stall
+		t.stalledBefore = m.total(now)
+	}
+}
+
+func (m *stallMeter) lookSoonAfter(began time.Time) {
 	if m.cgroups == nil {
 		return
 	}
-	wait := m.nextGap(now)
+	due := began.Add(m.nextGap(began))
 	if m.timer == nil {
-		m.timer, m.due = time.AfterFunc(wait, m.look), now.Add(wait)
-	} else if now.Add(wait).Before(m.due) {
-		m.timer.Reset(wait)
-		m.due = now.Add(wait)
+		m.timer, m.due = time.AfterFunc(time.Until(due), m.look), due
+	} else if due.Before(m.due) {
+		m.timer.Reset(time.Until(due))
+		m.due = due
 	}
 }
 
@@ -196,7 +228,7 @@ func (m *stallMeter) total(now time.Time) time.Duration {
 }
 
 func (m *stallMeter) during(t *timeout, now time.Time) time.Duration {
-	return min(max(m.total(now)-t.stalledBefore, 0), now.Sub(t.began))
+	return min(max(m.total(now)-t.stalledBefore, t.leastStall, 0), now.Sub(t.began))
 }
 
 // since is the stall since a timeout began, or with nil since the sandbox did.
@@ -231,8 +263,9 @@ func (m *stallMeter) cutShort(t *timeout, at time.Time) bool {
 	if t == nil {
 		return false
 	}
-	had := at.Sub(t.began) - m.during(t, at)
-	return t.extended >= t.stallAllowed() || (m.during(t, at) > t.extended || t.forImage > 0) && had < t.length-max(negligibleStall, t.length/10)
+	stalled := m.during(t, at)
+	madeUp := max(at.Sub(t.began)-t.length, 0) // an extension that reached the helper too late has made up for nothing
+	return t.extended >= t.stallAllowed() || stalled-madeUp > max(negligibleStall, t.length/10)
 }
 
 func (m *stallMeter) nextGap(now time.Time) time.Duration {
@@ -249,7 +282,11 @@ func (m *stallMeter) nextGap(now time.Time) time.Duration {
 		}
 		gap = min(gap, max(usualLookGap, age/ageFraction), left/2)
 	}
-	return max(gap, minLookGap, time.Duration(len(m.threads))*lookGapPerThread)
+	return max(gap, m.leastGap())
+}
+
+func (m *stallMeter) leastGap() time.Duration {
+	return max(minLookGap, time.Duration(len(m.threads))*lookGapPerThread)
 }
 
 func (m *stallMeter) look() {
@@ -273,7 +310,7 @@ func (m *stallMeter) look() {
 		}
 		gap = min(gap, m.nextGap(now))
 		m.timer.Reset(gap)
-		m.due = now.Add(gap)
+		m.due = time.Now().Add(gap) // a sandbox that is slow to measure must not make its worker seem late
 	}
 	m.mu.Unlock()
 	for _, o := range orders {
@@ -296,15 +333,16 @@ func (m *stallMeter) measure(now time.Time) {
 	if err != nil || m.holds > 0 {
 		return
 	}
+	m.noteIfLate(now, used)
 	diskStall := m.disk.stall() + m.imageStall(used != m.used)
 	if used == m.used && diskStall == 0 && m.rate == 0 && m.uncounted == 0 && m.nextGap(now) >= usualLookGap {
-		m.lookedAt = now
+		m.lookedAt, m.sample = now, m.host.sample(staleSample)
 		return
 	}
 	if times, err := m.cgroups.timesThrottled(); err == nil && times != m.throttles {
 		m.throttles, m.throttledAt = times, now
 	}
-	throttled := now.Sub(m.throttledAt) < 3*cpuPeriod // the kernel counts a period when it ends
+	throttled := now.Sub(m.throttledAt) < throttleShowsWithin
 	isRunnable := sync.OnceValue(m.cgroups.hasRunnableThread)
 	if used == m.used && diskStall == 0 && isRunnable() { // it has had no CPU at all, and the interval goes on until it does
 		if !throttled {
@@ -315,8 +353,13 @@ func (m *stallMeter) measure(now time.Time) {
 	length := now.Sub(m.lookedAt)
 	interval := cpuInterval{length: length + m.uncounted, used: used - m.used, limitCores: m.limitCores, throttled: throttled, earlierWait: m.waitRatio, isRunnable: isRunnable}
 	m.threads, interval.threads = m.cgroups.threadsSince(m.threads)
+	sample := m.host.sample(min(max(length/ageFraction, hostTick), staleSample))
+	interval.host, m.sample = sample.loadSince(m.sample, interval.length), sample
 	idle := interval.length - time.Duration(float64(interval.used)/m.limitCores) // a program that computes meanwhile loses nothing to its disk
 	stall, rest := interval.stall()
+	if most := interval.takenByOthers(); stall > most && !m.host.sharedQuotaRanOut(m.cgroups, now, length) {
+		stall = most
+	}
 	if throttled {
 		stall = m.quota.settle(stall)
 	}

@@ -163,7 +163,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	}
 	kept := p.takeKeptInit(watch)
 	p.usageBefore = p.slot.beginUsage()
-	p.stalls.begin(p.slot, spec.CpuMillis, p.usageBefore.cpu, p.storage().newDiskWait(), p.container.newImageWait())
+	p.stalls.begin(p.slot, &e.cpus, spec.CpuMillis, p.usageBefore.cpu, p.storage().newDiskWait(), p.container.newImageWait())
 	p.earlierBuffers = p.slot.cgroups.bufferBytes()
 	p.root = newRootWatch(root)
 	if kept != nil {
@@ -195,10 +195,12 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	}
 	watch.noteInit(p)
 	defer context.AfterFunc(ctx, p.Kill)() // the request may yet wait long for its init
+	timeout := p.stalls.newTimeout(sandbox.Seconds(spec.TimeoutS))
 	started, err := p.awaitStart(q)
 	p.startedUs, p.deadlineUs = started.value, started.value+sandbox.Seconds(spec.TimeoutS).Microseconds()
 	if err == nil {
-		p.timeout = p.stalls.watch(p.init, sandbox.Seconds(spec.TimeoutS))
+		p.timeout = timeout
+		p.stalls.watch(timeout, p.init, started.value)
 	}
 	return err
 }

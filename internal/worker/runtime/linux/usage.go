@@ -58,7 +58,7 @@ func (b *slot) closeFiles() {
 // completeUsage is called when the sandbox has ended, and before its slot is given back.
 func (p *process) completeUsage(usage *apiv1.Usage) {
 	p.stalls.end()
-	usage.StalledS, usage.Starved = p.stalls.since(nil).Seconds(), p.stalls.starved(p.timeout)
+	usage.StalledS, usage.Starved = max(p.stalls.since(nil), p.stalls.since(p.timeout)).Seconds(), p.stalls.starved(p.timeout)
 	c, before := p.slot.cgroups, p.usageBefore
 	if c == nil {
 		return

@@ -367,6 +367,10 @@ struct usage { int64_t cpu_us, peak_kib; } children_usage(struct children *);
 void forget_usage(void); // of the children that have been reaped so far
 void kill_every_process(void);
 
+// ---- threads.c ----
+
+struct thread_times { int64_t ran_ns, waited_ns, runnable; } read_thread_times(void); // sums over the sandbox's
+
 // ---- warm.c ----
 
 char **name_saved_python(char **variables); // returns them, with one more if there is one
@@ -385,6 +389,7 @@ struct program {
     int64_t timeout_us, deadline_us, ended_us; // the deadline is in program_time_us
     int64_t began_us, frozen_us;               // on CLOCK_MONOTONIC; and the longest freeze from then until its end
     struct usage usage;    // for its ending
+    struct thread_times last_threads; // likewise, if it has failed
     struct output *output; // NULL if it has none
     void (*obey)(struct program *, struct order);
 };

@@ -78,6 +78,8 @@ enum { START_WAIT_MS = 200 };
 enum { MIN_START_LIMIT_US = 30 * 1000 * 1000 };
 // A clock that stands still just before the deadline must not make us spin.
 enum { MIN_WAIT_US = 1000 };
+// A program that ends within this time cannot have been starved: see starvedAfter in ../../stalls.go.
+enum { BRIEF_US = 500 * 1000 };
 
 static int64_t start_limit_us(struct program *program) {
     return MAX(program->timeout_us, MIN_START_LIMIT_US);
@@ -222,6 +224,8 @@ enum reason watch_program(struct program *program) {
     if (reason == COMPLETED && program->children.exit_code == KILLED_CODE && worker_has_hung_up()) reason = KILLED;
     program->ended_us = now_us(CLOCK_REALTIME);
     program->frozen_us = longest_freeze_us(program->began_us);
+    bool failed_late = reason == COMPLETED && program->children.exit_code != 0 && now_us(CLOCK_MONOTONIC) - program->began_us > BRIEF_US;
+    if (reason == TIMEOUT || (failed_late && !fence_has_begun())) program->last_threads = read_thread_times();
     if (!fence_has_begun()) return reason;
     // What the fence kills has not ended, and must not be reported.
     if (getpid() == 1 && has_live_children()) kill_every_process();
@@ -234,6 +238,7 @@ void send_ending(struct program *program, enum reason reason, bool truncated,
     int32_t exit_code = reason == COMPLETED ? program->children.exit_code : KILLED_CODE;
     bool failed_with_network = exit_code != 0 && has_sent_packets();
     int32_t ending[] = {exit_code, reason, truncated | failed_with_network << 1, output[0].iov_len, program->frozen_us / 1000};
-    struct iovec parts[] = {{ending, sizeof ending}, {&program->usage, sizeof program->usage}, output[0], output[1]};
+    struct iovec parts[] = {{ending, sizeof ending}, {&program->usage, sizeof program->usage},
+                            {&program->last_threads, sizeof program->last_threads}, output[0], output[1]};
     send_parts(FRAME_ENDED, program->ended_us, parts, COUNT(parts), -1);
 }

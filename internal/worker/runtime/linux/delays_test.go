@@ -1,0 +1,98 @@
+package linux_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// These tests set kinds of program against kinds of delay. A sound program needs a fraction of its timeout, and is never
+// scored as failed. A wrong one gets its verdict. Stolen time and an idle host cannot be arranged, so hostload_test.go has those.
+
+const delayedTimeoutS = 1
+
+var soundPrograms = map[string]string{
+	"a loop": burn(0.25),
+	"two processes that talk": `python3 -S -c '
+import os, time
+questions, answers = os.pipe(), os.pipe()
+if not os.fork():
+    while True: os.write(answers[1], os.read(questions[0], 1))
+while time.process_time() < 0.13: os.write(questions[1], b"?"), os.read(answers[0], 1)'`,
+}
+
+// A crowdedCPU gives each of its sandboxes under a tenth of itself.
+type crowdedCPU struct {
+	*runtimetest.Harness
+	pinned string
+}
+
+func crowd(t *testing.T, config linux.Config) crowdedCPU {
+	c := crowdedCPU{enclose(t, config), onOneCPU(t)}
+	c.Begin(runtimetest.Shell(c.pinned + "sh -c 'while :; do :; done'"))
+	return c
+}
+
+func (c crowdedCPU) start(script string) *runtimetest.Sandbox {
+	spec := runtimetest.Shell("exec " + c.pinned + script)
+	spec.TimeoutS, spec.CpuRequestMillis = delayedTimeoutS, 100
+	return c.Begin(spec)
+}
+
+func TestBesideBusyNeighboursEachProgramGetsItsOwnVerdict(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	c, sound := crowd(t, linux.Config{}), map[string]*runtimetest.Sandbox{}
+	for name, script := range soundPrograms {
+		sound[name] = c.start(script)
+	}
+	for _, wrong := range []*runtimetest.Sandbox{c.start("sleep 1000"), c.start("sh -c 'while :; do :; done'")} {
+		runtimetest.RequireEnding(t, wrong.Wait(), apiv1.Reason_timeout, 137)
+	}
+	for name, s := range sound {
+		t.Run(name, func(t *testing.T) { runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_completed, 0) })
+	}
+}
+
+func TestAnEarlierCommandsStallDoesNotCancelTheNextOnes(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	c := crowd(t, linux.Config{})
+	s := c.Begin(&sandbox.Spec{Idle: true, CpuRequestMillis: 100})
+	linux.PretendLastLookSawAStall(s.Process, time.Minute)
+	command := shell(c.pinned + burn(0.25))
+	command.TimeoutS = delayedTimeoutS
+	runtimetest.RequireEnding(t, s.Do(command), apiv1.Reason_completed, 0)
+}
+
+func TestAStallThatAPausedWorkerMissedIsNotATimeout(t *testing.T) {
+	needRoot(t)
+	if !inOwnProcess(t) {
+		return
+	}
+	c, lean, mark := crowd(t, linux.Config{}), crowd(t, linux.Config{Lean: true}), marker()
+	sleeper := c.Begin(runtimetest.Command("sleep", mark))
+	awaitSleepers(t, mark, 1)
+	require.Eventually(t, func() bool { return linux.IsSeenAsleep(sleeper.Process) }, runtimetest.Patience, pollInterval)
+	sound := map[string]*runtimetest.Sandbox{"a lean loop": lean.start(burn(0.25))}
+	for name, script := range soundPrograms {
+		sound[name] = c.start(script)
+	}
+	require.NoError(t, sleeper.SetTimeout(delayedTimeoutS*time.Second))
+	require.NoError(t, exec.Command("sh", "-c", fmt.Sprintf("kill -STOP %d; sleep 2; kill -CONT %[1]d", os.Getpid())).Run())
+
+	runtimetest.RequireEnding(t, sleeper.Wait(), apiv1.Reason_timeout, 137)
+	for name, s := range sound {
+		result := s.Wait()
+		require.True(t, result == nil || result.ExitCode == 0, "%s is neither lost nor complete: %v", name, result)
+	}
+}

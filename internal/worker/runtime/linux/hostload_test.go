@@ -1,0 +1,54 @@
+package linux
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// oneSecondOf returns an interval in which the host's counters moved by so much, and each thread did the same.
+func oneSecondOf(cpus []procfs.CPUStat, threads int, each threadTimes) cpuInterval {
+	before := &cpuSample{time.Now(), map[int64]procfs.CPUStat{}}
+	after := &cpuSample{before.at.Add(time.Second), map[int64]procfs.CPUStat{}}
+	for cpu, stat := range cpus {
+		before.cpus[int64(cpu)], after.cpus[int64(cpu)] = procfs.CPUStat{}, stat
+	}
+	return cpuInterval{
+		length: time.Second, used: time.Duration(threads) * each.ran, limitCores: 1, host: after.loadSince(before, time.Second),
+		threads: slices.Repeat([]busyThread{{each, unix.CPUSet{1<<len(cpus) - 1}}}, threads), isRunnable: func() bool { return true },
+	}
+}
+
+func TestTheHostsCountersSayWhoHadTheCPU(t *testing.T) {
+	const ms = time.Millisecond
+	type cpus = []procfs.CPUStat
+	idle, busy := procfs.CPUStat{Idle: 1}, procfs.CPUStat{User: 1}
+	crowd := threadTimes{ms / 2, 20 * ms, 20}
+	for name, test := range map[string]struct {
+		cpuInterval
+		stall time.Duration
+	}{
+		"a loop with half stolen":                {oneSecondOf(cpus{{User: 0.47, Steal: 0.53}}, 1, threadTimes{ran: 470 * ms}), 530 * ms},
+		"the same, among CPUs that lost nothing": {oneSecondOf(cpus{{User: 0.47, Steal: 0.53}, busy, busy, idle}, 1, threadTimes{ran: 470 * ms}), 530 * ms},
+		"a loop beside a CPU with half stolen":   {oneSecondOf(cpus{{User: 0.47, Steal: 0.53}, busy}, 1, threadTimes{ran: 1000 * ms}), 0},
+		"a sleeper with half stolen":             {oneSecondOf(cpus{{User: 0.5, Steal: 0.5}}, 1, threadTimes{ran: 10 * ms}), 10 * ms},
+		"two that talk, on a full CPU":           {oneSecondOf(cpus{busy}, 2, threadTimes{50 * ms, 500 * ms, 10_000}), 900 * ms},
+		"two that talk, and wake idle CPUs":      {oneSecondOf(cpus{{User: 0.1, Idle: 0.9}, {User: 0.1, Idle: 0.9}, busy}, 2, threadTimes{100 * ms, 400 * ms, 10_000}), 0},
+		"a crowd that is alone":                  {oneSecondOf(cpus{{User: 0.1, Idle: 0.9}, idle, idle, idle}, 200, crowd), 0},
+		"a crowd on a host that is mostly idle":  {oneSecondOf(append(cpus{{User: 0.1, Idle: 0.9}, busy}, slices.Repeat(cpus{idle}, 18)...), 200, crowd), 100 * ms},
+		"a crowd on a full host":                 {oneSecondOf(cpus{busy, busy, busy, busy}, 200, crowd), 900 * ms},
+	} {
+		stall, _ := test.cpuInterval.stall()
+		require.InDelta(t, test.stall, min(stall, test.takenByOthers()), float64(ms), name)
+	}
+}
+
+func TestAnExtensionThatCameAfterTheKillMakesUpForNothing(t *testing.T) {
+	began := time.Now()
+	m := &stallMeter{lookedAt: began, rate: 0.75}
+	require.True(t, m.cutShort(&timeout{length: time.Second, began: began, extended: time.Second}, began.Add(time.Second)))
+}

@@ -1,0 +1,24 @@
+package linux
+
+import (
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+)
+
+// PretendLastLookSawAStall leaves a meter like that of an old sandbox, whose looks are far apart.
+func PretendLastLookSawAStall(p runtime.Process, ago time.Duration) {
+	m := &p.(*process).stalls
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.rate, m.lookedAt, m.due = 0.9, time.Now().Add(-ago), time.Now().Add(ago)
+	m.timer.Reset(ago)
+}
+
+// IsSeenAsleep reports whether a sandbox has been looked at, and had no stall by the last look.
+func IsSeenAsleep(p runtime.Process) bool {
+	m := &p.(*process).stalls
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.threads != nil && m.rate == 0 && !m.cgroups.hasRunnableThread()
+}

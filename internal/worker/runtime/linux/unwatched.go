@@ -1,0 +1,67 @@
+package linux
+
+import (
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// If a program ends while its worker is paused or late, its threads and their counters are gone by the next look.
+// So the helper reads them when a program fails, and that reading stands in for the look.
+
+// lastThreads are the sums over a sandbox's threads as a program of it failed. See helper/src/threads.c.
+type lastThreads struct {
+	ran, waited time.Duration // in all their lives
+	runnable    int64
+}
+
+// An unwatched is a stretch from a look until the worker came back, late for the next.
+type unwatched struct {
+	from, due, until time.Time
+	used             time.Duration
+	stalledBefore    time.Duration
+	waitedBefore     time.Duration // by the threads that were alive
+}
+
+// noteIfLate is called before a measurement moves the meter on.
+func (m *stallMeter) noteIfLate(now time.Time, used time.Duration) {
+	if m.due.IsZero() || m.paused || now.Sub(m.due) <= negligibleStall || m.unwatched.due.Equal(m.due) {
+		return
+	}
+	m.unwatched = unwatched{from: m.lookedAt, due: m.due, until: now, used: used - m.used, stalledBefore: m.stalled}
+	for _, thread := range m.threads {
+		m.unwatched.waitedBefore += thread.waited
+	}
+}
+
+// stallUntil is the part of the stretch that its CPU time does not account for, as far as the threads show that they wanted more.
+func (u unwatched) stallUntil(end time.Time, last lastThreads, limitCores float64) time.Duration {
+	cores := min(limitCores, float64(max(last.runnable, 1)))
+	shortfall := max(end.Sub(u.from)-time.Duration(float64(u.used)/cores), 0)
+	if last.runnable > 0 { // its last wait is not counted yet, and stolen time never is
+		return shortfall
+	}
+	ratio := float64(last.waited) / float64(max(last.ran, u.used/maxUnseenRatio, 1))
+	return min(shortfall, max(last.waited-u.waitedBefore, time.Duration(ratio*float64(u.used))))
+}
+
+// noteEnding counts the stall of a program that ended unwatched.
+func (m *stallMeter) noteEnding(t *timeout, ending *apiv1.Result, last lastThreads, isCommand bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if t == nil || m.cgroups == nil || last == (lastThreads{}) {
+		return
+	}
+	if used, err := m.cgroups.cpuUsed(); err == nil {
+		m.noteIfLate(time.Now(), used)
+	}
+	u, end := m.unwatched, time.UnixMicro(ending.EndedUs)
+	if end.Before(u.due) || end.After(u.until) {
+		return
+	}
+	if isCommand { // the rest of its sandbox has run on since
+		u.used = min(u.used, sandbox.Seconds(ending.Usage.CpuS))
+	}
+	t.leastStall = u.stalledBefore + u.stallUntil(end, last, m.limitCores) - t.stalledBefore
+}
