@@ -115,8 +115,7 @@ func noteDebuggers(kernel layout, sandboxes Sandboxes, accounts int) *program {
 	p.call(helperCurrentTask)
 	p.readField("task_struct.parent", 8)
 	p.emit(move, tracer, value, 0, 0)
-	p.readField("task_struct.real_cred", 8)
-	p.readField("cred.uid", 4)
+	p.readUID()
 	p.endIf(unix.BPF_JGE, sandboxes.FirstUID)
 	p.call(helperCurrentTask) // a program can ask to be traced by its helper
 	p.readField("task_struct.real_parent", 8)

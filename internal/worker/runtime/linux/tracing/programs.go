@@ -135,7 +135,8 @@ func (p *program) endStop() {
 // endUnlessSentByHost goes on only for a signal that was sent on purpose, by a process that is neither a sandbox's nor a helper.
 func (p *program) endUnlessSentByHost(sandboxes Sandboxes) {
 	const byKill, bySigqueue, byTgkill = 0, -1, -6 // SI_USER, SI_QUEUE and SI_TKILL
-	p.call(helperCurrentUID)
+	p.call(helperCurrentTask)
+	p.readUID()
 	p.endIf(unix.BPF_JGE, sandboxes.FirstUID)
 	p.endIfNamed(sandboxes.HelperName)
 
@@ -161,9 +162,14 @@ func (p *program) keepKeyOf(sandboxes Sandboxes, task func()) {
 	p.keepAsNamespace()
 
 	task()
+	p.readUID()
+	p.keepUID(sandboxes)
+}
+
+// readUID takes the value for a task, and makes it that task's own uid. Inside overlayfs a task acts with another, its mounter's.
+func (p *program) readUID() {
 	p.readField("task_struct.real_cred", 8)
 	p.readField("cred.uid", 4)
-	p.keepUID(sandboxes)
 }
 
 // keepUID takes the value for a uid, and keeps its sandbox's first. If it is no sandbox's, the program ends.
