@@ -65,7 +65,16 @@ func (p *process) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) er
 		_, _ = content.Write(req.File.GetContent()) // the visitor says why, if this fails
 		content.hangUp()
 	}()
-	return p.visitFile(ctx, q, func(frame) error { return errBadFrame })
+	overwriting := false // the writer sends a frame before it changes the file in place
+	err = p.visitFile(ctx, q, func(frame) error {
+		overwriting = true
+		return nil
+	})
+	if err != nil && overwriting {
+		why := apiv1.ErrorOf(err)
+		return apiv1.Errorf(why.Code, "%s; the file may be partly overwritten", why.Message)
+	}
+	return err
 }
 
 // visitFile passes on the frames that come before the last.

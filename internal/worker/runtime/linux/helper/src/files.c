@@ -1,10 +1,7 @@
 // Opening and writing a sandbox's files. The caller has already given up its privileges.
 #include "helper.h"
 #include <linux/magic.h>
-#include <linux/mman.h>
 #include <linux/openat2.h>
-#include <sys/mman.h>
-#include <sys/socket.h>
 #include <sys/vfs.h>
 
 static bool in_working_dir;
@@ -68,47 +65,32 @@ ssize_t read_file(int fd, void *into, size_t size) {
     return got;
 }
 
-static void make_parents(char *path) {
+void make_parents(char *path) {
     for (char *slash = path; *slash && (slash = strchr(slash + 1, '/')); *slash = '/') {
         *slash = '\0';
         if (mkdir(path, 0755) < 0 && errno != EEXIST) fail(path);
     }
 }
 
-static int create_file(char *path, int access, bool executable) {
-    make_parents(from_working_dir(path));
+bool make_executable(int fd) {
     struct stat status;
-    int fd = must(open_regular_file(path, access | O_CREAT | O_TRUNC, 0, &status), path);
-    if (executable) must(fchmod(fd, status.st_mode | 0111), path);
-    return fd;
+    return fstat(fd, &status) == 0 && fchmod(fd, status.st_mode | 0111) == 0;
 }
 
-static void write_all(int fd, const char *content, size_t size, const char *path) {
-    for (size_t done = 0; done < size;) done += must(write(fd, content + done, size - done), path);
+bool write_all(int fd, const char *content, size_t size) {
+    for (ssize_t written; size > 0; content += written, size -= written)
+        if ((written = write(fd, content, size)) < 0) return false;
+    return true;
 }
 
+// This is for a sandbox that has yet to start, and will not if it fails.
 void write_file(struct request *request) {
     char *path = take_string(request);
-    int fd = create_file(path, O_WRONLY, take_number(request));
+    make_parents(from_working_dir(path));
+    int fd = must(open_regular_file(path, O_WRONLY | O_CREAT | O_TRUNC, 0, &(struct stat){0}), path);
+    if (take_number(request) && !make_executable(fd)) fail(path);
     size_t size;
     const char *content = take_bytes(request, &size);
-    write_all(fd, content, size, path);
-    close(fd);
-}
-
-// What has been written is kept mapped, so that it counts as this process's. If the sandbox has no
-// memory for the file, the kernel then kills the writer sooner than a smaller program.
-void copy_to_file(struct request *request, int source) {
-    char *path = take_string(request), chunk[PIPE_BYTES];
-    int fd = create_file(path, O_RDWR, take_number(request));
-    size_t size = take_number(request);
-    char *mapped = mmap(NULL, size, PROT_READ, MAP_SHARED, fd, 0);
-    for (size_t done = 0; done < size;) {
-        ssize_t got = must(recv(source, chunk, sizeof chunk, MSG_WAITALL), path);
-        if (got == 0) _exit(1); // the worker has given up
-        write_all(fd, chunk, got, path);
-        if (mapped != MAP_FAILED) madvise(mapped + done, got, MADV_POPULATE_READ);
-        done += got;
-    }
+    if (!write_all(fd, content, size)) fail(path);
     close(fd);
 }

@@ -184,9 +184,17 @@ bool set_resource_limits(void); // returns whether programs may dump core
 void enter_working_dir(void);
 char *from_working_dir(const char *path);
 void write_file(struct request *);
-void copy_to_file(struct request *, int source);
+void make_parents(char *path);
+bool make_executable(int fd);
+bool write_all(int fd, const char *content, size_t size);
 int open_regular_file(const char *path, int flags, uint64_t resolve, struct stat *);
 ssize_t read_file(int fd, void *into, size_t size);
+
+// ---- replace.c: writing a file whole or not at all ----
+
+void name_draft(void); // before either of the next two, whose requests go on with the file's path
+void replace_file(struct request *, int source);
+void remove_draft(struct request *); // of a writer that was killed
 
 // ---- accounts.c ----
 

@@ -25,21 +25,41 @@ static ssize_t forward_output(int stream, int fd) {
 
 static void write_as_clerk(struct request *request) {
     become_clerk(take_string(request), FAIL);
-    copy_to_file(request, STDIN_FILENO);
+    replace_file(request, STDIN_FILENO);
+}
+
+static void await_children(void) {
+    for (int round = 0; round < (is_draining() ? DRAIN_ROUNDS : PATIENT_ROUNDS) && has_live_children(); round++) await_child(ROUND_MS);
+}
+
+// The clerk who removes the draft is outside the sandbox's limits, which the draft may have used up.
+static void tidy_after(struct program *writer, struct request *request) {
+    signal_program(writer, SIGKILL);
+    await_children();
+    if (fork() == 0) {
+        close_all_but_channel();
+        become_clerk(take_string(request), BE_NOBODY);
+        remove_draft(request);
+        _exit(0);
+    }
+    await_children();
 }
 
 // The writer is under the sandbox's limits, so that the file counts against them.
 static void serve_write(struct request *request) {
-    static struct program writer = {.stop = -1, .deadline_us = INT64_MAX};
+    static struct program writer = {.deadline_us = INT64_MAX};
+    writer.stop = drain_request; // so that no draft is left among the sandbox's last files
     int content = take_fd(request);
+    name_draft();
     writer.children.first = spawn(FORKED, (int[]){content, -1, -1}, write_as_clerk, request);
     close(content);
-    if (watch_program(&writer) != COMPLETED) return signal_program(&writer, SIGKILL);
+    bool has_ended = watch_program(&writer) == COMPLETED;
+    if (has_ended && writer.children.exit_code == 0) return send_frame(FRAME_OK, 0, NULL, 0);
+    tidy_after(&writer, request);
     // This is unheard if the writer has said why it failed. Otherwise it was killed, and the worker
     // finds out whether that was for the sandbox's own want of memory.
     errno = ENOMEM;
-    if (writer.children.exit_code != 0) fail("write a file");
-    send_frame(FRAME_OK, 0, NULL, 0);
+    if (has_ended) fail("write a file");
 }
 
 static void serve_read(struct request *request) {
@@ -215,7 +235,7 @@ void start_visitor(int fd) {
     channel = fd;
     struct request request = receive_request();
     enum visit visit = take_number(&request);
-    if (visit != EXEC) leave_drain();
+    if (visit != EXEC && visit != WRITE_FILE) leave_drain();
     switch (visit) {
     case EXEC:
         serve_commands(&request);

@@ -1,0 +1,154 @@
+// Writing a file into a live sandbox, so that a write which fails leaves the file that was there. The content goes
+// into a draft beside it, which is then renamed. Where a rename would change more than the content, or there is no
+// room for both, the file is overwritten once its room is reserved. The caller has already given up its privileges.
+#include "helper.h"
+#include <limits.h>
+#include <linux/mman.h>
+#include <linux/openat2.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/vfs.h>
+#include <sys/xattr.h>
+
+// A draft has a name from the start, since overlayfs has O_TMPFILE only from Linux 6.10.
+static char draft_name[64];
+
+void name_draft(void) {
+    snprintf(draft_name, sizeof draft_name, ".swarmbox-write-%d-%llx", getpid(), (long long)now_us(CLOCK_REALTIME));
+}
+
+// Where a path leads, after its links. The file need not exist.
+struct place {
+    int directory;
+    char name[PATH_MAX];
+};
+
+static bool find_place(const char *path, struct place *place) {
+    enum { MAX_LINKS = 40 }; // as in the kernel
+    struct open_how how = {.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_NO_MAGICLINKS};
+    char rest[PATH_MAX];
+    snprintf(rest, sizeof rest, "%s", from_working_dir(path));
+    place->directory = AT_FDCWD;
+    for (int links = 0; links <= MAX_LINKS; links++) {
+        char *name = basename(rest);
+        strcpy(place->name, name);
+        *name = '\0';
+        place->directory = syscall(SYS_openat2, place->directory, *rest ? rest : ".", &how, sizeof how);
+        if (place->directory < 0) return false;
+        ssize_t size = readlinkat(place->directory, place->name, rest, sizeof rest - 1);
+        if (size < 0) return errno == EINVAL || errno == ENOENT;
+        rest[size] = '\0';
+    }
+    errno = ELOOP;
+    return false;
+}
+
+static void unlink_draft(struct place *place) {
+    int error = errno;
+    unlinkat(place->directory, draft_name, 0);
+    errno = error;
+}
+
+void remove_draft(struct request *request) {
+    struct place place;
+    if (find_place(take_string(request), &place)) unlink_draft(&place);
+}
+
+// A filesystem such as /proc has no size.
+static bool has_room(int fd, int64_t bytes) {
+    struct statfs space;
+    return fstatfs(fd, &space) < 0 || space.f_blocks == 0 || bytes <= (int64_t)(space.f_bavail * space.f_bsize);
+}
+
+static bool copy_attributes(int from, int to) {
+    static char names[XATTR_LIST_MAX], value[XATTR_SIZE_MAX];
+    fremovexattr(to, "system.posix_acl_access"); // which it may have from its directory
+    ssize_t size = flistxattr(from, names, sizeof names);
+    if (size < 0) return errno == ENOTSUP;
+    for (char *name = names; name < names + size; name += strlen(name) + 1) {
+        if (!strcmp(name, "security.capability")) continue; // which a write removes
+        ssize_t length = fgetxattr(from, name, value, sizeof value);
+        if (length < 0 || fsetxattr(to, name, value, length, 0) < 0) return false;
+    }
+    return true;
+}
+
+// Makes the draft like the old file in all but its content, or returns false.
+static bool take_after(int draft, int old, size_t size) {
+    enum { METADATA_FRACTION = 256 };
+    struct statx file;
+    return statx(old, "", AT_EMPTY_PATH, STATX_BASIC_STATS, &file) == 0 && file.stx_nlink <= 1 &&
+           !(file.stx_attributes & STATX_ATTR_MOUNT_ROOT) && has_room(draft, size + size / METADATA_FRACTION) &&
+           fchown(draft, file.stx_uid, file.stx_gid) == 0 && copy_attributes(old, draft) &&
+           fchmod(draft, file.stx_mode & ALLPERMS) == 0;
+}
+
+// What has been written is kept mapped, so that it counts as this process's. If the sandbox has no
+// memory for the file, the kernel then kills the writer sooner than a smaller program.
+static bool receive_content(int fd, int source, size_t size) {
+    char chunk[PIPE_BYTES], *mapped = mmap(NULL, size, PROT_READ, MAP_SHARED, fd, 0);
+    for (size_t done = 0; done < size;) {
+        errno = EPIPE; // if the worker has given up
+        ssize_t got = recv(source, chunk, sizeof chunk, MSG_WAITALL);
+        if (got <= 0 || !write_all(fd, chunk, got)) return false;
+        if (mapped != MAP_FAILED) madvise(mapped + done, got, MADV_POPULATE_READ);
+        done += got;
+    }
+    if (mapped != MAP_FAILED) munmap(mapped, size); // a file that is open for writing cannot be run
+    return true;
+}
+
+// Returns false, having taken no content, if no draft can stand in for the old file. That is -1 if there is none.
+static bool write_by_rename(const char *path, int old, bool executable, int source, size_t size) {
+    struct place place;
+    if (!find_place(path, &place)) return false;
+    int draft = openat(place.directory, draft_name, O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, old < 0 ? 0644 : 0600);
+    if (draft < 0) return false;
+    if (old >= 0 && !take_after(draft, old, size)) {
+        unlink_draft(&place);
+        return false;
+    }
+    if ((executable && !make_executable(draft)) || !receive_content(draft, source, size) || close(draft) < 0 ||
+        renameat(place.directory, draft_name, place.directory, place.name) < 0) {
+        unlink_draft(&place);
+        fail(path);
+    }
+    return true;
+}
+
+static void reserve(int fd, const struct stat *file, int64_t size, const char *path) {
+    if (!has_room(fd, size - file->st_blocks * S_BLKSIZE)) {
+        errno = ENOSPC;
+        fail(path);
+    }
+    if (size == 0 || fallocate(fd, FALLOC_FL_KEEP_SIZE, 0, size) == 0 || errno == EOPNOTSUPP) return;
+    int error = errno;
+    must(ftruncate(fd, lseek(fd, 0, SEEK_END)), path); // frees the part that was reserved
+    errno = error;
+    fail(path);
+}
+
+// The worker has all of the content, so after the reservation only a kill or a bad disk can tear the file.
+static void overwrite(const char *path, bool executable, int source, size_t size) {
+    struct stat file;
+    int fd = must(open_regular_file(path, O_RDWR, 0, &file), path);
+    reserve(fd, &file, size, path);
+    if (executable && !make_executable(fd)) fail(path);
+    send_frame(FRAME_FILE, 0, NULL, 0);
+    if (!receive_content(fd, source, size)) fail(path);
+    must(ftruncate(fd, size), path);
+}
+
+void replace_file(struct request *request, int source) {
+    char *path = take_string(request);
+    bool executable = take_number(request);
+    size_t size = take_number(request);
+    make_parents(from_working_dir(path));
+    // Opening an image's file for writing would copy all of it to the sandbox's disk.
+    int old = open_regular_file(path, O_RDONLY, 0, &(struct stat){0});
+    if (old < 0 && errno != ENOENT) fail(path);
+    if (old >= 0) must(syscall(SYS_faccessat2, old, "", W_OK, AT_EMPTY_PATH | AT_EACCESS), path);
+    if (write_by_rename(path, old, executable, source, size)) return;
+    if (old < 0 || only_host_causes(errno)) fail(path);
+    overwrite(path, executable, source, size);
+}

@@ -1,0 +1,78 @@
+package linux_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+func fileOfMiB(path string, size int) *apiv1.File {
+	return &apiv1.File{Path: path, Content: bytes.Repeat([]byte("n"), size<<20)}
+}
+
+// withRoomFor32MiB returns a sandbox whose files may take half of its memory.
+func withRoomFor32MiB(t *testing.T) *runtimetest.Sandbox {
+	return enclose(t, linux.Config{}).Begin(&sandbox.Spec{Idle: true, MemoryMib: 64})
+}
+
+func TestAWriteThatDoesNotFitLeavesWhatWasThere(t *testing.T) {
+	t.Parallel()
+	s := withRoomFor32MiB(t)
+	s.Output("mkdir shut; for f in plain linked shut/f; do echo old > $f; done; ln linked twin; ln -s plain link; chmod 555 shut")
+	const describe = "find . -type f -printf '%p %s %b\n' | sort; cat plain linked shut/f | head -c 100"
+	before := s.Output(describe)
+	for _, path := range []string{"plain", "link", "linked", "shut/f", "new"} {
+		runtimetest.RequireCode(t, apiv1.Error_bad_request, s.WriteFile(t.Context(), fileOfMiB(path, 40)))
+		require.Equal(t, before, s.Output(describe), path)
+	}
+}
+
+func TestAWriterThatIsKilledForMemoryLeavesWhatWasThere(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	spec := runtimetest.Shell(`echo old > f; python3 -c 'import os; os.posix_fallocate(os.memfd_create("", 0), 0, 48 << 20); open("/tmp/full", "w"); os.execvp("sleep", ["sleep", "1000"])'`)
+	spec.MemoryMib = 64
+	s := enclose(t, linux.Config{}).Begin(spec)
+	awaitFile(t, s, "/tmp/full")
+	runtimetest.RequireCode(t, apiv1.Error_bad_request, s.WriteFile(t.Context(), fileOfMiB("f", 30)))
+	require.Equal(t, "f\nold\n", s.Output("ls -A; head -c 100 f"))
+}
+
+func TestAFileIsReplacedWhereThereIsNoRoomForTwo(t *testing.T) {
+	t.Parallel()
+	s := withRoomFor32MiB(t)
+	s.Output("head -c 20M /dev/zero > f")
+	for _, size := range []int{24, 18} {
+		file := fileOfMiB("f", size)
+		require.NoError(t, s.WriteFile(t.Context(), file))
+		read, err := s.ReadFile(t.Context(), "f")
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(file.Content, read.Content))
+	}
+}
+
+func TestAWriteKeepsModesAndLinks(t *testing.T) {
+	t.Parallel()
+	s := liveSandbox(t)
+	s.Output(`mkdir d shut; for f in private d/target linked shut/f readonly; do echo older > $f; done
+		chmod 640 private; chmod 444 readonly; chmod 555 shut; ln linked twin
+		ln -s target d/hop; ln -s /work/d/hop link; ln -s d/made dangling`)
+	for _, path := range []string{"private", "link", "dangling", "linked", "shut/f"} {
+		require.NoError(t, s.WriteFile(t.Context(), &apiv1.File{Path: path, Content: []byte("new")}), path)
+	}
+	runtimetest.RequireCode(t, apiv1.Error_forbidden, s.WriteFile(t.Context(), &apiv1.File{Path: "readonly"}))
+	require.Equal(t, `./d/made 644 1 3
+./d/target 644 1 3
+./linked 644 2 3
+./private 640 1 3
+./readonly 444 1 6
+./shut/f 644 1 3
+./twin 644 2 3
+`, s.Output(`find . -type f -printf '%p %m %n %s\n' | sort`))
+}
