@@ -35,6 +35,7 @@ type busyThread struct {
 // A cpuInterval is what a sandbox did between two looks.
 type cpuInterval struct {
 	length, used time.Duration
+	carried      time.Duration // the part of length from before the first look, which a wait may have spanned
 	limitCores   float64
 	throttled    bool // by its own quota
 	threads      []busyThread
@@ -83,9 +84,10 @@ func (i cpuInterval) takenByOthers() (most time.Duration) {
 		ran += t.ran
 		ranOn[t.cpus] += t.ran
 	}
+	stretch := float64(i.length) / float64(max(i.length-i.carried, 1)) // as the host's load has been stretched
 	for cpus, threads := range i.demand() {
 		count := time.Duration(cpus.Count())
-		own := time.Duration(float64(i.used) * float64(ranOn[cpus]) / float64(ran))
+		own := time.Duration(float64(i.used) * stretch * float64(ranOn[cpus]) / float64(ran))
 		others := count*i.length - i.host.idle(cpus, i.length) - own
 		if threads > cpus.Count() {
 			others = min(others, others*imbalance/max(count, 1))

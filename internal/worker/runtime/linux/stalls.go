@@ -351,7 +351,7 @@ func (m *stallMeter) measure(now time.Time) {
 		return
 	}
 	length := now.Sub(m.lookedAt)
-	interval := cpuInterval{length: length + m.uncounted, used: used - m.used, limitCores: m.limitCores, throttled: throttled, earlierWait: m.waitRatio, isRunnable: isRunnable}
+	interval := cpuInterval{length: length + m.uncounted, carried: m.uncounted, used: used - m.used, limitCores: m.limitCores, throttled: throttled, earlierWait: m.waitRatio, isRunnable: isRunnable}
 	m.threads, interval.threads = m.cgroups.threadsSince(m.threads)
 	sample := m.host.sample(min(max(length/ageFraction, hostTick), staleSample))
 	interval.host, m.sample = sample.loadSince(m.sample, interval.length), sample
