@@ -105,7 +105,7 @@ func (c *command) failsWith(code int, mention string) {
 }
 
 func (c *command) signal(signal syscall.Signal) *command {
-	require.NoError(c.t, c.Process.Signal(signal))
+	sendSignal(c.t, c.Process.Pid, signal)
 	return c
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
+	"github.com/swarmbox/swarmbox/internal/process/stop"
 )
 
 type node struct {
@@ -64,7 +65,16 @@ func (u up) role(role string) []node {
 
 func signalAll(t *testing.T, nodes []node, signal syscall.Signal) {
 	for _, n := range nodes {
-		require.NoError(t, syscall.Kill(n.PID, signal))
+		sendSignal(t, n.PID, signal)
+	}
+}
+
+// sendSignal waits for a stop to be in place.
+func sendSignal(t *testing.T, pid int, signal syscall.Signal) {
+	if signal == syscall.SIGSTOP {
+		require.NoError(t, stop.Process(pid))
+	} else {
+		require.NoError(t, syscall.Kill(pid, signal))
 	}
 }
 

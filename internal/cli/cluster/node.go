@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/process/autogroup"
+	"github.com/swarmbox/swarmbox/internal/process/stop"
 )
 
 const (
@@ -137,8 +138,12 @@ func (n *Node) Stop() {
 	<-l.done()
 }
 
-// Pause freezes the process, but not a worker's sandboxes.
-func (n *Node) Pause() { n.life().signal(syscall.SIGSTOP) }
+// Pause freezes the process, but not a worker's sandboxes. It returns once the process has stopped.
+func (n *Node) Pause() {
+	if l := n.life(); l.running() {
+		_ = stop.Process(l.process.Pid) // it fails only if the process has just ended
+	}
+}
 
 // Resume undoes Pause.
 func (n *Node) Resume() { n.life().signal(syscall.SIGCONT) }

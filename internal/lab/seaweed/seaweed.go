@@ -16,8 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/process/stop"
 	"github.com/swarmbox/swarmbox/internal/store"
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -158,18 +158,7 @@ func (s *Server) prepare(ctx context.Context) error {
 func (s *Server) PID() int { return s.process.Pid }
 
 // Pause hangs the server, with its connections open.
-// It returns once every thread has stopped: the others serve on while the one that has the signal waits for its disk.
-func (s *Server) Pause() error {
-	if err := s.process.Signal(syscall.SIGSTOP); err != nil {
-		return err
-	}
-	var info unix.Siginfo
-	for {
-		if err := unix.Waitid(unix.P_PID, s.process.Pid, &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil); err != unix.EINTR {
-			return err
-		}
-	}
-}
+func (s *Server) Pause() error { return stop.Process(s.process.Pid) }
 
 // Resume undoes Pause.
 func (s *Server) Resume() error { return s.process.Signal(syscall.SIGCONT) }

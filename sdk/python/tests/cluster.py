@@ -29,7 +29,12 @@ class Cluster:
         return [node for node in self._nodes if node["role"] == role]
 
     def signal(self, role: str, index: int, number: signal.Signals) -> None:
-        os.kill(self.nodes(role)[index]["pid"], number)
+        """A stop is in place when this returns."""
+        pid = self.nodes(role)[index]["pid"]
+        os.kill(pid, number)
+        if number is signal.SIGSTOP:
+            states = ["ps", "-Lo", "state=", str(pid)]
+            eventually(lambda: set(subprocess.check_output(states).split()) == {b"T"})
 
 
 @contextlib.contextmanager
