@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,14 +89,13 @@ reason, the command and all its descendants are killed first.`,
 
 func keeperCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: keeper.Subcommand, Hidden: true, DisableFlagParsing: true, Args: cobra.MinimumNArgs(3),
+		Use: keeper.Subcommand, Hidden: true, DisableFlagParsing: true, Args: cobra.MinimumNArgs(2),
 		RunE: func(_ *cobra.Command, args []string) error {
-			link, linkErr := strconv.Atoi(args[0])
-			group, groupErr := strconv.Atoi(args[1])
-			if err := cmp.Or(linkErr, groupErr); err != nil {
+			link, err := strconv.Atoi(args[0])
+			if err != nil {
 				return err
 			}
-			code, err := keeper.Keep(link, group, args[2:], proxy.WhenStalled())
+			code, err := keeper.Keep(link, args[1:], proxy.WhenStalled())
 			return exitError{code, err}
 		},
 	}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -43,6 +44,15 @@ func TestProxy(t *testing.T) {
 		proxy(t, "--listen", "0.0.0.0:0", "--", "true").failsWith(1, "loopback")
 	})
 
+	t.Run("its command's end hangs up on no other process of its caller's", func(t *testing.T) {
+		const script = `sleep 3600 & kill -STOP $!; until grep -q stopped /proc/$!/status; do :; done; "$@"; grep -o stopped /proc/$!/status; kill -KILL $!`
+		caller := exec.Command("sh", "-c", script, "sh", clustertest.Binary(t), "proxy", "--dir", c.Dir, "--", "true")
+		caller.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+		said, err := caller.Output()
+		require.NoError(t, err)
+		require.Equal(t, "stopped\n", string(said))
+	})
+
 	t.Run("it passes on signals, and serves meanwhile", func(t *testing.T) {
 		const script = `trap 'curl -s "$SANDBOX_FUSION_URL" -d "{\"language\": \"bash\", \"code\": \"echo saved\"}"; exit 3' TERM; echo ready; sleep 3600 & wait`
 		trainer := proxy(t, "--", "sh", "-c", script).begin()
@@ -51,6 +61,9 @@ func TestProxy(t *testing.T) {
 	})
 
 	t.Run("a signal for every process leaves the trainer time to act", func(t *testing.T) {
+		caught := make(chan os.Signal, 1) // or the proxy would inherit that they are ignored, as under nohup
+		signal.Notify(caught, syscall.SIGHUP, syscall.SIGQUIT)
+		defer signal.Stop(caught)
 		for _, signal := range []string{"HUP", "QUIT", "TERM"} {
 			proxy(t, "--", "bash", "-c", `trap 'sleep 0.2; exit 3' $0; kill -$0 $PPID $$`, signal).exits(3)
 		}

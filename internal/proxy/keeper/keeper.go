@@ -24,8 +24,8 @@ import (
 // The shell's exit codes, for a command that cannot be run or found, and for one that a signal ended.
 const exitCannotRun, exitNotFound, exitSignalled = 126, 127, 128
 
-// Keep is the keeper's process. link is its socket to the server, and group is the server's process group.
-func Keep(link, group int, command []string, protocol Protocol) (exitCode int, _ error) {
+// Keep is the keeper's process. link is its socket to the server.
+func Keep(link int, command []string, protocol Protocol) (exitCode int, _ error) {
 	syscall.CloseOnExec(link)
 	catchSignals() // a service manager may signal every process, and the command must have time to act on it
 	if err := adoptOrphans(); err != nil {
@@ -34,11 +34,16 @@ func Keep(link, group int, command []string, protocol Protocol) (exitCode int, _
 	runtime.LockOSThread() // the kernel kills the command when the thread that started it ends
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group, Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
 		return exitNotFound, err
 	} else if err != nil {
 		return exitCannotRun, err
+	}
+	// The command stays in the server's process group, and the keeper leaves, to survive what is aimed at that. It leaves the session
+	// too. Otherwise the command's exit could orphan the group, and the kernel would hang up on the caller's other processes.
+	if _, err := unix.Setsid(); err != nil {
+		return exitCannotRun, errors.Join(os.NewSyscallError("setsid", err), killDescendants())
 	}
 	go func() {
 		s := &standIn{Protocol: protocol, link: link, listener: -1, command: cmd.Process, held: map[uint64]*heldSocket{}}

@@ -50,10 +50,10 @@ func Start(command, env []string, protocol Protocol) (*Link, error) {
 	defer unix.Close(ends[1])
 	unix.CloseOnExec(ends[0])
 	l := &Link{socket: ends[0], signals: catchSignals(), protocol: protocol}
-	// With a name and a process group of its own, the keeper survives what is aimed at the server's.
+	// With a name of its own, the keeper survives what is aimed at the server's.
 	cmd := &exec.Cmd{
-		Path: "/proc/self/exe", Args: append([]string{Subcommand, Subcommand, strconv.Itoa(ends[1]), strconv.Itoa(unix.Getpgrp())}, command...),
-		Env: env, Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+		Path: "/proc/self/exe", Args: append([]string{Subcommand, Subcommand, strconv.Itoa(ends[1])}, command...),
+		Env: env, Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr,
 	}
 	if err := cmd.Start(); err != nil {
 		_ = unix.Close(ends[0])

@@ -62,14 +62,14 @@ func (s *standIn) awaitServer() bool {
 		return true
 	}
 	for !isReadable(s.link, lookEvery) {
-		if !s.look() && !isStopped(s.command) { // as both are by Ctrl-Z
+		if canWait := s.look(); isStopped(s.command) { // as both are by Ctrl-Z
+			s.forgetLooks()
+		} else if !canWait {
 			fmt.Fprintf(os.Stderr, "swarmbox: the proxy has not run for %v, and its command would score that: killing the command\n", deadAfter)
 			return false
 		}
 	}
-	for _, socket := range s.held {
-		socket.looks = 0
-	}
+	s.forgetLooks()
 	for _, socket := range s.accepted {
 		if !socket.failed {
 			send(s.link, message{Kind: holdSocket}, socket.fd)
@@ -78,6 +78,15 @@ func (s *standIn) awaitServer() bool {
 	}
 	s.accepted = nil
 	return true
+}
+
+func (s *standIn) forgetLooks() {
+	for _, socket := range s.held {
+		socket.looks = 0
+	}
+	for _, socket := range s.accepted {
+		socket.looks = 0
+	}
 }
 
 // look reports whether every caller can wait longer.
