@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/client"
@@ -123,12 +124,28 @@ func TestABrokenConnectionNeverLooksWhole(t *testing.T) {
 }
 
 func TestADrainWaitsForAPeerToTakeItsLastBytes(t *testing.T) {
+	drainDuringUpload(t, fillAndExit, func(*net.TCPConn) error { return nil })
+}
+
+// Both directions have ended, and the worker's kernel has all that the peer has not taken.
+func TestADrainWaitsForWhatOnlyItsKernelHolds(t *testing.T) {
+	drainDuringUpload(t, "\ns.recv(1), s.sendall(bytes(400000)), print(400000, end='')", (*net.TCPConn).CloseWrite)
+}
+
+func drainDuringUpload(t *testing.T, program string, prepare func(*net.TCPConn) error) {
 	outside, destination := outsideServer(t)
 	c, a := start(t, cluster.Plan{Workers: workers(1, 1), Schedulers: 1, PermitNetwork: destination})
 	connect := "import socket, sys\ns = socket.create_connection(sys.argv[1].split(':'))"
-	r := a.run(object{"allow_network": destination, "command": []string{"python3", "-c", connect + fillAndExit, destination[0]}})
-	upload, err := outside.Accept()
-	require.NoError(t, err)
+	accepted := make(chan net.Conn, 1)
+	go func() {
+		conn, err := outside.Accept()
+		if assert.NoError(t, err) {
+			assert.NoError(t, prepare(conn.(*net.TCPConn)))
+			accepted <- conn
+		}
+	}()
+	r := a.run(object{"allow_network": destination, "command": []string{"python3", "-c", connect + program, destination[0]}})
+	upload := <-accepted
 	defer upload.Close()
 
 	worker := c.Role(cluster.Worker)[0]

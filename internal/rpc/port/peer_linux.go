@@ -38,9 +38,20 @@ const loopbackIndex = 1
 
 var errPeerGone = errors.New("no process of this machine has the connection's other end open")
 
-// peerOf asks the kernel about the other end of a loopback connection. The netlink package's own SocketGet would scan
-// every socket of the machine.
-func peerOf(conn net.Conn) (peer socketState, err error) {
+// peerOf asks the kernel about the other end of a loopback connection.
+func peerOf(conn net.Conn) (socketState, error) {
+	return readPeer(askOfPeer(conn).Execute(unix.NETLINK_SOCK_DIAG, nl.SOCK_DIAG_BY_FAMILY))
+}
+
+// PeerIsClosed reports whether no process has the other end of a loopback connection in another network namespace.
+// exchange sends a message on a NETLINK_SOCK_DIAG socket of that namespace, and returns the body of each answer.
+func PeerIsClosed(conn net.Conn, exchange func([]byte) ([][]byte, error)) bool {
+	_, err := readPeer(exchange(askOfPeer(conn).Serialize()))
+	return errors.Is(err, errPeerGone)
+}
+
+// askOfPeer names one socket. The netlink package's own SocketGet would scan every socket of the machine.
+func askOfPeer(conn net.Conn) *nl.NetlinkRequest {
 	ours, theirs := conn.LocalAddr().(*net.TCPAddr).AddrPort(), conn.RemoteAddr().(*net.TCPAddr).AddrPort()
 	query := socketQuery{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, ID: socketID{Interface: loopbackIndex, Cookie: ^uint64(0)}}
 	if theirs.Addr().Unmap().Is4() {
@@ -53,7 +64,10 @@ func peerOf(conn net.Conn) (peer socketState, err error) {
 	encoded, _ := binary.Append(nil, binary.NativeEndian, query) // its size is fixed
 	request := nl.NewNetlinkRequest(nl.SOCK_DIAG_BY_FAMILY, 0)
 	request.AddRawData(encoded)
-	answers, err := request.Execute(unix.NETLINK_SOCK_DIAG, nl.SOCK_DIAG_BY_FAMILY)
+	return request
+}
+
+func readPeer(answers [][]byte, err error) (peer socketState, _ error) {
 	if errors.Is(err, unix.ENOENT) || err == nil && len(answers) == 0 {
 		return peer, errPeerGone
 	}

@@ -60,9 +60,10 @@ func (s *Socket) Write(p []byte) (int, error) {
 	return n, err
 }
 
-// noteWrite is called with writing held. EPIPE means that the peer ended its data before it reset the connection.
+// noteWrite is called with writing held. EPIPE means that the peer ended its data before it reset the connection, and ENOTCONN
+// takes no error from a read. Any other is how the connection broke, such as EHOSTUNREACH.
 func (s *Socket) noteWrite(err error) {
-	if errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.ETIMEDOUT) {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.EPIPE && errno != syscall.ENOTCONN {
 		s.wasReset = true
 	}
 }

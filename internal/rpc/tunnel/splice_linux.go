@@ -63,14 +63,24 @@ func (s *Socket) SpliceFrom(pipe, n int, inTurn func(step func())) error {
 }
 
 // receivedFIN is for a socket with nothing left to read. The kernel counts a FIN as one byte.
-func (s *Socket) receivedFIN() (has bool) {
+func (s *Socket) receivedFIN() bool { return s.info().Bytes_received == s.taken.Load()+1 }
+
+// Delivery returns how much the peer has acknowledged, and whether the kernel is still trying to give it more.
+func (s *Socket) Delivery() (acknowledged uint64, pending bool) {
+	info := s.info()
+	return info.Bytes_acked, info.State != unix.BPF_TCP_CLOSE && (info.Unacked > 0 || info.Notsent_bytes > 0)
+}
+
+// info is all zeros once the socket is closed.
+func (s *Socket) info() (info unix.TCPInfo) {
 	if raw, err := s.tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
-			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-			has = err == nil && info.Bytes_received == s.taken.Load()+1
+			if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = *got
+			}
 		})
 	}
-	return has
+	return info
 }
 
 func splice(from, to, n int) (int, error) {

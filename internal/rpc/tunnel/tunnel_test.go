@@ -96,3 +96,14 @@ func TestACallerWaitsForAProgramThatIsSlowToTakeTheLastBytes(t *testing.T) {
 		})
 	}
 }
+
+// The kernel gives the error to the write, and then a clean end to the read.
+func TestNoBreakThatAWriteHasSeenIsACleanEnd(t *testing.T) {
+	ours, peer := pair(t)
+	reset(peer)
+	_, err := ours.tcp.Read(make([]byte, 1))
+	require.ErrorIs(t, err, syscall.ECONNRESET)
+	ours.noteWrite(&net.OpError{Op: "write", Err: syscall.EHOSTUNREACH})
+	_, err = ours.Read(make([]byte, 1))
+	require.ErrorIs(t, err, syscall.ECONNRESET)
+}

@@ -23,6 +23,8 @@ var (
 
 const (
 	dnsPort = 53
+	// inwardTTL marks the worker's connections into the sandbox, which are made with no right to set SO_MARK. See helper/src/network.c.
+	inwardTTL = 253
 	// A packet passes sendChain as it leaves a program, and deliverChain as it comes back in from the loopback.
 	sendChain, deliverChain, refusedSet = "send", "deliver", "refused"
 )
@@ -93,6 +95,7 @@ func addRules(b *batch, policy sandbox.NetworkPolicy) {
 	b.addRule(sendChain, udp, addDestinationTo(refusedSet))
 	b.addRule(sendChain, drop)
 
+	b.addRule(deliverChain, tcp, ownLoopback, ttlIs(inwardTTL), accept)
 	for _, rule := range policy {
 		if rule.Name == "localhost" {
 			rule.Addresses = netip.PrefixFrom(localhost, localhost.BitLen())

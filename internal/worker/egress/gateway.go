@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,17 +22,16 @@ import (
 )
 
 const (
-	// These bound what one sandbox can make its worker hold and do. Further connections wait.
-	maxConnections = 128
-	eventsPerS     = 500 // of connections, and again of queries
-	dialTimeout    = 10 * time.Second
-	acceptPause    = 100 * time.Millisecond
+	// eventsPerS bounds one sandbox's connections, and again its queries. Further ones wait.
+	eventsPerS  = 500
+	dialTimeout = 10 * time.Second
+	acceptPause = 100 * time.Millisecond
 )
 
 // Sockets are made in a sandbox's network namespace.
 type Sockets struct {
-	// Firewall speaks NETLINK_NETFILTER. The others are transparent, and bound to gatewayAddress.
-	Firewall, Listener, Resolver *os.File
+	// Firewall speaks NETLINK_NETFILTER, and Diagnostics NETLINK_SOCK_DIAG. The others are transparent, and bound to gatewayAddress.
+	Firewall, Listener, Resolver, Diagnostics *os.File
 }
 
 // Close is safe if some are nil.
@@ -39,6 +39,7 @@ func (s Sockets) Close() {
 	s.Firewall.Close()
 	s.Listener.Close()
 	s.Resolver.Close()
+	s.Diagnostics.Close()
 }
 
 // A Sandbox is what a gateway needs to know of one.
@@ -55,6 +56,7 @@ type Sandbox struct {
 type Gateway struct {
 	box         Sandbox
 	firewall    *firewall
+	diagnostics *os.File
 	listener    *net.TCPListener
 	resolver    *net.UDPConn
 	descriptors *account
@@ -67,13 +69,18 @@ type Gateway struct {
 	refused     []string // by the worker; the firewall has its own
 }
 
-// A connection is one of the sandbox's that has been accepted. The gateway's mu guards it.
+// A connection is one of the sandbox's that has been accepted. The gateway's mu guards its first fields.
 type connection struct {
 	to       sandbox.Destination
 	tried    []target
 	stopDial func()
 	sockets  []*net.TCPConn
 	dialled  chan struct{} // closed once no more sockets will be made for it
+
+	accepted   *net.TCPConn
+	outside    atomic.Pointer[tunnel.Socket]
+	delivered  atomic.Bool // its program has ended its data, and there is no more to wait for
+	leavePlace func()      // safe to call twice
 }
 
 // A target is an address that a destination has resolved to.
@@ -106,6 +113,7 @@ func (h *Host) Open(box Sandbox, sockets Sockets, policy sandbox.NetworkPolicy) 
 		return nil, errors.Join(err, listener.Close())
 	}
 	g.listener, g.resolver, sockets.Firewall = listener.(*net.TCPListener), resolver.(*net.UDPConn), nil
+	g.diagnostics, sockets.Diagnostics = sockets.Diagnostics, nil
 	return g, nil
 }
 
@@ -173,13 +181,23 @@ func (g *Gateway) destinationLocked(inside netip.AddrPort) sandbox.Destination {
 func (g *Gateway) Serve(ctx context.Context) {
 	var working sync.WaitGroup
 	defer g.firewall.socket.Close()
+	defer g.diagnostics.Close()
 	defer working.Wait()
 	working.Go(g.resolve)
 
 	defer g.listener.Close()
 	defer context.AfterFunc(ctx, func() { g.listener.Close() })()
 	defer context.AfterFunc(g.box.Live, func() { _ = g.listener.SetDeadline(time.Now()) })()
-	pace, open := rate.NewLimiter(eventsPerS, eventsPerS), make(chan struct{}, maxConnections)
+	pace := rate.NewLimiter(eventsPerS, eventsPerS)
+	open, carried := make(chan struct{}, maxConnections), make(chan struct{}, maxCarried)
+	var released time.Time
+	heldUp := func(length time.Duration) {
+		if time.Since(released) >= acceptPause {
+			g.releaseClosed() // which may have the descriptors
+			released = time.Now()
+		}
+		g.box.HeldUp(length)
+	}
 	// A program may connect, send and exit before its connection has been accepted.
 	for ended := false; ctx.Err() == nil && (!ended || hasWaiting(g.listener)); {
 		conn, err := g.accept(ctx)
@@ -187,15 +205,16 @@ func (g *Gateway) Serve(ctx context.Context) {
 		case err == nil:
 			inside := g.box.End(conn)
 			_ = pace.Wait(ctx) // if that has ended, so will the dial
-			open <- struct{}{}
-			if !g.descriptors.take(ctx, g.box.HeldUp) {
+			g.take(open)
+			g.take(carried)
+			if !g.descriptors.take(ctx, heldUp) {
 				inside.Close()
 				return
 			}
 			working.Go(func() {
-				g.connect(ctx, conn, inside)
+				g.connect(ctx, conn, inside, sync.OnceFunc(func() { <-open }))
 				g.descriptors.give()
-				<-open
+				<-carried
 			})
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			ended = true
@@ -227,10 +246,11 @@ func hasWaiting(listener *net.TCPListener) (has bool) {
 	return has
 }
 
-func (g *Gateway) connect(ctx context.Context, accepted *net.TCPConn, inside End) {
+func (g *Gateway) connect(ctx context.Context, accepted *net.TCPConn, inside End, leavePlace func()) {
+	defer leavePlace()
 	dialling, stopDial := context.WithCancel(ctx)
 	defer stopDial()
-	c := &connection{stopDial: stopDial, sockets: []*net.TCPConn{accepted}, dialled: make(chan struct{})}
+	c := &connection{stopDial: stopDial, sockets: []*net.TCPConn{accepted}, dialled: make(chan struct{}), accepted: accepted, leavePlace: leavePlace}
 	g.mu.Lock()
 	c.to, g.connections[c] = g.destinationLocked(accepted.LocalAddr().(*net.TCPAddr).AddrPort()), struct{}{}
 	matches := g.policy.Matches(c.to) // or else its name must not even be looked up
@@ -252,12 +272,20 @@ func (g *Gateway) connect(ctx context.Context, accepted *net.TCPConn, inside End
 	tcp := conn.(*net.TCPConn)
 	outside := tunnel.NewSocket(tcp, tcp)
 	c.sockets = append(c.sockets, tcp)
+	c.outside.Store(outside)
 	close(c.dialled)
 	defer context.AfterFunc(ctx, func() {
 		inside.Close()
 		outside.Close()
 	})()
-	tunnel.JoinWith[End](inside, outside, g.relay.pass)
+	tunnel.JoinWith[End](inside, outside, func(to, from End) (readErr, writeErr error) {
+		readErr, writeErr = g.relay.pass(to, from)
+		if socket, _ := to.(*tunnel.Socket); socket == outside && readErr == nil && writeErr == nil {
+			awaitDelivery(ctx, outside)
+			c.delivered.Store(true)
+		}
+		return readErr, writeErr
+	})
 }
 
 func (g *Gateway) forget(c *connection) {

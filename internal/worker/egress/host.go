@@ -11,7 +11,7 @@ const (
 	// A connection, a look-up and a pipe each take a pair of descriptors. A sandbox always has ownPairs, and borrows more.
 	ownPairs = 2
 	// OwnDescriptors is how many a worker must set aside for each gateway. The others are its sockets, and a connection that waits.
-	OwnDescriptors = 2*ownPairs + 4
+	OwnDescriptors = 2*ownPairs + 5
 	holdNotedEvery = 100 * time.Millisecond
 )
 

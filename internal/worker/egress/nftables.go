@@ -75,6 +75,10 @@ func protocolIs(protocol byte) expressions {
 	return slices.Concat(load(firstRegister, unix.NFT_PAYLOAD_NETWORK_HEADER, 9, 1), compare(unix.NFT_CMP_EQ, protocol))
 }
 
+func ttlIs(ttl byte) expressions {
+	return slices.Concat(load(firstRegister, unix.NFT_PAYLOAD_NETWORK_HEADER, 8, 1), compare(unix.NFT_CMP_EQ, ttl))
+}
+
 func portIn(first, last uint16) expressions {
 	return slices.Concat(loadPort(firstRegister), compare(unix.NFT_CMP_GTE, nl.BEUint16Attr(first)...), compare(unix.NFT_CMP_LTE, nl.BEUint16Attr(last)...))
 }
@@ -143,6 +147,9 @@ func (b *batch) commit(socket *os.File) error {
 
 func readSet(socket *os.File, name string) (keys [][]byte) {
 	keys, _ = exchange(socket, request(unix.NFT_MSG_GETSETELEM, unix.NLM_F_DUMP, text(unix.NFTA_SET_ELEM_LIST_SET, name)))
+	for i := range keys {
+		keys[i] = keys[i][nl.SizeofNfgenmsg:]
+	}
 	for _, kind := range []uint16{unix.NFTA_SET_ELEM_LIST_ELEMENTS, unix.NFTA_LIST_ELEM, unix.NFTA_SET_ELEM_KEY, unix.NFTA_DATA_VALUE} {
 		keys = within(keys, kind)
 	}
@@ -162,7 +169,7 @@ func within(lists [][]byte, kind uint16) (values [][]byte) {
 	return values
 }
 
-// exchange returns the attributes of each answer. The kernel has answered by the time that a send returns.
+// exchange returns the body of each answer. The kernel has answered by the time that a send returns.
 func exchange(socket *os.File, messages []byte) (answers [][]byte, err error) {
 	raw, err := socket.SyscallConn()
 	if err != nil {
@@ -185,7 +192,7 @@ func exchange(socket *os.File, messages []byte) (answers [][]byte, err error) {
 			}
 			parts, _ := syscall.ParseNetlinkMessage(buffer[:n])
 			for _, part := range parts {
-				answers = append(answers, part.Data[nl.SizeofNfgenmsg:])
+				answers = append(answers, part.Data)
 			}
 		}
 	})

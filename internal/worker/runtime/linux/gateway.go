@@ -136,6 +136,7 @@ func (p *process) openGateway(namespace *os.File, policy sandbox.NetworkPolicy) 
 		return err
 	}
 	p.wayOut.gateway.Store(gateway)
+	flow.gateway.Store(gateway)
 	// Its connections can outlast its place on the worker.
 	context.AfterFunc(p.live, func() {
 		e.lingeringFiles.Add(egress.OwnDescriptors)
@@ -166,7 +167,7 @@ func (e *enclosure) makeSockets(namespace *os.File) (sockets egress.Sockets, _ e
 		return sockets, err
 	}
 	go maker.Wait()
-	for _, socket := range []**os.File{&sockets.Firewall, &sockets.Listener, &sockets.Resolver} {
+	for _, socket := range []**os.File{&sockets.Firewall, &sockets.Listener, &sockets.Resolver, &sockets.Diagnostics} {
 		f, err := ours.receive()
 		if err != nil {
 			return sockets, err

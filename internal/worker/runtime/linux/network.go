@@ -137,10 +137,11 @@ func (p *process) loss() error {
 		return sandbox.Unavailable("the worker of sandbox %s has lost its lease", p.id)
 	}
 	p.awaitInit()
-	if cause := context.Cause(p.live); cause != runtime.ErrEnded {
+	if cause := context.Cause(p.live); cause != nil && cause != runtime.ErrEnded {
 		return cause
 	}
-	return nil
+	_, lost := p.vouch()
+	return lost
 }
 
 func (p *process) connect(ctx context.Context, port uint16) (*net.TCPConn, error) {

@@ -56,7 +56,8 @@ void make_gateway(void) {
     setns(ioctl(NAMESPACE_FD, NS_GET_USERNS), CLONE_NEWUSER); // it fails for root, who is there already
     must(setns(NAMESPACE_FD, CLONE_NEWNET), "enter a network namespace");
     int firewall = must(socket(AF_NETLINK, SOCK_RAW, NETLINK_NETFILTER), "open the firewall");
-    int sockets[] = {firewall, bind_transparent(SOCK_STREAM), bind_transparent(SOCK_DGRAM)};
+    int diagnostics = must(socket(AF_NETLINK, SOCK_RAW, NETLINK_SOCK_DIAG), "open the list of sockets");
+    int sockets[] = {firewall, bind_transparent(SOCK_STREAM), bind_transparent(SOCK_DGRAM), diagnostics};
     must(listen(sockets[1], MAX_WAITING_CONNECTIONS), "listen");
     add_default_route();
     for (size_t i = 0; i < COUNT(sockets); i++) send_parts(FRAME_LISTENER, 0, NULL, 0, sockets[i]);

@@ -10,6 +10,8 @@
 
 // These sockets are the worker's, so no sandbox is charged for their buffers.
 enum { SOCKET_BUFFER_BYTES = 64 << 10, CONNECT_SECONDS = 5 };
+// By this the firewall knows a connection inwards, which must not go to the host's port of the same number.
+enum { INWARD_TTL = 253 };
 
 int mount_private_proc(void) {
     int context = syscall(SYS_fsopen, "proc", FSOPEN_CLOEXEC);
@@ -92,6 +94,7 @@ static int try_to_connect(const struct sockaddr *address, socklen_t size) {
     int fd = make_socket(address->sa_family, SOCK_STREAM);
     if (fd < 0 && errno == EAFNOSUPPORT) return -1;
     must(fd, "socket");
+    setsockopt(fd, SOL_IP, IP_TTL, &(int){INWARD_TTL}, sizeof(int));
     setsockopt(fd, SOL_SOCKET, SO_SNDTIMEO, &(struct timeval){CONNECT_SECONDS, 0}, sizeof(struct timeval));
     return connect(fd, address, size) == 0 ? fd : -1;
 }

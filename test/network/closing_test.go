@@ -1,0 +1,69 @@
+package network
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// serveOnHost hands each connection to a function, one at a time, and closes them when the test ends.
+func serveOnHost(t *testing.T, host string, accepted func(net.Conn)) string {
+	server, err := net.Listen("tcp4", host+":0")
+	require.NoError(t, err)
+	t.Cleanup(func() { server.Close() })
+	go func() {
+		for conn, err := server.Accept(); err == nil; conn, err = server.Accept() {
+			defer conn.Close()
+			accepted(conn)
+		}
+	}()
+	return server.Addr().String()
+}
+
+func TestConnectionsThatAProgramHasClosedFreeTheirPlaces(t *testing.T) {
+	const closed = 700
+	requests := make(chan string, closed)
+	busy := serveOnHost(t, hostAddress, func(conn net.Conn) {
+		request, _ := io.ReadAll(conn)
+		requests <- string(request)
+	})
+	var first net.Conn
+	sound := serveOnHost(t, hostAddress, func(conn net.Conn) {
+		if first == nil {
+			first = conn
+			return
+		}
+		fmt.Fprint(first, "late")
+		fmt.Fprint(conn, "hi")
+	})
+	require.Equal(t, "hi late", create(t, start(t, busy, sound), busy, sound).python(`
+busy, sound = (address.split(":") for address in sys.argv[1:3])
+half_closed = socket.create_connection(sound)
+half_closed.shutdown(socket.SHUT_WR)
+for _ in range(int(sys.argv[3])):
+    with socket.create_connection(busy) as conn: conn.sendall(b"request")
+print(socket.create_connection(sound).recv(2).decode(), half_closed.recv(4).decode())`, busy, sound, fmt.Sprint(closed)))
+	for range closed {
+		require.Equal(t, "request", <-requests)
+	}
+}
+
+func TestASandboxsPortIsItsOwnThoughItMayReachTheHosts(t *testing.T) {
+	address := serveOnHost(t, "127.0.0.1", func(conn net.Conn) { fmt.Fprint(conn, "host") })
+	_, port, _ := net.SplitHostPort(address)
+	b := create(t, start(t, address), address)
+	b.python(`
+own = socket.create_server(("", int(sys.argv[1])))
+if not os.fork(): os.close(1), os.close(2), own.accept()[0].sendall(b"mine")`, port)
+	number, _ := net.LookupPort("tcp", port)
+	conn, err := b.DialPort(t.Context(), b.id, uint16(number))
+	require.NoError(t, err)
+	defer conn.Close()
+	answer, err := io.ReadAll(io.LimitReader(conn, 4))
+	require.NoError(t, err)
+	require.Equal(t, "mine", string(answer))
+	b.gets("ho", address)
+}
