@@ -114,7 +114,7 @@ func newHandler(config Config, door door) (http.Handler, error) {
 		open.HandleFunc(path, pointToProxy)
 	}
 	dashboard.Register(open, small, config.API)
-	return door.admit(open), nil
+	return door.admit(routedByPort(open)), nil
 }
 
 func pointToProxy(w http.ResponseWriter, _ *http.Request) {

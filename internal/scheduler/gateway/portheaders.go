@@ -92,10 +92,18 @@ func confineCookies(resp *http.Response, prefix string) {
 func confineRedirect(resp *http.Response, prefix string) {
 	to, err := resp.Location()
 	resp.Header.Del("Location")
-	if err == nil && to.Host == resp.Request.URL.Host && !strings.Contains(to.Path, "..") {
-		resp.Header.Set("Location", prefix+to.RequestURI())
+	if err != nil || to.Host != resp.Request.URL.Host || climbs.MatchString(to.Path) {
+		return
 	}
+	location := prefix + to.RequestURI()
+	if to.Fragment != "" {
+		location += "#" + to.EscapedFragment()
+	}
+	resp.Header.Set("Location", location)
 }
+
+// climbs finds a segment "..". Browsers take a backslash for a slash.
+var climbs = regexp.MustCompile(`[/\\]\.\.([/\\;]|$)`)
 
 // A confinedWriter is for what a proxy passes on with no call of confineHeaders: interim answers, and trailers.
 type confinedWriter struct{ http.ResponseWriter }

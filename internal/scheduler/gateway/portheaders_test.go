@@ -106,3 +106,19 @@ func TestACookieThatPythonHasQuotedIsKeptAndConfined(t *testing.T) {
 	confineCookies(resp, "/port")
 	require.Equal(t, []string{`a="x\073 \"y\""; Path=/port/`}, resp.Header.Values("Set-Cookie"))
 }
+
+func TestASandboxGetsThePathAndTheHeadersThatWereSent(t *testing.T) {
+	const prefix = "/v1/sandboxes/a/ports/80"
+	address := serve(t, Config{DialPort: inSandbox(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Location", "/a..b#part")
+		_, _ = io.WriteString(w, r.RequestURI+" "+r.Header.Get("X-Forwarded-For"))
+	})})
+	for _, path := range []string{"/files//tmp/my%20notes", "/a/./../../../../../../runs?x", "//"} {
+		request, err := http.NewRequest(http.MethodGet, "http://"+address+prefix+path, nil)
+		require.NoError(t, err)
+		request.Header.Set("X-Forwarded-For", "caller")
+		response, body := send(t, http.DefaultClient, request)
+		require.Equal(t, path+" caller", body)
+		require.Equal(t, prefix+"/a..b#part", response.Header.Get("Location"))
+	}
+}

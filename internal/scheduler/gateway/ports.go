@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -41,6 +42,20 @@ type PortDialer func(ctx context.Context, id string, port uint16) (tunnel.End, e
 func (d door) servePorts(routes *http.ServeMux, dial PortDialer) {
 	routes.Handle("GET "+portRoute, d.withTunnel(dial, serveTCP))
 	routes.Handle(portRoute+"/", d.withoutTokens(d.withTunnel(dial, proxyHTTP)))
+}
+
+// belowPort divides an escaped path into a port's own, and the sandbox's.
+var belowPort = regexp.MustCompile(`^(/v1/sandboxes/[^/]+/ports/[^/]+)(/.*)$`)
+
+// routedByPort hides the sandbox's part of a path from a ServeMux, which would clean it. The request's RequestURI keeps it.
+func routedByPort(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if parts := belowPort.FindStringSubmatch(r.URL.EscapedPath()); parts != nil {
+			r.URL.RawPath = parts[1] + "/"
+			r.URL.Path, _ = url.PathUnescape(r.URL.RawPath) // the server has parsed it
+		}
+		next.ServeHTTP(w, r)
+	}
 }
 
 func (d door) withoutTokens(next http.Handler) http.HandlerFunc {
@@ -155,8 +170,9 @@ func (h hijacked) CloseWrite() error {
 // proxyHTTP passes on one request. What answers is hostile code, which portheaders.go keeps from seeing the cluster's
 // token, and from using a browser or a redirect to act with it.
 func proxyHTTP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
-	const prefixSegments = 6 // the empty one before the first slash too
-	segments := strings.SplitN(r.URL.EscapedPath(), "/", prefixSegments+1)
+	const prefixSegments = 6                      // the empty one before the first slash too
+	asked, _ := url.ParseRequestURI(r.RequestURI) // as the server has
+	segments := strings.SplitN(asked.EscapedPath(), "/", prefixSegments+1)
 	prefix := strings.Join(segments[:prefixSegments], "/")
 	target, err := url.Parse("http://localhost:" + r.PathValue("port") + "/" + segments[prefixSegments])
 	if err != nil {
@@ -170,6 +186,9 @@ func proxyHTTP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 	proxy := httputil.ReverseProxy{
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL, p.Out.Host = target, target.Host
+			for _, name := range []string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto"} {
+				p.Out.Header[name] = p.In.Header[name] // which the proxy has taken out
+			}
 			// After an upgrade to HTTP/2, the client would send the sandbox its later calls to the scheduler.
 			if !strings.EqualFold(p.Out.Header.Get("Upgrade"), "websocket") {
 				p.Out.Header.Del("Upgrade")
