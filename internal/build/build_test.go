@@ -87,6 +87,19 @@ func TestACostlyDockerfileIsRefused(t *testing.T) {
 	}
 }
 
+func TestEveryKindOfLineEndGivesTheSameBuild(t *testing.T) {
+	build := func(dockerfile, end string) *apiv1.BuildEvent {
+		return lastEvent(t, fullCache{}, &apiv1.BuildRequest{
+			Dockerfile: []byte(strings.ReplaceAll(dockerfile, "\n", end)), Dockerignore: []byte("other" + end + "secret" + end),
+			Listed: [][]byte{[]byte("/")}, Files: []*apiv1.ContextFile{{Path: []byte("/secret"), Mode: unix.S_IFIFO}},
+		})
+	}
+	for _, end := range []string{"\n", "\r\n", "\r"} {
+		require.Contains(t, build("FROM scratch\nCOPY secret /\n", end).Failure.GetMessage(), "hides it", "%q", end)
+		require.Equal(t, "COPY <<E /a\nb\nE\n", string(withUnixLineEnds([]byte("COPY <<E /a"+end+"b"+end+"E"+end))))
+	}
+}
+
 // records keeps the image that a step is given.
 type records struct {
 	fullCache
@@ -98,6 +111,8 @@ func (r *records) Step(_ context.Context, req *nodev1.BuildStepRequest) (*nodev1
 		r.images.Store(req.Root, images.WithConfig(req.Parent, req.Config))
 	} else if req.Parent != nil {
 		r.images.Store(req.Root, req.Parent)
+	} else if req.Replace {
+		r.images.Delete(req.Root)
 	}
 	found, _ := r.images.Load(req.Root)
 	image, _ := found.(*nodev1.Image)
@@ -117,6 +132,11 @@ func TestEveryBuildWaitsForATagThatIsMoving(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, sandbox.TagMovesWithin, timeToTag("new"))
 		require.Zero(t, timeToTag("new"))
+		for _, user := range []string{"other", "new"} {
+			go timeToTag(user)
+			synctest.Wait()
+		}
+		require.Equal(t, sandbox.TagMovesWithin, timeToTag("new"), "it has only just come back")
 		synctest.Wait()
 	})
 }

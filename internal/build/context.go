@@ -54,7 +54,7 @@ func newContext(req *apiv1.BuildRequest) (*buildContext, error) {
 		}
 		c.files[name], c.entries[path.Dir(name)] = file, append(siblings, path.Base(name))
 	}
-	patterns, err := ignorefile.ReadAll(bytes.NewReader(req.Dockerignore))
+	patterns, err := ignorefile.ReadAll(bytes.NewReader(withUnixLineEnds(req.Dockerignore)))
 	if err == nil {
 		c.ignore, err = patternmatcher.New(patterns)
 	}
@@ -146,4 +146,13 @@ func (c *buildContext) mayHaveException(dir string) bool {
 		}
 		return pattern.Exclusion()
 	})
+}
+
+// withUnixLineEnds makes a file mean the same whichever editor saved it. A lone carriage return ends a line only if no other kind does.
+func withUnixLineEnds(text []byte) []byte {
+	end := "\r\n"
+	if !bytes.Contains(text, []byte("\n")) {
+		end = "\r"
+	}
+	return bytes.ReplaceAll(text, []byte(end), []byte("\n"))
 }

@@ -28,7 +28,7 @@ var (
 
 // download runs in a sandbox, so that it reaches only what a RUN may. Its arguments are a URL and a path.
 const download = `mkdir -p "${2%/*}"
-if command -v curl >/dev/null; then curl -fsSL -o "$2" "$1"
+if command -v curl >/dev/null; then curl -gfsSL -o "$2" "$1"
 elif command -v wget >/dev/null; then wget -q -O "$2" "$1"
 elif command -v python3 >/dev/null; then python3 -c 'import sys, urllib.request as r; r.urlretrieve(*sys.argv[1:])' "$1" "$2"
 else echo "ADD of a URL needs curl, wget or python3 in the image" >&2; exit 127
@@ -135,6 +135,10 @@ func (p *planner) addURL(all *edits, s *stage, at instruction, one *nodev1.Image
 		Env:     map[string]string{"PATH": cmp.Or(s.env["PATH"], defaultPath)}, Cwd: "/",
 	}}
 	one.Selection = &nodev1.FileSelection{Patterns: []string{dir + "*"}}
+	if checksum != "" {
+		c.check = one
+		c.exec.Command = append(c.exec.Command, checksum) // for its key
+	}
 	all.add(one, p.runStep(s.files, c))
 	return sandbox.CheckCommand(c.exec.Command, nil)
 }

@@ -108,17 +108,18 @@ func (b *builder) plan(ctx context.Context) (*stage, error) {
 	} else if err != nil {
 		return nil, blame(0, err)
 	}
-	for _, arg := range args {
-		if err := p.declare(&arg, p.globals); err != nil {
-			return nil, blame(lineOf(arg.Location()), err)
-		}
-	}
 	target := len(p.parsed) - 1
 	if b.req.Target != "" {
 		target = p.indexOf(b.req.Target, len(p.parsed))
 	}
 	if target < 0 {
 		return nil, blame(0, fmt.Errorf("the Dockerfile has no stage %s", b.req.Target))
+	}
+	p.globals["TARGETSTAGE"] = cmp.Or(b.req.Target, p.parsed[target].Name, "default")
+	for _, arg := range args {
+		if err := p.declare(&arg, p.globals); err != nil {
+			return nil, blame(lineOf(arg.Location()), err)
+		}
 	}
 	return p.stage(target)
 }
@@ -140,6 +141,7 @@ func (p *planner) count() error {
 }
 
 func (p *planner) parse(text []byte) (args []instructions.ArgCommand, _ error) {
+	text = withUnixLineEnds(text)
 	if bytes.ContainsRune(text, 0) {
 		return nil, errNotUTF8
 	}
@@ -187,7 +189,7 @@ func (p *planner) stage(index int) (*stage, error) {
 		return s, nil
 	}
 	from := instructionAt(lineOf(p.parsed[index].Location), p.parsed[index].SourceCode)
-	files, base, err := p.base(index, from)
+	files, base, variables, err := p.base(index, from)
 	if err != nil {
 		return nil, blame(from.line, err)
 	}
@@ -197,6 +199,7 @@ func (p *planner) stage(index int) (*stage, error) {
 	}
 	maps.Copy(s.env, base.GetEnv())
 	s.variables, s.labels = maps.Clone(s.env), map[string]string{}
+	maps.Copy(s.variables, variables)
 	maps.Copy(s.labels, base.GetLabels())
 	for _, trigger := range base.GetOnBuild() {
 		if err := p.trigger(s, instructionAt(from.line, "ONBUILD "+trigger), trigger); err != nil {
@@ -216,29 +219,29 @@ func (p *planner) stage(index int) (*stage, error) {
 	return s, p.reserve(2 * bytesPerVariable * len(s.variables))
 }
 
-// base carries out a FROM.
-func (p *planner) base(index int, from instruction) (*step, *apiv1.ImageConfig, error) {
+// base carries out a FROM. An earlier stage also hands on its ARGs, among its variables.
+func (p *planner) base(index int, from instruction) (_ *step, _ *apiv1.ImageConfig, variables map[string]string, _ error) {
 	parsed, expand := p.parsed[index], p.expander(p.lex, p.globals)
 	baseName, nameErr := expand(parsed.BaseName)
 	wanted, platformErr := expand(parsed.Platform)
 	wanted = strings.NewReplacer("x86_64", "amd64", "aarch64", "arm64", "/v8", "").Replace(strings.ToLower(wanted))
 	switch earlier := p.indexOf(baseName, index); {
 	case nameErr != nil || platformErr != nil:
-		return nil, nil, errors.Join(nameErr, platformErr)
+		return nil, nil, nil, errors.Join(nameErr, platformErr)
 	case wanted != "" && wanted != "linux" && wanted != platform && "linux/"+wanted != platform:
-		return nil, nil, fmt.Errorf("--platform=%s is not served, since this cluster runs %s", wanted, platform)
+		return nil, nil, nil, fmt.Errorf("--platform=%s is not served, since this cluster runs %s", wanted, platform)
 	case len(parsed.Reset) > 0:
-		return nil, nil, errors.New("FROM --reset is not served")
+		return nil, nil, nil, errors.New("FROM --reset is not served")
 	case earlier >= 0:
 		s, err := p.stage(earlier)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
-		return s.files, s.config(), nil
+		return s.files, s.config(), s.variables, nil
 	}
 	p.announce(from, false)
 	image, err := p.pull(baseName)
-	return fixedStep(image), image.GetConfig(), err
+	return fixedStep(image), image.GetConfig(), nil, err
 }
 
 // source finds what --from names: an earlier stage, or else an image.
@@ -260,9 +263,11 @@ func (p *planner) source(s *stage, from string) (*step, error) {
 	return earlier.files, nil
 }
 
+func scratch() *nodev1.Image { return &nodev1.Image{File: images.FileOf(&nodev1.ImageManifest{})} }
+
 func (p *planner) pull(imageName string) (image *nodev1.Image, err error) {
 	if imageName == "scratch" {
-		return &nodev1.Image{File: images.FileOf(&nodev1.ImageManifest{})}, nil
+		return scratch(), nil
 	}
 	if p.pulled[imageName] == nil {
 		p.pulled[imageName], err = p.awaitImage(p.ctx, imageName, func(status *apiv1.Image) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/moby/buildkit/frontend/dockerfile/instructions"
@@ -27,6 +28,8 @@ type command struct {
 	exec       *apiv1.ExecRequest
 	scripts    []*apiv1.File
 	hasNetwork bool
+	// check, if set, selects a file that must have its checksum before the step is cached.
+	check *nodev1.ImageEdit
 	// Of these, only the files' paths are in its key.
 	secretFiles []*apiv1.File
 	secretEnv   map[string]string
@@ -56,7 +59,10 @@ func (p *planner) run(s *stage, at instruction, run *instructions.RunCommand) er
 	maps.DeleteFunc(c.secretEnv, func(name, _ string) bool { _, isSet := s.variables[name]; return isSet })
 	c.exec = &apiv1.ExecRequest{Command: s.withShell(c.withHeredocs(run.ShellDependantCmdLine)), Env: maps.Clone(s.variables), Cwd: s.dir, User: s.user}
 	var mounts, unmounts edits
-	for _, mount := range instructions.GetMounts(run) {
+	outerFirst := slices.SortedStableFunc(slices.Values(instructions.GetMounts(run)), func(a, b *instructions.Mount) int {
+		return strings.Compare(s.targetOf(a), s.targetOf(b))
+	})
+	for _, mount := range outerFirst {
 		if err := cmp.Or(p.mount(&mounts, s, c, mount), p.count()); err != nil {
 			return err
 		}
@@ -80,9 +86,6 @@ func (c *command) withHeredocs(line instructions.ShellDependantCmdLine) instruct
 		return line
 	}
 	text := strings.Join(line.CmdLine, " ")
-	for i, file := range line.Files { // or the shell would take each carriage return for part of a word
-		line.Files[i].Data = strings.ReplaceAll(file.Data, "\r\n", "\n")
-	}
 	if first := line.Files[0]; parser.MustParseHeredoc(text) == nil { // a command reads them, so the shell does the work
 		for _, file := range line.Files {
 			text += "\n" + file.Data + file.Name
@@ -99,8 +102,17 @@ func (c *command) withHeredocs(line instructions.ShellDependantCmdLine) instruct
 	return instructions.ShellDependantCmdLine{CmdLine: []string{text}, PrependShell: true}
 }
 
+func secretOf(m *instructions.Mount) string { return cmp.Or(m.Source, m.CacheID, path.Base(m.Target)) }
+
+func (s *stage) targetOf(m *instructions.Mount) string {
+	if m.Type == instructions.MountTypeSecret && m.Target == "" {
+		return s.locate("/run/secrets/" + path.Base(secretOf(m)))
+	}
+	return s.locate(m.Target)
+}
+
 func (p *planner) mount(all *edits, s *stage, c *command, m *instructions.Mount) error {
-	one := &nodev1.ImageEdit{Destination: s.locate(m.Target), Replace: true}
+	one := &nodev1.ImageEdit{Destination: s.targetOf(m), Replace: true}
 	switch {
 	case m.Type == instructions.MountTypeSecret:
 		return p.mountSecret(all, s, c, m)
@@ -123,7 +135,7 @@ func (p *planner) mount(all *edits, s *stage, c *command, m *instructions.Mount)
 
 // mountSecret puts only a link in a layer.
 func (p *planner) mountSecret(all *edits, s *stage, c *command, m *instructions.Mount) error {
-	id := cmp.Or(m.Source, m.CacheID, path.Base(m.Target))
+	id := secretOf(m)
 	secret, given := p.req.Secrets[id]
 	switch {
 	case !given && m.Required:
@@ -141,7 +153,7 @@ func (p *planner) mountSecret(all *edits, s *stage, c *command, m *instructions.
 	link := newFile(id, unix.S_IFLNK|0o777, 0)
 	link.Target = []byte(file.Path)
 	all.add(&nodev1.ImageEdit{
-		Destination: s.locate(cmp.Or(m.Target, "/run/secrets/"+path.Base(id))), Replace: true, Files: []*nodev1.CopiedFile{{Source: link}},
+		Destination: s.targetOf(m), Replace: true, Files: []*nodev1.CopiedFile{{Source: link}},
 	}, nil)
 	return nil
 }

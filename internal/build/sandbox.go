@@ -81,7 +81,11 @@ func (b *builder) runOnce(ctx context.Context, parent *nodev1.Image, c *command,
 	key := keyOf(parent, spec)
 	for number, losses := 1, 0; number <= maxTries; number++ {
 		spec.Key = fmt.Sprint("build/", key, "/", number)
-		image, err := (&try{builder: b, command: c}).run(ctx, spec)
+		t := &try{builder: b, command: c}
+		image, err := t.run(ctx, spec)
+		if err == nil && c.check != nil {
+			err = t.verify(ctx, image)
+		}
 		if err == errSpent {
 			continue
 		}
@@ -91,6 +95,15 @@ func (b *builder) runOnce(ctx context.Context, parent *nodev1.Image, c *command,
 		b.progress.sayOnce(spec.Key, "[line %d] runs again, since %s", c.line, apiv1.ErrorOf(err).Message)
 	}
 	return nil, sandbox.Refused("line %d has failed %d times lately", c.line, maxTries)
+}
+
+// verify finds a try spent if an earlier build had made it, and its files fail the command's check.
+func (t *try) verify(ctx context.Context, image *nodev1.Image) error {
+	_, err := t.edit(ctx, instruction{}, scratch(), []*nodev1.ImageEdit{{From: image.File, Destination: "/", Selection: t.check.Selection, Sha256: t.check.Sha256}})
+	if codeOf(err) == apiv1.Error_bad_request && !t.wasLive {
+		return errSpent
+	}
+	return err
 }
 
 func codeOf(err error) apiv1.Error_Code { return apiv1.ErrorOf(err).GetCode() }

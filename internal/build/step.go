@@ -111,6 +111,9 @@ func (b *builder) ask(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev
 	}
 }
 
+// editRules is in the key of every edit. Change it when an edit comes to give other files, so that the cache gives none of the old.
+const editRules = "2 "
+
 // editStep has a collector change the files of parent. Where an edit copies from another step, sources has that at its index.
 func (b *builder) editStep(at instruction, parent *step, edits []*nodev1.ImageEdit, sources []*step) *step {
 	s := &step{instruction: at, inputs: []*step{parent}}
@@ -124,14 +127,18 @@ func (b *builder) editStep(at instruction, parent *step, edits []*nodev1.ImageEd
 		for i, e := range copying {
 			e.From = inputs[1+i].File
 		}
-		root := sandbox.BuiltRoot(b.tenant, keyOf(inputs[0], withoutTimes(edits)))
-		image, err := b.ask(ctx, &nodev1.BuildStepRequest{Root: root})
-		if b.announce(at, image != nil); image != nil || err != nil {
-			return image, err
-		}
-		return b.ask(ctx, &nodev1.BuildStepRequest{Root: root, Parent: inputs[0], Edits: edits, Tenant: b.tenant})
+		return b.edit(ctx, at, inputs[0], edits)
 	}
 	return s
+}
+
+func (b *builder) edit(ctx context.Context, at instruction, parent *nodev1.Image, edits []*nodev1.ImageEdit) (*nodev1.Image, error) {
+	root := sandbox.BuiltRoot(b.tenant, editRules+keyOf(parent, withoutTimes(edits)))
+	image, err := b.ask(ctx, &nodev1.BuildStepRequest{Root: root})
+	if b.announce(at, image != nil); image != nil || err != nil {
+		return image, err
+	}
+	return b.ask(ctx, &nodev1.BuildStepRequest{Root: root, Parent: parent, Edits: edits, Tenant: b.tenant})
 }
 
 // withoutTimes lets two checkouts of the same files share a step, as in Docker.
@@ -169,6 +176,11 @@ func (b *builder) tag(ctx context.Context, image *nodev1.Image) error {
 	settled, err := b.ask(ctx, &nodev1.BuildStepRequest{Root: settledRoot})
 	if err != nil || old.GetDigest() == image.Digest && settled.GetDigest() == image.Digest {
 		return err
+	}
+	if settled != nil { // or a move that is cut short would leave it, to be believed when the tag comes back
+		if _, err := b.ask(ctx, &nodev1.BuildStepRequest{Root: settledRoot, Replace: true}); err != nil {
+			return err
+		}
 	}
 	if _, err := b.ask(ctx, &nodev1.BuildStepRequest{Root: root, IsNamed: true, Parent: image, Replace: true}); err != nil {
 		return err

@@ -73,7 +73,13 @@ func (w workshop) build(t *testing.T, dir string, options *apiv1.BuildRequest) (
 }
 
 func TestDockerfiles(t *testing.T) {
-	web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "fetched") }))
+	var flaky sync.Once
+	web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/flaky" {
+			flaky.Do(func() { fmt.Fprint(w, "not ") })
+		}
+		fmt.Fprintln(w, "fetched")
+	}))
 	defer web.Close()
 	config := workers(1, 8)
 	config.PermitNetwork = []string{web.Listener.Addr().String()}
@@ -123,6 +129,29 @@ func TestDockerfiles(t *testing.T) {
 			dockerfile: fmt.Sprintf("RUN wget -qO /1 %[1]s\nRUN --network=none ! wget %[1]s\nADD --checksum=sha256:%x %[1]s/a/b?c /d/", web.URL, sha256.Sum256([]byte("fetched\n"))),
 			script:     "cat /1 /d/b; stat -c %a /d/b; test ! -e /.download", want: "fetched\nfetched\n600\n",
 		},
+		"a stage has its parent's ARGs": {
+			dockerfile: "ARG GIVEN\nFROM base AS last\nARG TARGETSTAGE\nRUN echo $GIVEN $TARGETSTAGE >/f", script: `cat /f; echo "[$GIVEN]"`, want: "given last\n[]\n",
+		},
+		"a stage that is copied has only its own files": {
+			files:      []string{"p/dev/a", "", "p/sys/b", "", "p/etc/hostname", "mine\n"},
+			dockerfile: "FROM scratch AS files\nCOPY p /\nFROM base\nCOPY --from=files / /app\nRUN --mount=from=files,target=/m ls /m >/f",
+			script:     "cd /app; find . | sort | xargs; cat etc/hostname; xargs </f", want: ". ./dev ./dev/a ./etc ./etc/hostname ./sys ./sys/b\nmine\ndev etc sys\n",
+		},
+		"the modes of new directories": {
+			files: []string{"f", "", "a.tgz", string(archive)},
+			dockerfile: "RUN mkdir -m 700 /d && touch /d/f && chown 3 /d\nFROM base\nCOPY --from=base /d /e\nCOPY --chmod=777 --chown=not-yet f /all/\nADD --chmod=644 a.tgz /tar/\n" +
+				"RUN --mount=type=cache,target=/up/c,uid=3 stat -c %u /up /up/c >/owners",
+			script: "stat -c '%u %a' /e /all /tar /tar/in /tar/in/tar; xargs </owners", want: "0 755\n0 777\n0 755\n0 755\n0 600\n0 3\n",
+		},
+		"names resolve whatever is copied into /etc": {
+			files:      []string{"hosts", ""},
+			dockerfile: "COPY hosts /etc/\nRUN grep -c localhost /etc/hosts >/f; echo broken >/etc/resolv.conf",
+			script:     "cat /f /etc/resolv.conf", want: "2\nnameserver 127.0.0.1\n",
+		},
+		"an outer mount comes first": {
+			files:      []string{"outer/in/f", "stale", "inner/f", "fresh"},
+			dockerfile: "RUN --mount=source=inner,target=/m/in --mount=source=outer,target=/m cp /m/in/f /f", script: "cat /f; test ! -e /m", want: "fresh",
+		},
 		"a daemon does not hold up its step": {dockerfile: "RUN sleep 1000 & echo done >/f\nVOLUME /v", script: "cd /v; cat /f", want: "done\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -139,6 +168,14 @@ func TestDockerfiles(t *testing.T) {
 		require.Equal(t, "note", w.output(t, shell(image, "cat /note")))
 		_, err := w.try(t, dir, &apiv1.BuildRequest{RegistryAuth: map[string]*apiv1.RegistryAuth{"other.invalid": auth}}, io.Discard)
 		require.ErrorContains(t, err, "line 1")
+	})
+
+	t.Run("a download that lacks its checksum is not cached", func(t *testing.T) {
+		dir := newContext(t, onBase+fmt.Sprintf("ADD --checksum=sha256:%x %s/flaky /f", sha256.Sum256([]byte("fetched\n")), web.URL))
+		_, err := w.try(t, dir, nil, io.Discard)
+		require.ErrorContains(t, err, "--checksum")
+		image, _ := w.build(t, dir, nil)
+		require.Equal(t, "fetched\n", w.output(t, shell(image, "cat /f")))
 	})
 
 	t.Run("a kill ends a build", func(t *testing.T) {
@@ -164,7 +201,7 @@ func TestDockerfiles(t *testing.T) {
 		"COPY missing /":                  `"/missing" is not found`,
 		"COPY escape /":                   `"/escape" is not found`,
 		"COPY --from=base / /":            "earlier stage",
-		"COPY --chown=bob Dockerfile /":   `no user "bob"`,
+		"COPY --chown=70000 Dockerfile /": "no user above",
 		"COPY --chmod=999 Dockerfile /":   "--chmod=999",
 		"WORKDIR /bin/sh":                 "not a directory",
 		"ADD git@host.invalid:a.git /":    "not served",

@@ -1,9 +1,12 @@
 package convert
 
 import (
+	"archive/tar"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -23,9 +26,56 @@ var etcFiles = map[string]string{
 
 var epoch = time.Unix(0, 0)
 
+// A dressing is an entry that makes a tree a container's, and is none of the image's own.
+type dressing struct {
+	dir            *inode
+	name           string
+	added, covered entry
+}
+
+func (t *Tree) dress(dir *inode, name string, n *inode) error {
+	covered := dir.entries[name]
+	err := t.link(dir, name, n)
+	t.dressings = append(t.dressings, dressing{dir, name, dir.entries[name], covered})
+	return err
+}
+
+// Undress leaves a composed tree with what its layers have, for a build to copy from. A dressing that a layer has changed stays.
+func (t *Tree) Undress() {
+	for _, d := range slices.Backward(t.dressings) {
+		switch {
+		case d.dir.entries[d.name] != d.added:
+		case d.covered.inode != nil:
+			d.dir.entries[d.name] = d.covered
+		case len(d.added.entries) == 0:
+			delete(d.dir.entries, d.name)
+		}
+	}
+}
+
+// RestoreEtc undoes what a build's steps have done to etcFiles. A container engine would mount its own over them.
+func (e *Editor) RestoreEtc() error {
+	for _, name := range slices.Sorted(maps.Keys(etcFiles)) {
+		at, text := "/etc/"+name, etcFiles[name]
+		if file := e.Stat(at); file.GetMode() == unix.S_IFREG|0o644 && file.Size == int64(len(text)) {
+			found, err := io.ReadAll(e.Open(at).Content)
+			if err != nil {
+				return err
+			} else if string(found) == text {
+				continue
+			}
+		}
+		header := &tar.Header{Name: at, Typeflag: tar.TypeReg, Mode: 0o644, Size: int64(len(text)), ModTime: epoch}
+		if err := e.Add(header, strings.NewReader(text)); err != nil {
+			return fmt.Errorf("%s: %w", at, err)
+		}
+	}
+	return nil
+}
+
 func (t *Tree) makeMountPoints() error {
 	for _, name := range mountPoints {
-		if err := t.link(t.root, name, &inode{mode: unix.S_IFDIR | 0o755, modified: epoch}); err != nil {
+		if err := t.dress(t.root, name, &inode{mode: unix.S_IFDIR | 0o755, modified: epoch}); err != nil {
 			return err
 		}
 	}
@@ -40,25 +90,29 @@ func (t *Tree) finish(workingDir string) error {
 		return err
 	}
 	if t.root.entries["mnt"].inode == nil { // where a named root is shown
-		if err := t.link(t.root, "mnt", &inode{mode: unix.S_IFDIR | 0o755, modified: epoch}); err != nil {
+		if err := t.dress(t.root, "mnt", &inode{mode: unix.S_IFDIR | 0o755, modified: epoch}); err != nil {
 			return err
 		}
 	}
 	if t.root.entries["tmp"].inode == nil {
-		if err := t.link(t.root, "tmp", &inode{mode: unix.S_IFDIR | 0o1777, modified: epoch}); err != nil {
+		if err := t.dress(t.root, "tmp", &inode{mode: unix.S_IFDIR | 0o1777, modified: epoch}); err != nil {
 			return err
 		}
 	}
 	if _, err := t.directory(workingDir, true); err != nil {
 		return fmt.Errorf("its working directory %.200q: %w", workingDir, err)
 	}
+	hadEtc := t.root.entries["etc"].inode != nil
 	etc, err := t.directory("etc", true)
 	if err != nil {
 		return fmt.Errorf("/etc: %w", err)
 	}
+	if !hadEtc {
+		t.dressings = append(t.dressings, dressing{dir: t.root, name: "etc", added: t.root.entries["etc"]})
+	}
 	for _, name := range slices.Sorted(maps.Keys(etcFiles)) {
 		file := &inode{mode: unix.S_IFREG | 0o644, modified: epoch, target: etcFiles[name]}
-		if err := t.link(etc, name, file); err != nil {
+		if err := t.dress(etc, name, file); err != nil {
 			return err
 		}
 	}

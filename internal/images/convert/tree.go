@@ -52,6 +52,7 @@ type Tree struct {
 	blobs     []images.Blob   // each layer's files
 	fileBytes int64           // of all those
 	moves     map[string]move // the present layer's, by their old paths
+	dressings []dressing
 }
 
 // An inode is a directory, a regular file, a symbolic link, a FIFO or a socket.

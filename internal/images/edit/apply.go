@@ -24,6 +24,8 @@ import (
 // maxImageFiles may be copied from an image by one edit, and a step has the effort for that many.
 const maxImageFiles, stepUnits = 1 << 20, 128 << 20
 
+const plainDirectory = 0o755
+
 // ErrChanged is for a file of the context whose bytes are not those that were hashed.
 var ErrChanged = errors.New("it has changed during the build")
 
@@ -77,13 +79,13 @@ func (t *Target) Apply(edit *nodev1.ImageEdit, from *convert.Tree, pieces io.Rea
 	if err == nil && edit.Replace && c.Stat(destination) != nil {
 		err = c.Remove(destination)
 	}
+	if err == nil {
+		err = c.copyAll(files, destination)
+	}
 	if err == nil && strings.HasSuffix(edit.Destination, "/") {
-		err = c.makeDirectories(destination)
+		err = c.makeDirectories(destination, plainDirectory)
 	}
-	if err != nil {
-		return err
-	}
-	return c.copyAll(files, destination)
+	return err
 }
 
 func (c *copier) copyAll(files []*nodev1.CopiedFile, destination string) error {
@@ -114,21 +116,24 @@ func (c *copier) restore() error {
 	return err
 }
 
-func (c *copier) makeDirectories(dir string) error {
+func (c *copier) makeDirectories(dir string, mode int64) error {
 	switch found := c.Stat(dir); {
 	case Is(found, unix.S_IFDIR):
 		return nil
 	case found != nil:
 		return fmt.Errorf("%q is not a directory", dir)
 	}
-	owner, err := c.owner()
+	of, err := c.owner()
+	if c.edit.Replace { // a mount's owner has only the mount
+		of = owner{}
+	}
 	if err == nil {
-		err = c.makeDirectories(path.Dir(dir))
+		err = c.makeDirectories(path.Dir(dir), mode)
 	}
 	if err != nil {
 		return err
 	}
-	return c.Add(&tar.Header{Name: dir, Typeflag: tar.TypeDir, Mode: 0o755, Uid: owner.uid, Gid: owner.gid, ModTime: time.Now()}, nil)
+	return c.Add(&tar.Header{Name: dir, Typeflag: tar.TypeDir, Mode: mode, Uid: of.uid, Gid: of.gid, ModTime: time.Now()}, nil)
 }
 
 // A stickyReader keeps the store's first error, which a decompressor would take for a file that is no archive, or for a damaged one.
@@ -186,6 +191,11 @@ func (c *copier) write(file *nodev1.CopiedFile, opened convert.OpenFile, destina
 			return c.unpack(opened.Content, destination)
 		}
 	}
+	if strings.HasSuffix(c.edit.Destination, "/") || len(file.To) == 0 && !c.edit.Replace { // only a directory's contents are copied
+		if err := c.makeDirectories(destination, c.newDirectoryMode()); err != nil {
+			return err
+		}
+	}
 	switch intoDirectory := Is(c.Stat(destination), unix.S_IFDIR); {
 	case header.Typeflag == 0: // a socket or a device
 		return nil
@@ -204,20 +214,34 @@ func (c *copier) write(file *nodev1.CopiedFile, opened convert.OpenFile, destina
 	return c.place("/", header, opened.Content, false)
 }
 
+// newDirectoryMode is that of --chmod, if it is octal.
+func (c *copier) newDirectoryMode() int64 {
+	if bits, isOctal := octalMode(c.edit.Chmod); isOctal {
+		return bits
+	}
+	return plainDirectory
+}
+
 // place follows the links of the image on the way to an entry. A directory also follows one at its own name, as /lib often is.
-func (c *copier) place(root string, header *tar.Header, content io.Reader, replacesAnyKind bool) error {
+// A member of an archive keeps its mode, and replaces any kind of file.
+func (c *copier) place(root string, header *tar.Header, content io.Reader, isMember bool) error {
+	parentsMode := int64(plainDirectory)
+	if !isMember {
+		c.chmod(header)
+		parentsMode = c.newDirectoryMode()
+	}
 	dir, err := c.effort.resolveIn(c, root, path.Dir(header.Name))
 	header.Name = path.Join(dir, path.Base(header.Name))
 	if err == nil && header.Typeflag == tar.TypeDir {
 		header.Name, err = c.effort.resolveIn(c, root, header.Name)
 	}
 	if err == nil {
-		err = c.makeDirectories(path.Dir(header.Name))
+		err = c.makeDirectories(path.Dir(header.Name), parentsMode)
 	}
 	if err != nil {
 		return err
 	}
-	if old := c.Stat(header.Name); !replacesAnyKind && old != nil && Is(old, unix.S_IFDIR) != (header.Typeflag == tar.TypeDir) {
+	if old := c.Stat(header.Name); !isMember && old != nil && Is(old, unix.S_IFDIR) != (header.Typeflag == tar.TypeDir) {
 		return fmt.Errorf("it cannot replace %q, since only one of them is a directory", header.Name)
 	}
 	if c.edit.Chown != "" {
@@ -227,7 +251,7 @@ func (c *copier) place(root string, header *tar.Header, content io.Reader, repla
 		}
 		header.Uid, header.Gid = owner.uid, owner.gid
 	}
-	if c.chmod(header); header.Typeflag == tar.TypeSymlink {
+	if header.Typeflag == tar.TypeSymlink {
 		header.Mode = 0o777
 	}
 	return c.Add(header, content)

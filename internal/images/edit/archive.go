@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"strings"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
@@ -41,7 +42,12 @@ func sniff(file io.Reader) (_ io.Reader, isArchive bool) {
 		plain.Close()
 	}
 	_, isTooLarge := errors.AsType[*lzma.ErrDictSize](err) // which unpack then says
-	return io.MultiReader(&start, file), err == nil || isTooLarge || errors.Is(err, zstd.ErrWindowSizeExceeded)
+	return io.MultiReader(&start, file), err == nil || isTooLarge || lacksFilter(err) || errors.Is(err, zstd.ErrWindowSizeExceeded)
+}
+
+// lacksFilter is true of an xz file that was made with a filter such as --x86. The library has no type for that error.
+func lacksFilter(err error) bool {
+	return err != nil && strings.HasPrefix(err.Error(), "xz:") && strings.Contains(err.Error(), "filter")
 }
 
 // unpack keeps every name and link within the destination, as Docker does.
@@ -56,7 +62,9 @@ func (c *copier) unpack(file io.Reader, destination string) error {
 		header, err := archive.Next()
 		switch charged.inFile = true; {
 		case err == io.EOF:
-			return c.makeDirectories(destination)
+			return c.makeDirectories(destination, plainDirectory)
+		case lacksFilter(err):
+			return fmt.Errorf("an xz file with a filter other than LZMA2 is not served, so COPY it and RUN tar: %w", err)
 		case err != nil:
 			return err
 		case header.Typeflag == tar.TypeXGlobalHeader || path.Join("/", header.Name) == "/":

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"io"
 	"slices"
@@ -60,6 +61,14 @@ func TestACostlyArchiveIsRefused(t *testing.T) {
 	} {
 		require.ErrorIs(t, add(t, archive, bytes.NewReader(archive)), want)
 	}
+}
+
+func TestAnArchiveWithAnUnknownFilterIsNotTakenForAPlainFile(t *testing.T) {
+	// One empty file, through tar and xz --x86 --lzma2.
+	archive, err := base64.StdEncoding.DecodeString("/Td6WFoAAATm1rRGAgEEACEBFgANhjUf4Cf/AE1dADCAM1AYaImDAdzibjQK49LdrelZv/GB/um807oGkhDOoyhtxY" +
+		"X1PkEHHvOEehJ+rkvaRNGElSibCREb4KAusVbFPYZUJR8ZttN3PJYAAAAAAPVk3alswcuUAAFpgFAAAAB/NUWWscRn+wIAAAAABFla")
+	require.NoError(t, err)
+	require.ErrorContains(t, add(t, archive, bytes.NewReader(archive)), "not served")
 }
 
 // A collector unpacks what strangers wrote, so nothing may panic.

@@ -2,6 +2,7 @@ package edit
 
 import (
 	"archive/tar"
+	"errors"
 	"fmt"
 	"io/fs"
 	"strconv"
@@ -44,12 +45,17 @@ func lookUp(table, kind, name string, field int) (int, error) {
 		}
 	}
 	switch {
-	case err != nil:
-		return 0, fmt.Errorf("the image has no %s %q", kind, name)
+	case errors.Is(err, strconv.ErrSyntax): // to BuildKit, a name that the image lacks means root
+		return 0, nil
 	case number > sandbox.MaxID:
 		return 0, fmt.Errorf("a sandbox has no %s above %d", kind, sandbox.MaxID)
 	}
 	return int(number), nil
+}
+
+func octalMode(text string) (mode int64, isOctal bool) {
+	bits, err := strconv.ParseUint(text, 8, 12)
+	return int64(bits), err == nil
 }
 
 // parseChmod takes an octal mode, a symbolic one, or none.
@@ -57,8 +63,8 @@ func parseChmod(text string) (func(*tar.Header), error) {
 	if text == "" {
 		return func(*tar.Header) {}, nil
 	}
-	if bits, err := strconv.ParseUint(text, 8, 12); err == nil {
-		return func(header *tar.Header) { header.Mode = int64(bits) }, nil
+	if bits, isOctal := octalMode(text); isOctal {
+		return func(header *tar.Header) { header.Mode = bits }, nil
 	}
 	changes, err := mode.Parse(text)
 	if err != nil {

@@ -205,6 +205,9 @@ func (l *Library) editImage(ctx context.Context, req *nodev1.BuildStepRequest) (
 			if from, err = compose(req.Edits[i].From); err != nil {
 				return nil, err
 			}
+			if !req.Edits[i].Restore { // which puts back what a sandbox had
+				from.Undress()
+			}
 		}
 		err = target.Apply(req.Edits[i], from, &pieceReader{ctx: ctx, shelf: l.shelf, tenant: req.Tenant, left: edit.Pieces(req.Edits[i])})
 	}
@@ -212,6 +215,9 @@ func (l *Library) editImage(ctx context.Context, req *nodev1.BuildStepRequest) (
 		return nil, err
 	}
 	if req.Config != nil {
+		if err := target.RestoreEtc(); err != nil {
+			return nil, err
+		}
 		req.Config.WorkingDir = tree.WorkingDir(req.Config.WorkingDir)
 	}
 	if !target.Changed {
