@@ -165,7 +165,7 @@ func (s server) startBuild(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	d, err := translate(cmp.Or(from, defaultImage), inherited, def, b.labels)
+	d, err := translate(cmp.Or(from, defaultImage), inherited, def, b.labels, b.dir)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -61,14 +62,14 @@ func quote(text string) string {
 }
 
 // translate takes the image that the definition starts from, with its config if that is a template. Each upload is a file of the context, under its hash.
-func translate(from string, inherited *apiv1.ImageConfig, def definition, labels map[string]uint32) (*dockerfile, error) {
+func translate(from string, inherited *apiv1.ImageConfig, def definition, labels map[string]uint32, context string) (*dockerfile, error) {
 	d := &dockerfile{step: "base", user: defaultUser}
 	words := []string{from}
 	for i, step := range def.Steps {
 		if step.Type == "COPY" {
 			words = append(words, step.FilesHash)
 			d.add("FROM scratch AS files-%d", i+1)
-			d.add("ADD ./%s /", step.FilesHash)
+			d.add("ADD --chown=0:0 ./%s /", step.FilesHash)
 		}
 	}
 	d.add("FROM %s", from)
@@ -87,7 +88,10 @@ func translate(from string, inherited *apiv1.ImageConfig, def definition, labels
 			d.run(cmp.Or(args[1], d.user), "/bin/bash", "-l", "-c", args[0])
 		case "COPY":
 			words = append(words, cmp.Or(args[2], d.user), args[3])
-			d.add("COPY --from=files-%s --chown=%s --chmod=%s %s", d.step, cmp.Or(args[2], d.user), args[3], list(quote(args[0]), quote(args[1])))
+			d.copy(copyStep{
+				stage: "files-" + d.step, upload: filepath.Join(context, filepath.Base(step.FilesHash)),
+				source: args[0], destination: args[1], owner: cmp.Or(args[2], d.user), mode: args[3],
+			})
 		case "ENV":
 			for pair := range slices.Chunk(step.Args, 2) {
 				words = append(words, pair[0])
@@ -131,11 +135,14 @@ func (d *dockerfile) run(user string, command ...string) {
 func (d *dockerfile) become(user string) {
 	d.user = user
 	d.add("USER %s", quote(user))
-	switch {
-	case d.dir != "" || isNumbered(user):
-	case user == "root":
-		d.add("WORKDIR /root")
-	default:
-		d.add("WORKDIR %s", quote("/home/"+user))
+	if d.dir == "" && !isNumbered(user) {
+		d.add("WORKDIR %s", quote(homeOf(user)))
 	}
+}
+
+func homeOf(user string) string {
+	if user == "root" {
+		return "/root"
+	}
+	return "/home/" + user
 }

@@ -265,6 +265,25 @@ def test_templates_are_built(registry: str, tmp_path: Path) -> None:
     assert e2b.Sandbox.delete_snapshot(name) and not e2b.Template.exists(name)
 
 
+def test_a_template_copies_just_what_its_sdk_has_selected(registry: str, tmp_path: Path) -> None:
+    for path in "dev/a.py", "dev/b.py", "dev/p/c.py", "$id":
+        (tmp_path / path).parent.mkdir(exist_ok=True)
+        (tmp_path / path).touch()
+    os.chown(tmp_path / "$id", 100_000, 100_000)
+    (tmp_path / "link").symlink_to("$id")
+    template = e2b.Template(file_context_path=tmp_path).from_image(f"{registry}/debian:test")
+    template.copy("dev/*.py", "/o/flat").copy("dev/**/*.py", "/o/deep/").copy(".", "/o/all")
+    template.copy(["$id", "link"], "/o/odd/").copy("dev/a.py", "~/home.py")
+    built = e2b.Template.build(template, f"template-{uuid.uuid4()}", cpu_count=1, memory_mb=128)
+    with e2b.Sandbox.create(built.template_id) as box:
+        found = box.commands.run("ls ~/*.py; cd /o; find * ! -type d -o -empty; readlink odd/link")
+    assert set(found.stdout.split()) == {
+        *("/home/user/home.py", "flat/a.py", "flat/b.py", "odd/$id", "odd/link", "$id"),
+        *(f"{top}/{name}.py" for top in ("deep", "all/dev") for name in ("a", "b", "p/c")),
+        *("all/$id", "all/link"),
+    }
+
+
 def test_files_with_only_busybox(registry: str) -> None:
     with e2b.Sandbox.create(f"{registry}/busybox:test") as box:
         box.files.write("/a/b", "hi")
