@@ -43,6 +43,7 @@ type response struct {
 	RunResult       *commandResult `json:"-"`
 	ExecutorPodName string         `json:"executor_pod_name"`
 	files           map[string][]byte
+	outOfMemory     bool
 }
 
 type commandResult struct {
@@ -129,7 +130,7 @@ func respond(result *apiv1.Result, worker string) (response, error) {
 	case apiv1.Reason_timeout:
 		run.Status, run.ReturnCode = "TimeLimitExceeded", nil
 	case apiv1.Reason_out_of_memory:
-		answer.Message = "the program ran out of memory"
+		answer.Message, answer.outOfMemory = "the program ran out of memory", true
 	default: // killed by an operator, or the interpreter never started: not the code's doing
 		return response{}, fmt.Errorf("sandbox %s ended as %s: %.1000s", result.Id, result.Reason, result.Stderr)
 	}

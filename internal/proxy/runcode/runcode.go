@@ -25,6 +25,8 @@ import (
 const (
 	// maxRuns keeps code that somehow loses its own sandbox from holding up its trainer for good.
 	maxRuns = 10
+	// moreMemoryMiB is for a second run of code that names no limit, and needed more than a sandbox's default.
+	moreMemoryMiB = 2048
 	// maxBodyBytes has room for the largest spec in base64.
 	maxBodyBytes = 2 * sandbox.MaxSpecBytes
 	retryPause   = 250 * time.Millisecond
@@ -100,8 +102,16 @@ func isBadRequest(err error) bool {
 
 // score runs the code until it has an outcome of its own.
 func (h *handler) score(ctx context.Context, req request) (answer response, err error) {
+	namesLimit := req.MemoryLimitMB > 0
 	for range maxRuns {
 		answer, err = h.run(ctx, req)
+		if answer.outOfMemory && !namesLimit {
+			err = sandbox.BadRequest("the request names no memory_limit_MB, and its code needed more than it could be given")
+			if req.MemoryLimitMB < moreMemoryMiB {
+				req.MemoryLimitMB = moreMemoryMiB
+				continue
+			}
+		}
 		if err == nil || isBadRequest(err) || ctx.Err() != nil {
 			return answer, err
 		}
