@@ -52,6 +52,58 @@ def test_a_shell_survives_odd_commands(client: swarmbox.Client) -> None:
         assert (refused.exit_code, refused.stdout) == (126, b"")
 
 
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "true",
+        "true && X=1 exec true",
+        "f() { exec true; }; f",
+        "trap 'echo bye' EXIT; exit 3",
+        "set -e; trap : EXIT; false",
+    ],
+)
+def test_a_shell_keeps_its_state_however_a_command_ends(
+    client: swarmbox.Client, ending: str
+) -> None:
+    with client.start() as box:
+        shell = box.shell()
+        line = f"export EPOCHS=9 BASH_OPTS=x; cd /usr; pushd /tmp; (cd /; exit); {ending}"
+        assert shell.run(line).stderr == b""
+        done = shell.run(
+            "echo $EPOCHS $BASH_OPTS $PWD; popd; exec >/dev/null; echo hidden; false; exit"
+        )
+        assert (done.stdout, done.stderr, done.exit_code) == (b"9 x /tmp\n/usr\n", b"", 1)
+
+
+@pytest.mark.parametrize(
+    "line",
+    ["ulimit -n 4", "export BIG=$(printf %0200000d)", "set -e; trap : EXIT; f() { false; }; f"],
+)
+def test_a_shell_says_when_it_could_not_keep_its_state(client: swarmbox.Client, line: str) -> None:
+    with client.start() as box:
+        shell = box.shell()
+        assert b"state was not saved" in shell.run(line).stderr + shell.run("true").stderr
+        assert shell.run("true").stderr == b""
+
+
+def test_links_survive_an_upload_and_fail_no_download(
+    client: swarmbox.Client, tmp_path: Path
+) -> None:
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/new").touch()
+    with client.start() as box:
+        box.exec(["sh", "-c", "mkdir volume; ln -s volume data; touch data/old; ln -P data twin"])
+        box.upload(tmp_path, ".")
+        assert box.exec(["ls", "volume"]).stdout == b"new\nold\n"
+        assert len(box.download(".", tmp_path / "back")) == 1
+
+
+def test_leaving_a_run_kills_what_was_started_under_its_name(client: swarmbox.Client) -> None:
+    with client.run() as run:
+        box = client.start(run=run.name)
+    eventually(lambda: box.state() is State.EXITED, within_s=20)
+
+
 def test_a_directory_goes_in_and_out(client: swarmbox.Client, tmp_path: Path) -> None:
     sent, back, large = tmp_path / "sent", tmp_path / "back", os.urandom(9 << 20)
     (sent / "a/empty").mkdir(parents=True)

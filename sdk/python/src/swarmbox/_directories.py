@@ -1,7 +1,6 @@
 """Copies whole directories, as a stream to or from the sandbox's own tar."""
 
 import asyncio
-import contextlib
 import os
 import re
 import shutil
@@ -11,20 +10,21 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import IO, TYPE_CHECKING
 
-from ._errors import Conflict
-from ._types import Output
+from ._transfers import NoSuchDirectory, check_size, explain, receive, send
 
 if TYPE_CHECKING:
     from ._sandbox import AsyncSandbox
 
 MAX_DOWNLOAD_BYTES = 1 << 30
-_PIECE_BYTES = 8 << 20
-_KEPT_ERROR_BYTES = 4096
 _TAR_SAW_A_CHANGE = re.compile(rb"changed as we read it|removed before we read it|File shrank")
+_CANNOT_ENTER = 66
 # tar's own -C reads backslashes as escapes. ls says why cd has failed, which dash does not.
 _ENTER = (
-    'case $0 in /*) d=$0;; *) d=./$0;; esac && { cd -P "$d" || { ls -d "$d/." >&2; exit 2; }; }'
+    "case $0 in /*) d=$0;; *) d=./$0;; esac && "
+    f'{{ cd -P "$d" || {{ ls -d "$d/." >&2; exit {_CANNOT_ENTER}; }}; }}'
 )
+# Only GNU's tar reads that variable, and only it would replace a link with a directory.
+_UNPACK = f'mkdir -p -- "$0" && {_ENTER} && TAR_OPTIONS=--keep-directory-symlink tar -xo'
 
 LocalPath = str | os.PathLike[str]
 
@@ -32,19 +32,7 @@ LocalPath = str | os.PathLike[str]
 async def upload(sandbox: "AsyncSandbox", source: LocalPath, target: str, user: str) -> None:
     with tempfile.TemporaryFile() as archive:
         await asyncio.to_thread(_pack, source, archive)
-        script = f'mkdir -p -- "$0" && {_ENTER} && exec tar -xo'
-        unpack = await sandbox.spawn(["sh", "-c", script, target], user=user, open_stdin=True)
-        try:
-            with contextlib.suppress(Conflict):  # tar has ended, and its exit says how
-                while piece := await asyncio.to_thread(archive.read, _PIECE_BYTES):
-                    await unpack.write(piece)
-                await unpack.write(b"", close=True)
-            done = await unpack.wait(max_output_bytes=_KEPT_ERROR_BYTES)
-        except BaseException:
-            unpack.kill_soon()
-            raise
-    if not done.ok:
-        raise OSError(f"cannot upload to {target}: {_explain(done.stderr, done.reason)}")
+        await send(sandbox, archive, _UNPACK, [target], user)
 
 
 def _pack(source: LocalPath, archive: IO[bytes]) -> None:
@@ -58,17 +46,12 @@ def _pack(source: LocalPath, archive: IO[bytes]) -> None:
 async def download(
     sandbox: "AsyncSandbox", source: str, target: LocalPath, user: str, max_bytes: int
 ) -> list[str]:
-    script = f"{_ENTER} && exec tar -c ."
-    events = sandbox.stream(["sh", "-c", script, source], env={"LC_ALL": "C"}, user=user)
-    stderr = b""
+    pack = ["sh", "-c", f"{_ENTER} && exec tar -c .", source]
     with tempfile.TemporaryFile() as archive:
-        async with contextlib.aclosing(events):
-            while isinstance(event := await anext(events), Output):
-                archive.write(event.stdout)
-                stderr = (stderr + event.stderr)[-_KEPT_ERROR_BYTES:]
-                _check_size(archive.tell(), max_bytes)
-        if event.exit_code and not (event.exit_code == 1 and _TAR_SAW_A_CHANGE.search(stderr)):
-            raise OSError(f"cannot download {source}: {_explain(stderr, event.reason)}")
+        done, stderr = await receive(sandbox, pack, user, archive, max_bytes)
+        if done.exit_code and not (done.exit_code == 1 and _TAR_SAW_A_CHANGE.search(stderr)):
+            kind = NoSuchDirectory if done.exit_code == _CANNOT_ENTER else OSError
+            raise kind(f"cannot download {source}: {explain(done, stderr)}")
         return await asyncio.to_thread(_unpack, archive, target, max_bytes)
 
 
@@ -101,7 +84,7 @@ def _members(tar: tarfile.TarFile, max_bytes: int) -> Iterator[tarfile.TarInfo]:
         if member.offset <= offset:  # tarfile would follow a negative size backwards for ever
             raise tarfile.ReadError("its members overlap")
         size, offset = size + abs(member.size), member.offset
-        _check_size(size, max_bytes)  # some may be sparse
+        check_size(size, max_bytes)  # some may be sparse
         yield member
 
 
@@ -109,7 +92,9 @@ def _extract(tar: tarfile.TarFile, member: tarfile.TarInfo, root: Path, made: se
     """Nothing is written through a link."""
     path, original = root / member.name, root / member.linkname
     directory = path if member.isdir() else path.parent
-    if member.isdev() or (member.islnk() and not _is_plain(original, root)):
+    if member.isdev() or (
+        member.islnk() and not (_is_plain(original, root) and original.is_file())
+    ):
         return False
     if directory not in made:  # which no later member can replace
         if not _is_plain(directory, root):
@@ -144,12 +129,3 @@ def _leads_inside(link: Path, root: Path) -> bool:
 
 def _is_plain(path: Path, root: Path) -> bool:
     return path.is_relative_to(root) and _real(path) == path
-
-
-def _check_size(size: int, max_bytes: int) -> None:
-    if size > max_bytes:
-        raise OSError(f"the directory has more than {max_bytes} bytes")
-
-
-def _explain(stderr: bytes, reason: str) -> str:
-    return stderr.decode(errors="replace") or f"tar ended with the reason {reason}"

@@ -1,5 +1,6 @@
 """One exception for each error code of the API."""
 
+import os
 import typing
 from collections.abc import Iterable
 from typing import cast
@@ -122,6 +123,11 @@ _BY_GRPC_CODE = {code: kind for _, code, kind in _CODES}
 
 
 _DETAILS = "grpc-status-details-bin"
+
+
+def mentions(message: str, number: int) -> bool:
+    """Whether a message has the words for an errno."""
+    return os.strerror(number).lower() in message.lower()
 
 
 def describe_progress(image: pb.Image) -> str:

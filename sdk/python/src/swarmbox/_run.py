@@ -36,6 +36,8 @@ class AsyncRun(Block):
         """Save this beside the outcomes that you have, to resume from after a crash."""
         self._named = bool(name)
         self._transport = transport
+        if not name:
+            transport.unnamed_runs[self.name] = False
         # The next trainer may have another token, so a named run seals with the cluster's secret.
         self._sealer = Sealer(secrets.token_bytes() if seals else b"")
         self._needs_secret = seals and self._named
@@ -197,6 +199,7 @@ class AsyncRun(Block):
                 state.send_unsettled()
                 self._driver.step()
                 await self._kill_once()
+            self._transport.unnamed_runs.pop(self.name, None)
         finally:
             self._driver.stop()
 
@@ -206,5 +209,5 @@ class AsyncRun(Block):
             await self._driver.wait(lambda: not state.offers.unanswered)
         finally:
             # Killing a run waits to hear from every worker, which would add a second to each batch.
-            if self._named or state.may_have_sandboxes:
+            if self._transport.unnamed_runs.get(self.name, self._named) or state.may_have_sandboxes:
                 await kill_run(self._transport, self.name, list(state.jobs.by_id))

@@ -14,33 +14,55 @@ from ._types import ExecResult
 if TYPE_CHECKING:
     from ._sandbox import AsyncSandbox
 
+# What bash sets by itself, or refuses to have set.
+_BASHS_OWN = """
+BASH BASHOPTS BASHPID BASH_ALIASES BASH_ARGC BASH_ARGV BASH_ARGV0 BASH_CMDS BASH_COMMAND
+BASH_EXECUTION_STRING BASH_LINENO BASH_MONOSECONDS BASH_REMATCH BASH_SOURCE BASH_SUBSHELL
+BASH_TRAPSIG BASH_VERSINFO BASH_VERSION BASH_XTRACEFD DIRSTACK EPOCHREALTIME EPOCHSECONDS EUID
+FUNCNAME GROUPS LINENO PIPESTATUS PPID RANDOM SECONDS SHELLOPTS SRANDOM UID _
+"""
 # It is one line, so that bash's messages count lines from the command's first.
+#
+# The state is saved by the trap on EXIT, which `exec` skips and a command may replace. So aliases
+# give `exec` and `exit` a first argument that saves it and expands to nothing. A function would
+# undo the redirections of `exec`. `trap` leaves a mark, in case the command ends in a third way.
 _SCRIPT = """
 __state=$1-$EUID; printf -v __command %s "${@:2}"; set --; shopt -s expand_aliases;
 if [[ -L $__state || -e $__state && ! -O $__state ]];
 then echo "bash: $__state belongs to another user" >&2; exit 126; fi;
 if [ -s "$__state" ]; then shopt -s extglob; unset -v $(compgen -e); . "$__state"; fi 2>/dev/null;
 [[ $PWD -ef . ]] || { echo "bash: cannot return to $PWD" >&2; builtin cd .; };
-__save() {
-    local __status=$? __name __next=/tmp/.swarmbox-saving-$RANDOM$RANDOM;
-    set +aeux +C; shopt -u nocasematch;
+[[ ! -O ${__state/shell/unsaved} ]] || echo "bash: the last command's state was not saved" >&2;
+__write() {
+    local __name __next=/tmp/.swarmbox-saving-$RANDOM$RANDOM;
     (umask 077; set -C; : >"$__next") && {
         builtin printf 'builtin cd -- %q\\n' "$PWD";
+        for ((__name = ${#DIRSTACK[@]} - 1; __name > 0; __name--));
+        do builtin printf 'builtin pushd -n %q >/dev/null\\n' "${DIRSTACK[__name]}"; done;
         while IFS= builtin read -r __name; do case $__name in
-            __state|__command|__status|__name|__next|_);;
-            BASH|BASHOPTS|BASHPID|BASH_[!E]*|BASH_EX*|EPOCH*);;
-            FUNCNAME|GROUPS|LINENO|PIPESTATUS|RANDOM|SRANDOM|SECONDS|SHELLOPTS|EUID|PPID|UID);;
+            __state|__command|__status|__name|__next|BASHS_OWN);;
             *) builtin declare -p "$__name";;
         esac; done <<<"$(compgen -v)";
         builtin declare -f; builtin umask -p; builtin alias -p; builtin shopt -p extglob;
         builtin echo;
-    } >"$__next" && builtin command -p mv -f -- "$__next" "$__state";
-    return $__status;
+    } >"$__next" && builtin command -p mv -f -- "$__next" "$__state" &&
+    { [[ ! -O ${__state/shell/unsaved} ]] || builtin command -p rm "${__state/shell/unsaved}"; };
 } 2>/dev/null;
-trap '{ __save; } 2>/dev/null' EXIT; eval "$__command";
-{ __status=$?; [[ $(trap -p EXIT) == *__save* ]] || __save || :; set +x; } 2>/dev/null;
+__save() {
+    { local __status=$? -; set +aeux +C; } 2>/dev/null;
+    shopt -u nocasematch;
+    ((BASH_SUBSHELL != $1)) || __write || echo "bash: this command's state was not saved" >&2;
+    return $__status;
+};
+alias exec='exec ${__state+$({ __save 1 2>&3; } 3>&2 2>/dev/null)}'
+    exit='exit ${__state+$({ __save 1 2>/dev/null; } 2>/dev/null)}'
+    trap='trap ${__state+$({ ((BASH_SUBSHELL > 1)) ||
+        { set -C; : >"${__state/shell/unsaved}"; }; } 2>/dev/null)}';
+trap '{ [[ $- != *e* ]] || (__save 1) || :; } 2>/dev/null' ERR;
+trap '{ __save 0 2>&3; } 3>&2 2>/dev/null' EXIT; eval "$__command";
+{ __status=$?; set +x; } 2>/dev/null; [[ $(builtin trap -p EXIT) == *__save* ]] || __save 0 || :;
 exit $__status
-""".replace("\n", " ")
+""".replace("BASHS_OWN", "|".join(_BASHS_OWN.split())).replace("\n", " ")
 _PIECE_CHARS = 32_000  # Linux allows an argument 128 KiB
 
 

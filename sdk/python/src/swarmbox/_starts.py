@@ -80,6 +80,8 @@ class Starts:
         transport = self._transport
         request = Request(job, run, job.key or await self._make_key(run), inherited)
         name = run, request.key
+        if run in transport.unnamed_runs:
+            transport.unnamed_runs[run] = True
         unrefused, waiting_since = 0, time.monotonic()
 
         async def room_is_coming() -> bool:

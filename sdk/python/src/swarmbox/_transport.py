@@ -34,10 +34,15 @@ class Transport:
         self, addresses: Sequence[str], credentials: Credentials, patience_s: float
     ) -> None:
         self.patience_s = patience_s
+        self.waited_s = 0.0
+        """For how long in all some call has been failing, or refused."""
+        self._waited_until = 0.0
         self.closing = False
         self.closed = False
         self.blocks: set[Block] = set()
         """Those that are open."""
+        self.unnamed_runs: dict[str, bool] = {}
+        """Those that are open, and whether a start or a fork has used each one's name."""
         self.undo_at_close: dict[object, Callable[[], Coroutine[None, None, None]]] = {}
         self._starts: set[asyncio.Future[None]] = set()
         self.budget = Budget()
@@ -115,6 +120,7 @@ class Transport:
         await self.connect()
         patience, error = Patience(self.patience_s), after
         unknown = paid = False
+        began = time.monotonic()
         while True:
             if error and not self.can_move(error):
                 patience.failed(time.monotonic())
@@ -136,6 +142,8 @@ class Transport:
             self.check_open()
             if creates:
                 self.check_not_closing()
+            if error:
+                self._count_wait(began)
             try:
                 answer = await attempt(self.pool.pick())
             except ImageOnItsWay as waiting:
@@ -144,9 +152,15 @@ class Transport:
                 await asyncio.sleep(pause_s(waiting))
             except (Refused, Unavailable) as failure:
                 error, unknown = failure, unknown or isinstance(failure, Unavailable)
+                self._count_wait(began)
             else:
                 self.budget.succeeded(paid=paid)
                 return answer
+
+    def _count_wait(self, since: float) -> None:
+        now = time.monotonic()
+        self.waited_s += now - max(since, self._waited_until)
+        self._waited_until = now
 
     def can_move(self, error: SwarmboxError) -> bool:
         """Whether a call that failed may go to another scheduler at once, and for no token.
