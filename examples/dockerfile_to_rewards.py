@@ -35,7 +35,14 @@ print({PASSED!r})  # so that a bare exit(0) earns nothing
 
 def small(command: list[str], image: str, key: str | None = None) -> swarmbox.Job:
     return swarmbox.Job(
-        command, idle=not command, image=image, key=key, cpu_millis=500, memory_mib=128, disk_mib=64
+        command,
+        idle=not command,
+        image=image,
+        key=key,
+        cpu_millis=500,
+        cpu_request_millis=100,
+        memory_mib=128,
+        disk_mib=64,
     )
 
 
