@@ -261,15 +261,15 @@ func (s *scheduler) ping(ctx context.Context, timeout time.Duration) (*apiv1.Ans
 	defer cancel()
 	reply, err := s.GetBatch(ctx, &apiv1.GetBatchRequest{}) // costs nothing, whatever the fleet's size
 	s.pool.learn(reply)
+	if err == nil { // no other reply has the list
+		s.pool.learnSchedulers(reply.Schedulers.GetAddresses())
+	}
 	return reply, err
 }
 
 func (p *pool) learn(reply *apiv1.Answers) {
 	if reply.GetCells() > 0 {
 		p.cells.Store(reply.Cells)
-	}
-	if reply != nil {
-		p.learnSchedulers(reply.Schedulers.GetAddresses())
 	}
 }
 
