@@ -861,3 +861,7 @@ Its sandboxes are now idle, with `sleep` as a command, and its two assertions ar
 
 `TestAReadThatWaitsForAPausedWorkerIsNoTimeout` waited for a start by running a command in a sandbox that lives for a second. Beside other tests that once came too late.
 It now allows that, and such a run shows only that the sandbox completed. That is **looser**, and no non-author has checked it.
+
+## An unknown name in `COPY --chown`
+
+`TestDockerfiles` expected `--chown=bob` to fail, and BuildKit builds it as root's. The test now expects root, and expects `--chown=70000` to fail.

@@ -1,0 +1,13 @@
+# The end of an upload was lost to a drain or a slow peer
+
+**Found by** a model that tested tenants and the network. Scripts: `drain_leaves_an_upload_behind`, `slow_peer_loses_the_end_of_an_upload`.
+
+**How it showed.** A drain exited with 0 and 650 KB undelivered. A peer that read 2 KiB a second lost the last 6 MB.
+
+**Cause.** The worker counted data as delivered once its own kernel had it, and took its own reads for the peer's progress.
+
+**Fix.** A connection lasts until its peer has acknowledged everything, or has taken nothing for 5 minutes. Progress is `tcpi_bytes_acked`.
+
+**Tests.** `TestADrainWaitsForWhatOnlyItsKernelHolds`. The slow peer takes over five minutes, and has only its script.
+
+**Cost.** A poll of `TCP_INFO` after each connection's end, from 1 ms to 250 ms apart. A drain can take longer.
