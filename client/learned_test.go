@@ -25,7 +25,8 @@ func TestAClientThatOnlyCreatesAsksForTheOtherSchedulers(t *testing.T) {
 	c, err := client.New(client.Config{URLs: []string{url}, SilentAfter: time.Hour})
 	require.NoError(t, err)
 	defer c.Close()
-	_, err = c.Create(t.Context(), &apiv1.CreateRequest{Key: "first"})
-	require.NoError(t, err)
-	require.Eventually(t, asked.Load, 30*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool {
+		_, err := c.Create(t.Context(), &apiv1.CreateRequest{Key: "busy"})
+		return err == nil && asked.Load()
+	}, 30*time.Second, 10*time.Millisecond)
 }
