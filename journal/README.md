@@ -127,6 +127,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [independent-check-9.md](independent-check-9.md) | The same with usage, freezes and hung disks: late starts, and a large worker that is slow to join |
 | [independent-check-10.md](independent-check-10.md) | The same with CPU time, starvation and kept inits: a jammed lock on cgroups, and commands that read `timeout` for it |
 | [independent-check-11.md](independent-check-11.md) | The same with pauses, builds, tenants, preload and cells that change: late starts, and a paused worker's `cpu_limit` |
+| [independent-check-12.md](independent-check-12.md) | The same on overloaded cores: no wrong answer, late starts, and replicas that are slow to begin |
 | [earlier-findings.md](earlier-findings.md) | The reproductions of bugs from before 0.3.0, run again: none is back |
 | [cost-of-the-mends.md](cost-of-the-mends.md) | Those mends, timed against 0.3.0 on one machine |
 | [who-vouches-for-a-ledger.md](who-vouches-for-a-ledger.md) | Only a live worker ends a restarted ledger's doubt, and every life is marked in the store |
@@ -145,6 +146,9 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [disk-requests.md](disk-requests.md) | A sandbox's disk is allocated before it is accepted |
 | [cost-of-right-answers.md](cost-of-right-answers.md) | Views are made ahead, and a load keeps to the berths that it has used |
 | [rollouts](rollouts.md) | The rollouts workload and its oracle |
+| [rollouts-on-a-fleet](rollouts-on-a-fleet.md) | The rollouts on many machines: false timeouts, and disks that filled |
+| [launch-collapse.md](launch-collapse.md) | Why a launch with no image falls behind, and the designs that were tried |
+| [mount-phases.md](mount-phases.md) | Why starts in images miss their target, and two designs that gained nothing |
 | [launch-figures.md](launch-figures.md) | The rates that one machine passes, and what starts in images wait for |
 | [default-kept-inits.md](default-kept-inits.md) | Closing the traces of a kept init, and taking starts off the lock on cgroups |
 | [kept-inits.md](kept-inits.md) | An init stays for the next sandbox of its run |
@@ -158,4 +162,4 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 
 ## Bugs
 
-[bugs/](bugs/README.md) has a file for each bug that 0.4.0 mended. A later bug has its commit message, and a file here only if it took a decision.
+[bugs/](bugs/README.md) has a file for each bug: who found it, its cause, its fix, its test and what the fix cost.

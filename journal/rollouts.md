@@ -56,3 +56,49 @@ Seed 31, at `9329e9e5`, for the full 600 s. It had 48 live, 32 in the cold launc
 | the trainer's fault | With a partition among the faults, each worker has a network namespace, and its metrics listen on that one's loopback. All 32 errors were for that, and the bytes fetched are unknown. |
 
 The run took about 25 GB of disk, which was not broken down. At that rate one machine's share needs about 200 GB, and not the 100 that was planned.
+
+## Where the disk went
+
+From here on, the runs used changes on top of 687ab01f that were never released. Options and mends that are named here may not exist.
+
+The trainer deleted no snapshot, and a deletion would have freed nothing for hours. A worker's cache also grew until 1 GiB of its disk was free, but reservations need up to 4.
+
+| option for a graded snapshot | |
+|---|---|
+| Delete its layer from the store at once | Not built. A fork's own snapshot may need the layer, and only a sweep knows. |
+| **Wait 10 s before storing one of over 16 MiB, and let a deletion cancel that** | Chosen. A client that asks for its state ends the wait. The price is 10 s more in which it can be lost with its worker. |
+
+Workers now free a deleted snapshot, and give up unused layers below 12 GiB free, or a quarter of a small disk. No test covers the latter. These changes were not measured apart.
+
+| peak, in GiB | 72 live, measured | 384 live, in proportion |
+|---|---|---|
+| scratch disks: 135 MiB each, reserved | 9.9 | 53 |
+| the store: images | 2.1 | 11 |
+| the store: set-ups, and snapshots that were not deleted within 10 s | 2.9 | 15 |
+| workers' caches, which shrink if the disk is short | 12.1 | 65 |
+
+Storing every snapshot of that run would have taken about 13 GiB.
+
+## Four more runs
+
+All had four workers, on a machine that others used. None had a baseline. The first three had rollouts of at most 7 commands, so they fork and grade far more often than the workload does, and no pause, flood or fault.
+
+| at the p99 | bound | 64 live, 8 cores | again, smaller images, under `perf` | 16 live, 8 cores, under `perf` | **every clause: 72 live, 6 cores** |
+|---|---|---|---|---|---|
+| seed | | 41 | 41 | 41 | 5207 |
+| slowdown | 2 | 4.0 | 11.5 | 2.9 | 21.9 |
+| cold launch, s | 10 | 9.0 | 8.0 | 3.8 | 23.0 |
+| fork on its worker, s | 2 | 2.8 | 3.5 | 1.5 | 6.7 |
+| fork on another, s | 10 | 2.7 | 3.7 | none | 14.9 |
+| a command adds, ms | 20 | 76 | 486 | 47 | 312 |
+| verdicts missing | 0 | 2 of 104 | 1 of 104 | | 0 of 215 |
+
+**The last [failed 11 of 25 gates](runs/rollouts-one-machine.json)**: those five, the three on evictions, the answers after the pause, the baseline and the upgrade. No verdict was wrong, and workers fetched 0.59 times what was read.
+
+- **Evictions took 32 of 215**, and all had been told to hold 2 GiB. The run was scaled badly: a group peaked at 16 GiB, and a worker had 5.6. But at full size a group peaks at 24 GiB, and its worker has 30, of which 14 or more are in use.
+  So the gate cannot pass without swap unless a group is spread over workers. Three of the evicted are the sleepers that never answered; the other 66 did within 3.1 s.
+- **The cores were full.** They were busy for 99% of the cold launch's second half, and over 90% whenever groups were graded. In a profile of the second run, sandboxes had 45% of the cores, nodes 29% and the server of images 12%.
+  No function of ours had much: hashing took 4%, and making images' tables 4%. A grader takes 1.2 to 1.7 s of CPU with a set-up of 10,000 files, and 0.17 s without.
+- **A missing verdict** is probably a grader that truly failed, but was starved all three times. The trainer now logs each such try.
+- **Sending forks to their snapshot's worker first** is on the branch `tried/forks-to-maker`, and was in the last run. It should spare a second worker from fetching a snapshot that it then does not run.
+  Its gain was not measured alone, and it gathers a group on one worker, so it was left out.
