@@ -65,7 +65,8 @@ type Lease struct {
 	order  []uint64 // sandboxes with news that is yet to be acknowledged, oldest first
 	news   map[uint64]news
 	unsent int
-	// recorded has the live sandboxes of which the ledger has taken a step. It needs their keys, runs and labels no more.
+	// recorded has the sandboxes of which the ledger has taken a step, but not the last. It needs their keys, runs and labels no more.
+	// So a step is never much larger than the one that it replaces, and those that are pinned still fit a publish.
 	recorded map[uint64]bool
 	// started has the sandboxes that a bare publish has said are running, until the ledger has taken their news.
 	started *nodev1.SeqSet
@@ -172,7 +173,6 @@ func (l *Lease) Note(change *nodev1.Change) {
 	if l.recorded[change.Seq] {
 		change = &nodev1.Change{Seq: change.Seq, State: change.State, ExitCode: change.ExitCode, Reason: change.Reason, ResultLost: change.ResultLost, Eviction: change.Eviction, Paused: change.Paused}
 	}
-	delete(l.recorded, change.Seq) // until this step is taken, if it is not the last
 	old, queued := l.news[change.Seq]
 	if !queued {
 		l.order, old.since = append(l.order, change.Seq), l.lastNextAt
@@ -368,6 +368,8 @@ func (l *Lease) dropNews(taken uint64) {
 		}
 		if state := l.news[seq].change.State; state == apiv1.State_accepted || state == apiv1.State_running {
 			l.recorded[seq] = true
+		} else {
+			delete(l.recorded, seq)
 		}
 		delete(l.news, seq)
 		l.started.Remove(seq)

@@ -270,3 +270,24 @@ func TestAPublishHasTheTimesOfThoseBackToTheLastThatWasTaken(t *testing.T) {
 	l.Acknowledged(renewed(2), time.Unix(0, 4))
 	require.Equal(t, []uint32{5, 3, 2}, l.Next(time.Unix(0, 5)).SentNs)
 }
+
+func TestStepsThatReplaceUnansweredOnesStillFitAPublish(t *testing.T) {
+	l := New("w", &nodev1.JoinResponse{})
+	step := func(seq uint64, paused bool) {
+		l.Note(&nodev1.Change{Seq: seq, Run: "run", State: apiv1.State_running, Paused: paused, Labels: map[string]string{"a": string(make([]byte, 4000))}})
+	}
+	for range maxChanges {
+		step(l.Mint(), false)
+	}
+	for !l.AllTaken() {
+		l.Acknowledged(renewed(l.Next(start).Number), start)
+	}
+	for _, paused := range []bool{true, false, true} {
+		for seq := range uint64(maxChanges) {
+			step(seq+1, paused)
+		}
+		req := l.Next(start) // and it never arrives
+		require.Len(t, req.Changes, maxChanges)
+		require.Less(t, req.SizeVT(), fullChangeBytes)
+	}
+}
