@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/execs"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -63,7 +64,7 @@ func (w *worker) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) (*a
 	if err := sandbox.CheckFile(req.File); err != nil {
 		return nil, err
 	}
-	_, err := w.changeOnce(ctx, req.Id, req.Call, func(p runtime.Process) error {
+	_, err := w.changeOnce(ctx, req.Id, req, func(p runtime.Process) error {
 		// A write that has begun is finished. Stopping it would leave half a file, and a writer that may not have died yet.
 		return p.WriteFile(context.WithoutCancel(ctx), req)
 	})
@@ -71,19 +72,19 @@ func (w *worker) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) (*a
 }
 
 // changeOnce changes a live sandbox, unless that call has been done or abandoned.
-func (w *worker) changeOnce(ctx context.Context, id string, call *apiv1.CallID, change func(runtime.Process) error) (*box, error) {
+func (w *worker) changeOnce(ctx context.Context, id string, req execs.Request, change func(runtime.Process) error) (*box, error) {
 	b, err := w.started(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	if call == nil {
+	if req.GetCall() == nil {
 		return b, change(b.process)
 	}
 	table, err := w.table(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	return b, table.Once(ctx, call, func() error { return change(b.process) })
+	return b, table.Once(ctx, req, func() error { return change(b.process) })
 }
 
 func (w *worker) Inspect(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1.Details, error) {
@@ -118,7 +119,7 @@ func (w *worker) SetTimeout(ctx context.Context, req *apiv1.SetTimeoutRequest) (
 	if err := sandbox.CheckSetTimeout(req); err != nil {
 		return nil, err
 	}
-	b, err := w.changeOnce(ctx, req.Id, req.Call, func(p runtime.Process) error { return p.SetTimeout(sandbox.Seconds(req.TimeoutS)) })
+	b, err := w.changeOnce(ctx, req.Id, req, func(p runtime.Process) error { return p.SetTimeout(sandbox.Seconds(req.TimeoutS)) })
 	if err != nil {
 		return nil, err
 	}

@@ -110,7 +110,7 @@ func (w *worker) SignalExec(ctx context.Context, req *apiv1.SignalExecRequest) (
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.Empty{}, table.Once(ctx, req.Call, func() error { return table.Signal(ctx, req) })
+	return &apiv1.Empty{}, table.Once(ctx, req, func() error { return table.Signal(ctx, req) })
 }
 
 func (w *worker) ResizeTerminal(ctx context.Context, req *apiv1.ResizeTerminalRequest) (*apiv1.Empty, error) {
@@ -118,7 +118,7 @@ func (w *worker) ResizeTerminal(ctx context.Context, req *apiv1.ResizeTerminalRe
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.Empty{}, table.Once(ctx, req.Call, func() error { return table.Resize(ctx, req) })
+	return &apiv1.Empty{}, table.Once(ctx, req, func() error { return table.Resize(ctx, req) })
 }
 
 func (w *worker) AbandonCall(ctx context.Context, req *apiv1.AbandonCallRequest) (*apiv1.Empty, error) {

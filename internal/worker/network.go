@@ -8,7 +8,7 @@ import (
 )
 
 func (w *worker) SetNetwork(ctx context.Context, req *apiv1.SetNetworkRequest) (*apiv1.Network, error) {
-	b, err := w.changeOnce(ctx, req.Id, req.Call, func(p runtime.Process) error { return p.SetNetwork(ctx, req) })
+	b, err := w.changeOnce(ctx, req.Id, req, func(p runtime.Process) error { return p.SetNetwork(ctx, req) })
 	if err != nil {
 		return nil, err
 	}

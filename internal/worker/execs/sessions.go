@@ -3,6 +3,8 @@ package execs
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -22,6 +24,8 @@ type session struct {
 // A call is how far the attempts with one CallID have got.
 type call struct {
 	number uint64
+	// request is the first attempt's, or zero if there has been none.
+	request digest
 	// stdinBytes is how much of a WriteStdin's data has been written.
 	stdinBytes int
 	// unfinished says that the next attempt has something to do, though the last succeeded.
@@ -30,9 +34,32 @@ type call struct {
 	err        error
 }
 
-// Once runs change, unless an earlier attempt with that ID has, or the call has been abandoned. A nil ID always runs it.
-func (t *Table) Once(ctx context.Context, id *apiv1.CallID, change func() error) error {
-	return t.attempt(ctx, id, func(*call) error { return change() })
+// A Request changes a sandbox, and may have a CallID.
+type Request interface {
+	proto.Message
+	GetCall() *apiv1.CallID
+}
+
+// digestOfRequest leaves out the fields that may differ in a retry.
+func digestOfRequest(req Request) digest {
+	var bulk []byte // which may be too large to copy
+	switch r := req.(type) {
+	case *apiv1.ExecRequest:
+		id, offset, call := r.Id, r.Offset, r.Call
+		bulk, r.Id, r.Offset, r.Stdin, r.Call = r.Stdin, "", 0, nil, nil
+		defer func() { r.Id, r.Offset, r.Stdin, r.Call = id, offset, bulk, call }()
+	case *apiv1.WriteFileRequest:
+		bulk, r.File.Content = r.File.Content, nil
+		defer func() { r.File.Content = bulk }()
+	}
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte(proto.MessageName(req)), req) // its text has been checked
+	ofBulk := digestOf(bulk)
+	return digestOf(append(encoded, ofBulk[:]...))
+}
+
+// Once runs change, unless an earlier attempt at the request's call has, or the call has been abandoned. With no CallID it always runs it.
+func (t *Table) Once(ctx context.Context, req Request, change func() error) error {
+	return t.attempt(ctx, req, func(*call) error { return change() })
 }
 
 // Abandon returns once the call is not running and never will.
@@ -48,15 +75,20 @@ func (t *Table) Abandon(ctx context.Context, id *apiv1.CallID) error {
 	})
 }
 
-func (t *Table) attempt(ctx context.Context, id *apiv1.CallID, change func(*call) error) error {
+func (t *Table) attempt(ctx context.Context, req Request, change func(*call) error) error {
+	id, request := req.GetCall(), digestOfRequest(req)
 	if id == nil {
-		return change(&call{})
+		return change(&call{request: request})
 	}
 	return t.inSession(ctx, id, func(last *call) error {
 		if last.number > id.Number {
 			return errAbandoned
 		}
+		if last.request != request && last.request != (digest{}) {
+			return sandbox.Conflict("call %d of the session %.64q was a different request", id.Number, id.Session)
+		}
 		if !last.done {
+			last.request = request
 			last.err = change(last)
 			// A final error is kept too, or a late copy of a call that failed could succeed.
 			last.done = last.err == nil && !last.unfinished || last.err != nil && !apiv1.ErrorOf(last.err).Retryable

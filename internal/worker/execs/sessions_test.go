@@ -18,7 +18,7 @@ func TestACallLandsOnceAndNeverLate(t *testing.T) {
 	run(t, func(t *testing.T, b *bench) {
 		var landed []string
 		land := func(id *apiv1.CallID, what string) error {
-			return b.Once(t.Context(), id, func() error {
+			return b.Once(t.Context(), &apiv1.SignalExecRequest{Call: id}, func() error {
 				landed = append(landed, what)
 				return nil
 			})
@@ -34,9 +34,9 @@ func TestACallLandsOnceAndNeverLate(t *testing.T) {
 		require.NoError(t, b.Abandon(t.Context(), callID("a", 4)))
 		require.NoError(t, land(callID("a", 5), "a copy of the fifth"))
 
-		b.requireCode(apiv1.Error_refused, b.Once(t.Context(), callID("a", 6), func() error { return sandbox.Refused("busy") }))
+		b.requireCode(apiv1.Error_refused, b.Once(t.Context(), &apiv1.SignalExecRequest{Call: callID("a", 6)}, func() error { return sandbox.Refused("busy") }))
 		require.NoError(t, land(callID("a", 6), "retried"))
-		b.requireCode(apiv1.Error_not_found, b.Once(t.Context(), callID("a", 7), func() error { return sandbox.NotFound("no") }))
+		b.requireCode(apiv1.Error_not_found, b.Once(t.Context(), &apiv1.SignalExecRequest{Call: callID("a", 7)}, func() error { return sandbox.NotFound("no") }))
 		b.requireCode(apiv1.Error_not_found, land(callID("a", 7), "a copy of one that failed"))
 		require.Equal(t, []string{"first", "another client's", "third", "fifth", "retried"}, landed)
 	})
@@ -45,7 +45,7 @@ func TestACallLandsOnceAndNeverLate(t *testing.T) {
 func TestAbandonWaitsForACallThatIsRunning(t *testing.T) {
 	run(t, func(t *testing.T, b *bench) {
 		finish, abandoned := make(chan error), make(chan error, 1)
-		go b.Once(t.Context(), callID("a", 1), func() error { return <-finish })
+		go b.Once(t.Context(), &apiv1.SignalExecRequest{Call: callID("a", 1)}, func() error { return <-finish })
 		synctest.Wait()
 		go func() { abandoned <- b.Abandon(t.Context(), callID("a", 1)) }()
 		synctest.Wait()
@@ -107,4 +107,44 @@ func TestACommandThatMayDropItsOutputWaitsOnlyForAReader(t *testing.T) {
 		synctest.Wait()
 		require.EqualValues(t, pieces, taken.Load())
 	})
+}
+
+func TestACallsNumberIsNotForAnotherRequest(t *testing.T) {
+	id := callID("a", 1)
+	requests := []Request{
+		&apiv1.WriteFileRequest{Call: id, File: &apiv1.File{Path: "f", Content: []byte("one")}},
+		&apiv1.WriteFileRequest{Call: id, File: &apiv1.File{Path: "f", Content: []byte("two")}},
+		&apiv1.SignalExecRequest{Call: id, Key: "k"},
+		&apiv1.ResizeTerminalRequest{Call: id, Key: "k"}, // which is encoded as the signal is
+		&apiv1.WriteStdinRequest{Call: id, Key: "k", Data: []byte("one")},
+		&apiv1.WriteStdinRequest{Call: id, Key: "k", Data: []byte("two")},
+		&apiv1.ExecRequest{Call: id, Key: "k", Command: []string{"work"}, OpenStdin: true},
+	}
+	for _, first := range requests {
+		run(t, func(t *testing.T, b *bench) {
+			f := b.launch("k")
+			defer close(f.prints)
+			f.stdinRoom = 100
+			send := func(req Request) (err error) {
+				switch r := req.(type) {
+				case *apiv1.ExecRequest:
+					if err = b.Exec(t.Context(), r, func(*apiv1.ExecEvent) error { return errBroken }); err == errBroken {
+						err = nil
+					}
+				case *apiv1.WriteStdinRequest:
+					_, err = b.WriteStdin(t.Context(), r)
+				default:
+					err = b.Once(t.Context(), r, func() error { return nil })
+				}
+				return err
+			}
+			require.NoError(t, send(first))
+			for _, second := range requests {
+				if second != first {
+					b.requireCode(apiv1.Error_conflict, send(second))
+				}
+			}
+			require.NoError(t, send(first))
+		})
+	}
 }

@@ -14,8 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -81,12 +79,12 @@ type running struct {
 
 // Exec starts the request's command, unless its key has one, and then follows the output.
 func (t *Table) Exec(ctx context.Context, req *apiv1.ExecRequest, emit func(*apiv1.ExecEvent) error) error {
-	key, request := digestOf([]byte(req.Key)), digestOfRequest(req)
+	key := digestOf([]byte(req.Key))
 	var e *exec
-	err := t.attempt(ctx, req.Call, func(c *call) (err error) {
+	err := t.attempt(ctx, req, func(c *call) (err error) {
 		c.unfinished = true // each attempt must find the command, and its key already makes it run once
 		var fresh bool
-		e, fresh, err = t.claim(key, request, req)
+		e, fresh, err = t.claim(key, c.request, req)
 		if err == nil && fresh {
 			t.run(key, e, req)
 		}
@@ -96,16 +94,6 @@ func (t *Table) Exec(ctx context.Context, req *apiv1.ExecRequest, emit func(*api
 		return err
 	}
 	return t.follow(ctx, e, req.Offset, false, emit)
-}
-
-// digestOfRequest leaves out the fields that may differ in a retry.
-func digestOfRequest(req *apiv1.ExecRequest) digest {
-	id, offset, stdin, call := req.Id, req.Offset, req.Stdin, req.Call
-	req.Id, req.Offset, req.Stdin, req.Call = "", 0, nil, nil
-	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(req) // its text has been checked
-	req.Id, req.Offset, req.Stdin, req.Call = id, offset, stdin, call
-	input := digestOf(stdin) // which may be too large to copy
-	return digestOf(append(encoded, input[:]...))
 }
 
 // claim returns the key's exec, and whether the caller has just made it.
@@ -243,10 +231,7 @@ func (t *Table) WriteStdin(ctx context.Context, req *apiv1.WriteStdinRequest) (*
 		return nil, e.err
 	}
 	var unwritten int
-	err = t.attempt(ctx, req.Call, func(c *call) error {
-		if c.stdinBytes > len(req.Data) {
-			return sandbox.BadRequest("the call was first sent with other data")
-		}
+	err = t.attempt(ctx, req, func(c *call) error {
 		left, err := e.writeStdin(ctx, r, req, req.Data[c.stdinBytes:])
 		unwritten, c.stdinBytes, c.unfinished = left, len(req.Data)-left, left > 0
 		return err
