@@ -72,6 +72,7 @@ type collector struct {
 	sizes   *sizes
 	// A segment may have been committed since a receipt was last stored, and one has been since the collector started.
 	committed, hasCommitted atomic.Bool
+	receiptKeeper           receiptKeeper
 	// sweptEarlier says that a sweep has met segments of an earlier life, since they were last looked over.
 	sweptEarlier atomic.Bool
 	// notesDue says that the ledger may have notes to store.
@@ -90,7 +91,7 @@ type collector struct {
 	listedUnder uint64
 	// The latest receipt from the ledger, and the one that was in the store when this collector started.
 	receipt, storedReceipt []byte
-	storedReceiptRead      bool
+	receiptReadAt          time.Time
 	packer                 packer
 	due                    *time.Timer // calls the packer again
 	storeErr               error       // why the store is taken to be down
@@ -124,6 +125,7 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	c := &collector{Config: config, ctx: ctx, refuse: refuse, ledger: cells.Cell(uint32(config.Cell)), turns: newTurns(), reads: newReads(), sizes: newSizes()}
 	c.store = &guardedStore{Store: objects, folder: c.folder(), cellID: c.cellID, foreign: c.storeFailed}
 	c.library = c.newLibrary()
+	c.receiptKeeper.readAgain = make(chan struct{}, 1)
 	c.server = config.Network.ForResults().NewServer(config.Cell)
 	nodev1.RegisterCollectorServer(c.server, c)
 	metrics.SetReadiness(c.ready)
@@ -140,6 +142,7 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 		go c.announceLoop(replica, maps)
 	}
 	go c.searchLoop()
+	go c.readReceiptLoop()
 	go c.receiptLoop()
 	go c.sweepLoop()
 	go c.fileLoop()
@@ -151,15 +154,21 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 
 func (c *collector) announceLoop(replica int, maps *ledgerclient.MapFollower) {
 	warnedAt := time.Now()
+	var failedAt time.Time
 	for pause := announceSooner; c.ctx.Err() == nil; {
 		next := time.Now().Add(pause)
 		ctx, cancel := progress.Watch(c.ctx, env.Env{}, announceTimeout)
 		req := &nodev1.AnnounceRequest{Address: c.Advertise, Zone: c.Zone, OtherCellId: c.otherCellID()}
 		c.reportSearch(req)
-		req.Receipts, req.StoreReceiptRead = c.receipts()
+		req.Receipts, req.StoreReceiptRead = c.receipts(failedAt)
 		req.StoredFoundings, req.ListedUnder = c.storedFoundings()
 		resp, err := c.ledger.Replica(replica).Announce(ctx, req)
 		cancel()
+		if err != nil {
+			failedAt = time.Now()
+		} else if !req.StoreReceiptRead {
+			env.Wake(c.receiptKeeper.readAgain)
+		}
 		if unfit := topology.CheckLevel(resp.GetFeatureLevel()); unfit != nil {
 			c.refuse(unfit)
 		} else if err == nil {

@@ -41,6 +41,7 @@ type cell struct {
 	breaksCommitsOver      atomic.Int32 // so many bytes, if set
 
 	mu      sync.Mutex
+	joins   atomic.Uint32
 	shown   [][]byte // the receipts in the latest announcement
 	cellID  string   // the first that was offered
 	commits []*nodev1.CommitRequest
@@ -111,7 +112,7 @@ func (c *cell) Commit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1.C
 		return &nodev1.CommitResponse{TooOld: true}, nil
 	}
 	c.commits = append(c.commits, req)
-	resp := &nodev1.CommitResponse{}
+	resp := &nodev1.CommitResponse{Receipt: []byte("receipt"), NextIncarnation: c.joins.Load()}
 	for i, e := range req.Entries {
 		if e.Incarnation != 0 {
 			resp.Refused = append(resp.Refused, uint32(i))

@@ -54,5 +54,8 @@ func (c *collector) putNotes(ctx context.Context, notes *nodev1.Notes) (stored b
 		return false, err
 	}
 	resp, err := c.sendCommit(ctx, &nodev1.CommitRequest{Segment: id, Notes: notes})
-	return err == nil && !resp.TooOld, err
+	if err != nil || resp.TooOld {
+		return false, err
+	}
+	return true, c.storeReceiptOf(resp)
 }

@@ -182,6 +182,7 @@ func (c *collector) commit(ctx context.Context, req *nodev1.CommitRequest) (*nod
 	}
 	if err == nil {
 		c.hasCommitted.Store(true)
+		err = c.storeReceiptOf(resp)
 	}
 	c.committed.Store(true)
 	if err != nil && c.ctx.Err() == nil {

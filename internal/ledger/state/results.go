@@ -127,6 +127,9 @@ func (s *State) store(e *nodev1.CommitRequest_Entry, segment uint32) *record {
 func (s *State) Committed(req *nodev1.CommitRequest) *nodev1.CommitResponse {
 	// An earlier life's segment may have been indexed again while it was still being written, and so only in part.
 	resp := &nodev1.CommitResponse{TooOld: !s.segments[nameOf(req.Segment)] || req.Segment.GetFolder() != s.head.Folder}
+	if len(req.Entries) > 0 || len(s.live) > 0 { // an idle ledger may be a restored one, whose latest disks will yet come back
+		resp.Receipt, resp.NextIncarnation = s.Receipt(), s.head.NextIncarnation
+	}
 	for i, e := range req.Entries {
 		if s.shipper(e) == nil {
 			resp.Refused = append(resp.Refused, uint32(i))
