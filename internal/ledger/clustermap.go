@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -35,13 +36,12 @@ func (l *ledger) keepMap(ctx context.Context) {
 		if peek(l, (*state.State).Life) == 0 {
 			continue
 		}
-		if !peek(l, (*state.State).AwaitsMap) {
+		if pause = choresEvery; !peek(l, (*state.State).AwaitsMap) && !l.isRecoveringMaps() {
 			pause = seekMapEvery
 		}
-		if !l.leads() {
-			continue
+		if l.leads() || l.isRecoveringMaps() && peek(l, (*state.State).Map) != nil { // no replica can tell that another has compared
+			l.remindOf(l.updateMap(ctx), &remindAt, "the ledger has yet to get the cluster's map")
 		}
-		l.remindOf(l.updateMap(ctx), &remindAt, "the ledger has yet to get the cluster's map")
 	}
 }
 
@@ -61,7 +61,7 @@ func (l *ledger) updateMap(ctx context.Context) error {
 		}
 		return l.append(ctx, append(pauses, &ledgerv1.Command{Map: first}))
 	}
-	if peek(l, (*state.State).AwaitsFirstPanel) && l.missingComparison() != nil {
+	if l.isRecoveringMaps() {
 		return l.recoverMaps(ctx)
 	}
 	// Whatever fails from here on is left to the next turn.
@@ -69,19 +69,23 @@ func (l *ledger) updateMap(ctx context.Context) error {
 	if makesMaps && !l.cfg.Ledgers.AreIn(m) && l.reachesAddedCells(ctx, m) {
 		_, _ = l.ChangeMap(ctx, l.cfg.Ledgers.Readdress(topology.Next(m, l.env.Uint64())))
 	}
-	if len(cells) > 1 && (makesMaps || l.compareMaps(ctx, cells[topology.MapCell]) != nil) {
+	if len(cells) > 1 && (makesMaps || l.compareMaps(ctx, topology.MapCell) != nil) {
 		other := (l.cfg.Cell + 1 + int(l.env.Uint64()%uint64(len(cells)-1))) % len(cells)
-		_ = l.compareMaps(ctx, cells[other])
+		_ = l.compareMaps(ctx, uint32(other))
 	}
 	return nil
 }
 
 // compareMaps leaves this cell and another with the newer of their maps.
-func (l *ledger) compareMaps(ctx context.Context, other *ledgerclient.Cell) error {
+func (l *ledger) compareMaps(ctx context.Context, cell uint32) error {
 	ctx, cancel := l.env.WithTimeout(ctx, compareTimeout)
 	defer cancel()
-	own := peek(l, (*state.State).Map)
-	theirs, err := ledgerclient.Call(ctx, other, nodev1.LedgerClient.ReadMap, &nodev1.MapNews{Version: own.Version})
+	own, other := peek(l, (*state.State).Map), l.cells.Cell(cell)
+	known := &nodev1.MapNews{Version: own.Version}
+	if int(cell) < len(own.Cells) {
+		known.CellId = own.Cells[cell].Id
+	}
+	theirs, err := ledgerclient.Call(ctx, other, nodev1.LedgerClient.ReadMap, known)
 	switch {
 	case err != nil:
 	case theirs.Map != nil:
@@ -93,6 +97,11 @@ func (l *ledger) compareMaps(ctx context.Context, other *ledgerclient.Cell) erro
 }
 
 func (l *ledger) ReadMap(ctx context.Context, known *nodev1.MapNews) (*nodev1.MapNews, error) {
+	if known.OnlyIfCurrent {
+		if err := l.whyMapMayBeOld(); err != nil {
+			return nil, err
+		}
+	}
 	m, err := read(ctx, l, (*state.State).Map)
 	news := &nodev1.MapNews{Version: m.GetVersion()}
 	if news.Version > known.Version {
@@ -131,15 +140,15 @@ func (l *ledger) changeMap(ctx context.Context, next *nodev1.ClusterMap) error {
 	if err := l.whyMayBeRolledBack(); err != nil { // the latest disks may have another map of that version
 		return err
 	}
+	command := &ledgerv1.Command{ChangeMap: next}
 	if peek(l, (*state.State).MayHaveLostMaps) {
-		if peek(l, (*state.State).MayHaveMapInNotes) {
-			return sandbox.Unavailable("cell %d has been repaired, and has yet to read its notes", l.cfg.Cell)
-		}
 		if err := l.recoverMaps(ctx); err != nil {
 			return err
 		}
+		// Running nodes may hold versions that no ledger has any more, even ones that followed another repair from the same disks.
+		command.MapVersion = max(next.Version+topology.SkippedVersions, uint64(max(0, l.env.Now().UnixMilli())))
 	}
-	m, err := write(ctx, l, &ledgerv1.Command{ChangeMap: next}, (*state.State).Map)
+	m, err := write(ctx, l, command, (*state.State).Map)
 	if err != nil {
 		return err
 	}
@@ -170,14 +179,30 @@ func (l *ledger) missingComparison() *comparison {
 	})
 }
 
+// isRecoveringMaps holds from a repair until the cell has the newest map that its notes or another cell has.
+func (l *ledger) isRecoveringMaps() bool {
+	return peek(l, (*state.State).AwaitsFirstPanel) && l.missingComparison() != nil
+}
+
+// whyMapMayBeOld returns nil unless the cell may once have had a newer map. An old one has revoked tokens, and lacks added cells.
+func (l *ledger) whyMapMayBeOld() error {
+	if l.isRecoveringMaps() {
+		return sandbox.Unavailable("cell %d has been repaired, and has yet to get the cluster's map from its notes and from every other cell", l.cfg.Cell)
+	}
+	return cmp.Or(l.checkGeneration(), l.whyMayBeRolledBack())
+}
+
 // recoverMaps gets those versions back, and the runs' pauses. Until then the cell might make a second map of one version, or decide keys that have left it.
 func (l *ledger) recoverMaps(ctx context.Context) error {
 	for due := l.missingComparison(); due != nil; due = l.missingComparison() {
+		if peek(l, (*state.State).AwaitsNotes) {
+			return sandbox.Unavailable("cell %d has been repaired, and has yet to read its notes", l.cfg.Cell)
+		}
 		for number := range due.cells {
 			if number == l.cfg.Cell {
 				continue
 			}
-			if err := l.compareMaps(ctx, l.cells.Cell(uint32(number))); err != nil {
+			if err := l.compareMaps(ctx, uint32(number)); err != nil {
 				return sandbox.Unavailable("cell %d has been repaired, and cell %d may have a newer map: %s", l.cfg.Cell, number, apiv1.ErrorOf(err).Message)
 			}
 		}
@@ -197,7 +222,7 @@ func (l *ledger) recoverMaps(ctx context.Context) error {
 
 // isHastyPanel reports whether a command would seat a life's first witnesses before it knows which keys are its own.
 func (l *ledger) isHastyPanel(c *ledgerv1.Command) bool {
-	return c.Reseat != nil && peek(l, (*state.State).AwaitsFirstPanel) && l.missingComparison() != nil
+	return c.Reseat != nil && l.isRecoveringMaps()
 }
 
 // followMap is called with mu held.

@@ -71,7 +71,11 @@ func (l *ledger) digest() *nodev1.Digest {
 	if !ok || l.refusal("") != nil {
 		return nil
 	}
+	mapMayBeOld := l.whyMapMayBeOld() != nil
 	digest := peek(l, (*state.State).Digest)
+	if mapMayBeOld {
+		digest.Map = nil
+	}
 	digest.Leader, digest.Collectors = l.addressOf(leader), l.collectors.list()
 	collectorZones := l.collectors.zones()
 	digest.ZoneRisk = peek(l, func(s *state.State) string { return s.ZoneRisk(collectorZones) })

@@ -7,6 +7,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/ledger/raftlog"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -15,16 +16,27 @@ import (
 const maxTailWait = 10 * time.Second
 
 // Feed needs a round trip to the leader only to say that there is nothing more. Any entries that a
-// replica has are right, however far behind it is.
+// replica has are right, however far behind it is. A feed has no end while the store is being indexed again.
 func (l *ledger) Feed(ctx context.Context, req *nodev1.FeedRequest) (*nodev1.FeedResponse, error) {
 	if _, ok := l.log.Leader(); !ok {
 		return nil, raftlog.ErrNoLeader
 	}
-	feed := func(s *state.State) *nodev1.FeedResponse { return s.Feed(req) }
+	var reindexing bool
+	feed := func(s *state.State) *nodev1.FeedResponse {
+		reindexing = s.NeedsReindex()
+		return s.Feed(req)
+	}
 	if resp, err := inTurn(ctx, l, feed); err != nil || len(resp.Entries) > 0 && !req.Linearizable || resp.More || resp.Expired {
 		return resp, err
 	}
-	return founded(read(ctx, l, feed))
+	resp, err := founded(read(ctx, l, feed))
+	if err == nil && reindexing && !resp.More && !resp.Foreign && !resp.Expired {
+		if len(resp.Entries) == 0 {
+			return nil, sandbox.Unavailable("cell %d has been repaired, and is still reading its earlier results from the store", l.cfg.Cell)
+		}
+		resp.More = true
+	}
+	return resp, err
 }
 
 // Tail answers with at least all that was committed before the call.

@@ -86,6 +86,9 @@ func (l *ledger) whyNotNew() string {
 	if i.stranger != "" && l.env.Now().Sub(i.strangerAt) < strangerSilence {
 		return fmt.Sprintf("a worker belongs to the cell %s, so its ledger's disks and its store may both be missing", i.stranger)
 	}
+	if i.listedAs != "" && l.env.Now().Sub(i.listedAt) < strangerSilence {
+		return fmt.Sprintf("another cell has been in use, and has this one in its map. Its cell ID was %s", i.listedAs)
+	}
 	for _, address := range slices.Sorted(maps.Keys(i.offers)) {
 		if id := i.offers[address].formerID; id != "" {
 			return fmt.Sprintf("a collector has served the cell %.64s, so its ledger's disks and its store may both be missing", id)
@@ -158,7 +161,7 @@ func lossOfLedger(cellID string, founding uint64) raftlog.Loss {
 		Name: fmt.Sprintf("rebuild-%s-under-%016x", cellID, founding),
 		Cost: fmt.Sprintf("The store belongs to the cell %s, and this ledger's directories do not have that cell's log. "+
 			"Check the mounts, --dir, the order of --ledgers, and that no other cluster uses this store. "+
-			"To go on is to rebuild the cell: its log is given up, its live sandboxes are lost, and its cursors end", cellID),
+			"To go on is to rebuild the cell: its log is given up, its live sandboxes are lost, and its cursors end"+settingsMayBeLost, cellID),
 	}
 }
 

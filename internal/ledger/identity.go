@@ -43,6 +43,10 @@ type identity struct {
 	otherStore   string
 	otherStoreAt time.Time
 
+	// The ID that another cell's map has for this one, and when its ledger last said so.
+	listedAs string
+	listedAt time.Time
+
 	// joinAskedAt is when a worker that could join last asked to.
 	joinAskedAt atomic.Pointer[time.Time]
 
@@ -167,8 +171,19 @@ func (i *identity) forgetStrangers(now time.Time) {
 	}
 }
 
-// noticeStranger remembers a join that shows that some cell was here before this log.
+func (i *identity) hearListing(cellID string, now time.Time) {
+	if _, ok := nodev1.FoundingOf(cellID); ok {
+		i.mu.Lock()
+		defer i.mu.Unlock()
+		i.listedAs, i.listedAt = cellID, now
+	}
+}
+
+// noticeStranger remembers a call that shows that some cell was here before this log.
 func (l *ledger) noticeStranger(ctx context.Context, request any) {
+	if news, ok := request.(*nodev1.MapNews); ok {
+		l.identity.hearListing(news.CellId, l.env.Now())
+	}
 	join, isJoin := request.(*nodev1.JoinRequest)
 	if !isJoin {
 		return

@@ -77,12 +77,12 @@ func (l *ledger) beginMove(ctx context.Context, m *nodev1.ClusterMap) error {
 	if err := l.changeMap(ctx, topology.Begin(topology.Next(m, l.env.Uint64()), move)); err != nil {
 		return err
 	}
-	return l.compareMaps(ctx, l.cells.Cell(move.To))
+	return l.compareMaps(ctx, move.To)
 }
 
 // settledPanel gives a cell this one's map, and then returns its panel, if either each seat or its ledger has all of its winners.
 func (l *ledger) settledPanel(ctx context.Context, cell uint32) (*nodev1.Panel, error) {
-	if err := l.compareMaps(ctx, l.cells.Cell(cell)); err != nil {
+	if err := l.compareMaps(ctx, cell); err != nil {
 		return nil, err
 	}
 	ctx, cancel := l.env.WithTimeout(ctx, compareTimeout)
@@ -121,7 +121,7 @@ func (l *ledger) receiveKeys(ctx context.Context, m *nodev1.ClusterMap) error {
 		return err
 	}
 	l.cfg.Logger.Info("keys moved here", "from", m.Move.From, "ranges", len(m.Move.Ranges), "keys", count)
-	return l.compareMaps(ctx, l.cells.Cell(topology.MapCell))
+	return l.compareMaps(ctx, topology.MapCell)
 }
 
 // copyKeys passes every winner of a move's keys to log, with some candidates that were undecided, once their old home can decide no more.

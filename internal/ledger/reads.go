@@ -174,6 +174,12 @@ func (l *ledger) Bindings(req *nodev1.BindingsRequest, stream grpc.ServerStreami
 		if m := peek(l, (*state.State).Map); m.GetVersion() < req.MapVersion || len(m.GetCells()) > max(int(req.Cells), len(l.cfg.firstLedgers())) {
 			return sandbox.Unavailable("cell %d and its caller have yet to hold the same map", l.cfg.Cell)
 		}
+		if err := l.whyMayBeRolledBack(); err != nil && l.cells.CellCount() > 1 { // another cell's witness shows no receipt
+			return err
+		}
+		if peek(l, func(s *state.State) bool { return s.MayLackKeys(req.Home) }) {
+			return sandbox.Unavailable("cell %d has been repaired, and has yet to read its keys from the store and its workers", l.cfg.Cell)
+		}
 		return l.sendPublished(req.Home, stream)
 	}
 	logged, err := inTurn(ctx, l, (*state.State).Logged)

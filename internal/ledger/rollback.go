@@ -18,6 +18,9 @@ var errRolledBack = sandbox.Unavailable("this cell's ledger has been rolled back
 var errMayPrecedeARebuild = sandbox.Unavailable("this worker last joined another founding of its cell, so this ledger's disks may be from before a rebuild: " +
 	"it waits for a collector that can read the store")
 
+const settingsMayBeLost = ". Changes of retentions, tenants, tokens and pauses are undone unless the store's notes or another cell has them, " +
+	"so check those if the store is an old copy too, or was down"
+
 // whyMayBeRolledBack returns nil once those who could show a rollback have had the chance. The store knows only of results, so it
 // is enough only if the log has no live incarnation.
 func (l *ledger) whyMayBeRolledBack() error {
@@ -129,7 +132,7 @@ func (l *ledger) rollbackChores() []*ledgerv1.Command {
 		loss = raftlog.Loss{
 			Name: fmt.Sprintf("rollback-of-%016x", life),
 			Cost: "A worker or a collector has shown that this ledger once had entries which its disks now lack, as after a restore from a backup. " +
-				"To go on from these disks is to begin a new life: those entries are given up, the cell's live sandboxes are lost, and its cursors end",
+				"To go on from these disks is to begin a new life: those entries are given up, the cell's live sandboxes are lost, and its cursors end" + settingsMayBeLost,
 		}
 	case l.whyWorkersAreMissed() != nil:
 		loss = raftlog.Loss{

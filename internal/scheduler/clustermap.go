@@ -81,7 +81,7 @@ func (s *Scheduler) confirmCells(ctx context.Context) error {
 	var calls sync.WaitGroup
 	for _, cell := range slices.Concat(heard, absent) {
 		calls.Go(func() {
-			if news, err := ledgerclient.Hedge(ctx, cell, readPatience, nodev1.LedgerClient.ReadMap, &nodev1.MapNews{Version: s.Map().GetVersion()}); err == nil && s.hearMap(news.Map) == nil {
+			if news, err := ledgerclient.Hedge(ctx, cell, readPatience, nodev1.LedgerClient.ReadMap, &nodev1.MapNews{Version: s.Map().GetVersion(), OnlyIfCurrent: true}); err == nil && s.hearMap(news.Map) == nil {
 				confirmed.Store(true)
 				cancel()
 			}

@@ -98,7 +98,11 @@ type keysKept struct {
 
 // followKeysKept prepares for a cell's absence. The other cells cannot show that a run is young, since all of its sandboxes may have run in this one.
 func (s *Scheduler) followKeysKept(ctx context.Context, cell uint32) {
-	for pause := time.Duration(0); len(s.ledgers()) > 1 && ctxtime.Sleep(ctx, pause+rand.N(pause/4+1)); {
+	for pause := time.Duration(0); ctxtime.Sleep(ctx, pause+rand.N(pause/4+1)); {
+		if len(s.ledgers()) == 1 { // no answer is partial, until a cell is added
+			pause = time.Second
+			continue
+		}
 		askedAt := time.Now()
 		kept, err := askCell(ctx, s, cell, true, readPatience, nodev1.LedgerClient.KeysKept, &apiv1.Empty{})
 		switch pause = time.Duration(kept.GetLongestMs()) * time.Millisecond / keysKeptReads; {

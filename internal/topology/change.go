@@ -15,6 +15,8 @@ const (
 	MapCell = 0
 	// MaxMapBytes bounds what every node must fetch after a change.
 	MaxMapBytes = 1 << 20
+	// SkippedVersions is the least that the first change after a repair skips. It is far more than the repair can have lost.
+	SkippedVersions = 1 << 20
 	// changesKept is how many versions back a map can tell which change made each.
 	changesKept = 64
 )
@@ -44,6 +46,7 @@ func CheckMade(proposed, current *nodev1.ClusterMap) error {
 		return fmt.Errorf("the map is of cluster %016x, and this is cluster %016x; nothing was changed", proposed.Id, current.Id)
 	case proposed.Version > current.Version || len(proposed.Changes) == 0:
 		return fmt.Errorf("the change was not made from the cluster's map, which is at version %d; nothing was changed", current.Version)
+	case since >= SkippedVersions && slices.Contains(current.Changes, proposed.Changes[0]):
 	case since >= changesKept:
 		return fmt.Errorf("the map is at version %d, and no longer says whether this change made version %d", current.Version, proposed.Version)
 	case since >= uint64(len(current.Changes)) || current.Changes[since] != proposed.Changes[0]:

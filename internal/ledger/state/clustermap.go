@@ -2,6 +2,7 @@ package state
 
 import (
 	"github.com/swarmbox/swarmbox/internal/topology"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -25,10 +26,10 @@ func (s *State) setMap(m *nodev1.ClusterMap) {
 	}
 }
 
-func (s *State) changeMap(next *nodev1.ClusterMap) {
-	if topology.Follows(next, s.head.Map) {
-		next = next.CloneVT()
-		next.ChangedInLife = s.Life()
+func (s *State) changeMap(c *ledgerv1.Command) {
+	if topology.Follows(c.ChangeMap, s.head.Map) {
+		next := c.ChangeMap.CloneVT()
+		next.Version, next.ChangedInLife = max(next.Version, c.MapVersion), s.Life()
 		s.setMap(next)
 	}
 }
@@ -37,9 +38,6 @@ func (s *State) changeMap(next *nodev1.ClusterMap) {
 func (s *State) MayHaveLostMaps() bool {
 	return s.FollowsALoss() && s.head.Map.GetChangedInLife() != s.Life()
 }
-
-// MayHaveMapInNotes reports whether it has yet to look for those in the store.
-func (s *State) MayHaveMapInNotes() bool { return s.FollowsALoss() && !s.head.Recovery.NotesRead }
 
 // owesMap reports whether the notes lack the map, or will soon. Any ledger can make the first again.
 func (s *State) owesMap() bool {

@@ -142,7 +142,7 @@ func (s *State) Feed(req *nodev1.FeedRequest) *nodev1.FeedResponse {
 // Tail returns the next entries of some runs, each with its run's name.
 func (s *State) Tail(req *nodev1.TailRequest) *nodev1.FeedResponse {
 	resp := s.refusal(req.Origin, req.After, s.filed())
-	resp.Foreign = resp.Foreign || req.Origin == 0
+	resp.Foreign, resp.More = resp.Foreign || req.Origin == 0, s.NeedsReindex()
 	if resp.Foreign || resp.Expired {
 		return resp
 	}
@@ -159,7 +159,7 @@ func (s *State) Tail(req *nodev1.TailRequest) *nodev1.FeedResponse {
 		}
 		resp.Position += uint64(len(items))
 	}
-	resp.More = resp.Position < s.head.FeedHead
+	resp.More = resp.More || resp.Position < s.head.FeedHead
 	return resp
 }
 

@@ -23,15 +23,21 @@ func (s *State) lastLifeMayDecide() bool {
 // followLastWitnesses notes when the last witnesses have all published in this life, and so have stopped voting in theirs.
 func (s *State) followLastWitnesses() {
 	r := s.head.Recovery
-	back := r.NotesRead && s.lastWitnessesAreBack()
+	back := r.NotesRead && s.lastWitnessesAre(func(inc *incarnation) bool { return inc.Last.Number > 0 })
 	if back && !r.WitnessesBack {
 		r.WitnessesBackMs = s.steadyMs()
 	}
 	r.WitnessesBack = back
 }
 
-// lastWitnessesAreBack also needs a report from one of the noted witnesses, which would know of a later panel than the notes do.
-func (s *State) lastWitnessesAreBack() bool {
+// hasLastMaps reports whether the first witnesses can copy the keys from each of the last ones.
+func (s *State) hasLastMaps() bool {
+	return s.head.Panel.Inherits() && s.head.Recovery.NotesRead && s.lastWitnessesAre((*incarnation).GetHasEarlierMap)
+}
+
+// lastWitnessesAre reports whether each of them has a live incarnation that is back. It also needs a report from one of the
+// noted witnesses, which would know of a later panel than the notes do.
+func (s *State) lastWitnessesAre(back func(*incarnation) bool) bool {
 	noted := s.head.Recovery.NotedPanels
 	awaited := map[string]bool{}
 	await := func(panel *nodev1.Panel) {
@@ -57,7 +63,7 @@ func (s *State) lastWitnessesAreBack() bool {
 		}
 	}
 	for _, inc := range s.live {
-		if inc.Last.Number > 0 {
+		if back(inc) {
 			delete(awaited, inc.Worker.Name)
 		}
 	}

@@ -90,3 +90,22 @@ func TestNotedWitnessesAreStillAwaitedAfterASecondRepair(t *testing.T) {
 		require.NotEmpty(t, c.Panel().Seats)
 	})
 }
+
+func TestKeysWaitForTheStoreAndTheSpoolsUnlessEveryLastWitnessHasItsMap(t *testing.T) {
+	forEachRepair(t, func(t *testing.T, witness *testWorker, repair func() *testCell) {
+		c := repair()
+		c.recommit(witness.cell.notes...)
+		c.apply(&ledgerv1.Command{PartlyReindexed: &nodev1.ReindexRequest{Life: c.Life(), NotesRead: true}})
+		require.True(t, c.MayLackKeys(0))
+		back := c.rejoin(witness)
+		require.False(t, c.MayLackKeys(0))
+
+		c.pass(2 * listsWaitForNews)
+		require.True(t, c.MayLackKeys(1), "its witnesses know nothing of another cell's keys")
+		c.reindexAll()
+		require.True(t, c.MayLackKeys(1), "a spool has yet to be shipped")
+		back.next.EarlierNews = false
+		c.pass(time.Second)
+		require.False(t, c.MayLackKeys(1))
+	})
+}

@@ -363,7 +363,7 @@ func (s *State) startsLate(inc *incarnation, now time.Time) bool {
 
 // AnyStale reports whether counts may be further behind than is promised. Any worker may have sandboxes of any run.
 func (s *State) AnyStale(now time.Time) bool {
-	return slices.ContainsFunc(s.live, func(inc *incarnation) bool { return s.stale(inc, now) })
+	return s.NeedsReindex() || s.Recovering() || slices.ContainsFunc(s.live, func(inc *incarnation) bool { return s.stale(inc, now) })
 }
 
 // ListIsStale reports whether a list may lack sandboxes that it should have. Each that it has says whether it is stale.

@@ -67,7 +67,7 @@ func (s *State) NotesDue() bool {
 			return true
 		}
 	}
-	return s.owesMap() || s.owesPanel() || s.head.DroppedUnnoted
+	return s.owesMap() || s.owesPanel() || s.owesRetentions() || s.head.DroppedUnnoted
 }
 
 // DueNotes returns as many of the notes that the store lacks as fit in one object. The incarnations that were noted longest ago
@@ -92,8 +92,9 @@ func (s *State) DueNotes() *nodev1.Notes {
 	if s.owesMap() {
 		notes.Map = s.head.Map
 	}
-	if len(notes.Incarnations) > 0 || s.owesPanel() || s.head.DroppedUnnoted {
-		notes.Panel, notes.RetentionMs, notes.LatestDropped = s.panelToNote(), s.Retention().Milliseconds(), s.head.LatestDropped
+	if len(notes.Incarnations) > 0 || s.owesPanel() || s.owesRetentions() || s.head.DroppedUnnoted {
+		notes.Panel, notes.LatestDropped = s.panelToNote(), s.head.LatestDropped
+		notes.RetentionMs, notes.ResultRetentionMs = s.Retention().Milliseconds(), s.ResultRetention().Milliseconds()
 	}
 	return notes
 }
@@ -228,6 +229,7 @@ func (s *State) noted(notes *nodev1.Notes) {
 	if m := notes.GetMap(); m != nil {
 		s.head.NotedMapVersion, s.head.MapNotedMs = m.Version, s.steadyMs()
 	}
+	s.head.NotedRetentions = cmp.Or(retentionsIn(notes), s.head.NotedRetentions)
 	if notes.GetPanel() != nil {
 		s.head.NotedPanel = notes.Panel
 	}
@@ -275,7 +277,7 @@ func (s *State) readNotes(notes *nodev1.Notes) {
 	for _, segment := range notes.GetLatestDropped() {
 		s.noteDropped(segment)
 	}
-	s.head.Recovery.NotedRetentionMs = max(s.head.Recovery.NotedRetentionMs, notes.GetRetentionMs())
+	s.readRetentions(notes)
 	for _, note := range notes.GetIncarnations() {
 		s.recall(note.GetNumber(), note.GetWorker())
 		inc := s.incarnations[note.GetNumber()]

@@ -213,6 +213,17 @@ func (s *State) Recovering() bool {
 	return r != nil && (!r.Indexed && !r.RecentRead || len(r.Recovering) > 0 && s.age(r.BeganMs) < listsWaitForNews)
 }
 
+// MayLackKeys reports whether the store or a worker's spool may have keys of a home cell that neither this life's records nor
+// the witnesses' maps do. A witness that copied the records now would give those keys second sandboxes.
+func (s *State) MayLackKeys(home uint32) bool {
+	r := s.head.Recovery
+	if r == nil || home == uint32(s.cfg.Cell) && s.hasLastMaps() {
+		return false
+	}
+	hasNews := func(inc *incarnation) bool { return inc.Last.EarlierNews }
+	return !r.Indexed && !r.RecentRead || s.age(r.RecentReadMs) < absentWorkerWait && slices.ContainsFunc(s.live, hasNews)
+}
+
 // awaitsNews reports whether what find has returned may be contradicted by news of an earlier life.
 func (s *State) awaitsNews(fate nodev1.AuditResponse_Fate, inc *incarnation, seq uint64, r *record) bool {
 	recovery := s.head.Recovery

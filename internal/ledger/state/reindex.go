@@ -16,6 +16,9 @@ const spentMemory = 24 * time.Hour
 // NeedsReindex reports whether the store has yet to be indexed again in this life.
 func (s *State) NeedsReindex() bool { return s.head.Recovery != nil && !s.head.Recovery.Indexed }
 
+// AwaitsNotes reports whether a life that follows a loss has yet to read the store's notes, or give up on those that are damaged.
+func (s *State) AwaitsNotes() bool { return s.NeedsReindex() && !s.head.Recovery.NotesRead }
+
 // Unindexed returns those of the segments that are an earlier life's, and that this one has not been told of.
 func (s *State) Unindexed(segments []*nodev1.Segment) *nodev1.Segments {
 	unindexed := &nodev1.Segments{}
@@ -36,8 +39,11 @@ func (s *State) unindexed(segment *nodev1.Segment) bool {
 // noteReindexed takes a collector's word on how much of the store it has read.
 func (s *State) noteReindexed(req *nodev1.ReindexRequest) {
 	if r := s.head.Recovery; r != nil && req.Life == s.Life() {
+		if !r.RecentRead && !r.Indexed {
+			r.RecentReadMs = s.steadyMs()
+		}
 		r.NotesRead = r.NotesRead || req.NotesRead || req.Done
-		r.RecentRead = r.RecentRead || req.RecentRead && r.NotedRetentionMs <= s.Retention().Milliseconds()
+		r.RecentRead = r.RecentRead || req.RecentRead && !r.RetentionGrew && r.NotedRetentionMs <= s.Retention().Milliseconds()
 		r.Indexed = r.Indexed || req.DoneInPart || req.Done
 		r.AllRead = r.AllRead || req.Done
 	}
@@ -50,7 +56,7 @@ func (s *State) awaitsOwner(e *nodev1.CommitRequest_Entry) bool {
 
 // notesMayName reports whether unread notes may say whose an incarnation is.
 func (s *State) notesMayName(number uint32) bool {
-	if !s.NeedsReindex() || s.head.Recovery.NotesRead {
+	if !s.AwaitsNotes() {
 		return false
 	}
 	inc := s.incarnations[number]

@@ -4,7 +4,10 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // The retentions are the cell's, and are kept in its log. Each replica's flags count once, when the cell is new, and the
@@ -58,4 +61,25 @@ func (s *State) retain(r *ledgerv1.Retain) {
 		s.head.FlagsHeard |= 1 << r.Replica
 	}
 	s.head.Retentions = &ledgerv1.Retentions{SandboxMs: sandboxMs, ResultMs: resultMs}
+}
+
+// owesRetentions reports whether the notes of a cell that has stored something lack its present retentions.
+func (s *State) owesRetentions() bool {
+	return len(s.head.Segments) > 0 && !proto.Equal(s.head.NotedRetentions, s.head.Retentions)
+}
+
+func retentionsIn(notes *nodev1.Notes) *ledgerv1.Retentions {
+	if notes.GetResultRetentionMs() == 0 {
+		return nil
+	}
+	return &ledgerv1.Retentions{SandboxMs: notes.RetentionMs, ResultMs: notes.ResultRetentionMs}
+}
+
+// readRetentions takes those of an earlier life if they are longer. Its replicas' flags may be ones that it had been ignoring.
+func (s *State) readRetentions(notes *nodev1.Notes) {
+	own, noted := s.head.Retentions, retentionsIn(notes)
+	s.head.Retentions = &ledgerv1.Retentions{SandboxMs: max(own.GetSandboxMs(), noted.GetSandboxMs()), ResultMs: max(own.GetResultMs(), noted.GetResultMs())}
+	r := s.head.Recovery
+	r.NotedRetentionMs = max(r.NotedRetentionMs, notes.GetRetentionMs())
+	r.RetentionGrew = r.RetentionGrew || noted.GetSandboxMs() > own.GetSandboxMs()
 }

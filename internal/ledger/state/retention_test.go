@@ -62,3 +62,18 @@ func TestAnOldDiskDoesNotBringAShorterRetentionBack(t *testing.T) {
 	require.Equal(t, testConfig.Retention, c.Retention())
 	require.Equal(t, testConfig.ResultRetention, c.ResultRetention())
 }
+
+func TestARepairKeepsRetentionsThatAreLongerThanTheFlags(t *testing.T) {
+	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
+		old := w.cell
+		longer := old.ReplaceRetentions(testConfig.Retention, testConfig.ResultRetention)
+		longer.Retain.Wanted = retentions(time.Hour, 48*time.Hour)
+		old.apply(longer)
+		old.pass(time.Second)
+
+		c := repair()
+		c.reindexAll(old.notes...)
+		c.pass(time.Second)
+		require.Equal(t, []time.Duration{time.Hour, 48 * time.Hour}, []time.Duration{c.Retention(), c.ResultRetention()})
+	})
+}

@@ -140,7 +140,7 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 		case c.Map != nil:
 			s.setMap(c.Map)
 		case c.ChangeMap != nil:
-			s.changeMap(c.ChangeMap)
+			s.changeMap(c)
 		case c.ImportKeys != nil:
 			s.importKeys(c.ImportKeys)
 		case c.Retain != nil:
@@ -238,7 +238,8 @@ func (s *State) Chores(now time.Time, leader bool, random uint64) []*ledgerv1.Co
 	if c := s.panelChore(now, random); c != nil {
 		commands = append(commands, c)
 	}
-	if !s.head.Upgraded || now.Sub(s.expiredAt) >= min(s.Retention()/8, s.ResultRetention()/8, maxExpireEvery) {
+	// Notes that have yet to be read may have longer retentions.
+	if !s.head.Upgraded || !s.AwaitsNotes() && now.Sub(s.expiredAt) >= min(s.Retention()/8, s.ResultRetention()/8, maxExpireEvery) {
 		commands = append(commands, &ledgerv1.Command{Expire: &ledgerv1.Expire{Upgraded: true}})
 	}
 	if s.head.MoreToExpire {

@@ -1825,6 +1825,8 @@ type Recovery struct {
 	RecentReadMs int64 `protobuf:"varint,900,opt,name=recent_read_ms,json=recentReadMs,proto3" json:"recent_read_ms,omitempty"`
 	// The longest retention in any notes. If this life's is shorter, it cannot tell which segments are recent.
 	NotedRetentionMs int64 `protobuf:"varint,202,opt,name=noted_retention_ms,json=notedRetentionMs,proto3" json:"noted_retention_ms,omitempty"`
+	// Nor can it if notes have made its retention longer, since collectors chose those segments before.
+	RetentionGrew bool `protobuf:"varint,901,opt,name=retention_grew,json=retentionGrew,proto3" json:"retention_grew,omitempty"`
 	// The incarnations that are in doubt.
 	InDoubt []uint32 `protobuf:"varint,102,rep,packed,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// The incarnations that are recovering.
@@ -1954,6 +1956,13 @@ func (x *Recovery) GetNotedRetentionMs() int64 {
 		return x.NotedRetentionMs
 	}
 	return 0
+}
+
+func (x *Recovery) GetRetentionGrew() bool {
+	if x != nil {
+		return x.RetentionGrew
+	}
+	return false
 }
 
 func (x *Recovery) GetInDoubt() []uint32 {
@@ -3356,7 +3365,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\brecovery\x18< \x01(\v2\x1c.swarmbox.ledger.v1.RecoveryR\brecovery\x12/\n" +
 	"\x05spent\x18= \x03(\v2\x19.swarmbox.node.v1.SegmentR\x05spent\x12\x19\n" +
 	"\bspent_ms\x18> \x01(\x03R\aspentMsB\x0e\n" +
-	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\xc7\x04\n" +
+	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\xef\x04\n" +
 	"\bRecovery\x12\x1b\n" +
 	"\bsuspects\x18\xb8\x03 \x03(\rR\bsuspects\x12(\n" +
 	"\x0fwitnesses_heard\x18\x80\x05 \x03(\tR\x0ewitnessesHeard\x12(\n" +
@@ -3372,7 +3381,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\vrecent_read\x18\xc9\x01 \x01(\bR\n" +
 	"recentRead\x12%\n" +
 	"\x0erecent_read_ms\x18\x84\a \x01(\x03R\frecentReadMs\x12-\n" +
-	"\x12noted_retention_ms\x18\xca\x01 \x01(\x03R\x10notedRetentionMs\x12\x19\n" +
+	"\x12noted_retention_ms\x18\xca\x01 \x01(\x03R\x10notedRetentionMs\x12&\n" +
+	"\x0eretention_grew\x18\x85\a \x01(\bR\rretentionGrew\x12\x19\n" +
 	"\bin_doubt\x18f \x03(\rR\ainDoubt\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x06 \x03(\rR\n" +

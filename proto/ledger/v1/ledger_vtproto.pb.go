@@ -724,6 +724,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.RecentRead = m.RecentRead
 	r.RecentReadMs = m.RecentReadMs
 	r.NotedRetentionMs = m.NotedRetentionMs
+	r.RetentionGrew = m.RetentionGrew
 	r.Over = m.Over
 	if rhs := m.Suspects; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -3387,6 +3388,18 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetentionGrew {
+		i--
+		if m.RetentionGrew {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.RecentReadMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecentReadMs))
 		i--
@@ -5863,6 +5876,9 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.RecentReadMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecentReadMs))
+	}
+	if m.RetentionGrew {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11720,6 +11736,26 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 901:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionGrew", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RetentionGrew = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20094,6 +20130,26 @@ func (m *Recovery) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 901:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionGrew", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RetentionGrew = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

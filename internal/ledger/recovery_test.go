@@ -1,0 +1,107 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/swarmbox/swarmbox/internal/ledger/state"
+	"github.com/swarmbox/swarmbox/internal/topology"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// rebuildSlowly returns a rebuilt cell that has a worker, and has outlasted every timer without reading any of its store.
+func rebuildSlowly(t *testing.T) loneLedger {
+	l := startLoneLedger(t, Config{}, nil)
+	l.offer("c", earlierID)
+	time.Sleep(time.Second)
+	l.consent()
+	l.markIn(new([]uint64))
+	_, err := l.join(&nodev1.JoinRequest{})
+	require.NoError(t, err)
+	time.Sleep(10 * time.Minute)
+	return l
+}
+
+func (l loneLedger) readStore(part *nodev1.ReindexRequest) {
+	part.Life = peek(l.ledger, (*state.State).Life)
+	_, err := l.Reindex(l.t.Context(), part)
+	require.NoError(l.t, err)
+	time.Sleep(time.Second)
+}
+
+type ignoredChunks struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s ignoredChunks) Context() context.Context   { return s.ctx }
+func (ignoredChunks) Send(*nodev1.CopyChunk) error { return nil }
+
+func TestARebuiltCellGivesEachAnswerOnlyOnceItHasReadWhatThatRestsOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx := rebuildSlowly(t), t.Context()
+		answers := func() (given []string) {
+			note := func(what string, answered bool) {
+				if answered {
+					given = append(given, what)
+				}
+			}
+			note("digest's map", l.digest().Map != nil)
+			_, err := l.ReadMap(ctx, &nodev1.MapNews{OnlyIfCurrent: true})
+			note("map", err == nil)
+			note("keys", l.Bindings(&nodev1.BindingsRequest{Published: true}, ignoredChunks{ctx: ctx}) == nil)
+			_, err = l.Feed(ctx, &nodev1.FeedRequest{Run: "r"})
+			note("feed", err == nil)
+			tail, tailErr := l.Tail(ctx, &nodev1.TailRequest{})
+			runs, runsErr := l.ListRuns(ctx, &apiv1.ListRunsRequest{})
+			require.NoError(t, cmp.Or(tailErr, runsErr))
+			note("tail", !tail.More)
+			note("counts", !runs.GetStale())
+			return given
+		}
+		require.Empty(t, answers())
+		l.readStore(&nodev1.ReindexRequest{NotesRead: true})
+		require.Equal(t, []string{"digest's map", "map"}, answers())
+		l.readStore(&nodev1.ReindexRequest{RecentRead: true})
+		require.Equal(t, []string{"digest's map", "map", "keys"}, answers())
+		l.readStore(&nodev1.ReindexRequest{Done: true})
+		require.Equal(t, []string{"digest's map", "map", "keys", "feed", "tail", "counts"}, answers())
+	})
+}
+
+func TestAChangeAfterARepairOutranksTheMapsThatWereLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		held := uint64(1000) // by a running scheduler
+		for range 2 {
+			l := rebuildSlowly(t)
+			l.readStore(&nodev1.ReindexRequest{Done: true})
+			next := topology.Next(peek(l.ledger, (*state.State).Map), 7)
+			for range 2 { // a repeat finds that it has been made
+				_, err := l.ChangeMap(t.Context(), next)
+				require.NoError(t, err)
+			}
+			version := peek(l.ledger, (*state.State).Map).Version
+			require.Greater(t, version, held)
+			held = version
+		}
+	})
+}
+
+func TestAnEmptyLedgerThatAnotherCellListsCannotBeFounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startLoneLedger(t, Config{}, nil)
+		l.announce(&nodev1.AnnounceRequest{Address: "c", StoreSearched: true})
+		_, err := l.call(nodev1.Ledger_ReadMap_FullMethodName, &nodev1.MapNews{CellId: earlierID}, nil)
+		require.Error(t, err)
+		_, err = l.Found(t.Context(), &nodev1.FoundRequest{Founding: testFounding})
+		require.Error(t, err)
+		l.requireServes(earlierID)
+	})
+}
