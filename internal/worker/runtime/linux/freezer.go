@@ -46,12 +46,32 @@ var unifiedDir = sync.OnceValues(func() (string, error) {
 	if err != nil {
 		return "", errNoFreezer
 	}
-	left, _ := filepath.Glob(filepath.Join(dir, freezerPrefix+"*")) // the pattern is valid
-	for _, freezer := range left {
-		_ = unix.Rmdir(freezer) // which fails for one that is in use
-	}
+	removeUnusedFreezers(dir)
 	return dir, nil
 })
+
+func removeUnusedFreezers(dir string) {
+	left, _ := filepath.Glob(filepath.Join(dir, freezerPrefix+"*")) // the pattern is valid
+	for _, freezer := range left {
+		if claim, err := claimFreezer(freezer); err == nil {
+			_ = unix.Rmdir(freezer) // which fails for one that has a process
+			claim.Close()
+		}
+	}
+}
+
+// claimFreezer keeps other workers from removing it until the file is closed. The tracer sees a stop end only if its freezer is thawed.
+func claimFreezer(dir string) (*os.File, error) {
+	claim, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(claim.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		claim.Close()
+		return nil, err
+	}
+	return claim, nil
+}
 
 // freezerTurns bounds the threads that wait for the host's one lock on cgroups, as when a run is paused.
 var freezerTurns = make(chan struct{}, 2)
@@ -72,7 +92,8 @@ func isToldToFreeze(dir string) bool {
 // A freezer stops the processes of one sandbox.
 type freezer struct {
 	cgroups *cgroups
-	dir     string // empty until it has had a process to freeze
+	dir     string   // empty until it has had a process to freeze
+	claim   *os.File // under cgroup v1, from a freeze until the thaw
 }
 
 // A stillness is a sandbox's processes while they are frozen, and the CPU that its others have used.
@@ -132,7 +153,17 @@ func (f *freezer) gather(pids []int) error {
 		return err
 	}
 	if f.dir == "" || !exists(f.dir) { // another worker may have removed it while it was empty
+		f.release()
 		if f.dir, err = os.MkdirTemp(parent, freezerPrefix); err != nil {
+			return err
+		}
+	}
+	if f.claim == nil {
+		f.claim, err = claimFreezer(f.dir)
+		if errors.Is(err, unix.EWOULDBLOCK) || !exists(f.dir) { // it is being removed, so the next call makes another
+			f.release()
+			return nil
+		} else if err != nil {
 			return err
 		}
 	}
@@ -176,7 +207,13 @@ func (f *freezer) holds(pids []int) bool {
 	})
 }
 
+func (f *freezer) release() {
+	f.claim.Close()
+	f.claim = nil
+}
+
 func (f *freezer) thaw() error {
+	defer f.release()
 	if f.dir == "" {
 		return nil
 	}

@@ -19,3 +19,12 @@ func MemoryUsedBytes(p runtime.Process) int64 {
 	used, _ := p.(*process).slot.cgroups.memoryUsedBytes()
 	return used
 }
+
+// RemoveUnusedFreezers does what another worker does at its first freeze.
+func RemoveUnusedFreezers() error {
+	dir, err := unifiedDir()
+	if err == nil {
+		removeUnusedFreezers(dir)
+	}
+	return err
+}
