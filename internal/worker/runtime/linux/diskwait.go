@@ -4,6 +4,8 @@ import (
 	"os"
 	"strconv"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A scratch disk shares the host's disk with its neighbours'. While it has requests waiting there, the others' share of
@@ -56,4 +58,50 @@ func (w *diskWait) advance(own, host queueTimes) time.Duration {
 	}
 	ownDepth, hostDepth := max(float64(ownQueued)/float64(busy), 1), float64(hostQueued)/float64(hostBusy)
 	return time.Duration(float64(busy) * max(1-ownDepth/hostDepth, 0))
+}
+
+// A rootWait measures the stalls of a sandbox whose root is on a disk of the host.
+type rootWait struct {
+	device  *os.File // its statistics, or nil
+	last    deviceWork
+	wasInIt bool
+}
+
+// openRootDevices returns the statistics of each root's disk, by the root's directory.
+func (r *linuxRuntime) openRootDevices() map[string]*os.File {
+	devices := map[string]*os.File{}
+	for _, dir := range r.rootDirs {
+		var stat unix.Stat_t
+		if unix.Stat(dir, &stat) != nil {
+			continue
+		}
+		if device := openStatistics(stat.Dev); device != nil {
+			devices[dir], r.undo = device, append(r.undo, device.Close)
+		}
+	}
+	return devices
+}
+
+func newRootWait(device *os.File) rootWait {
+	work, _ := readDeviceWork(device)
+	return rootWait{device: device, last: work}
+}
+
+// stall counts from the last call. The whole host shares that disk, so its slowness counts only for a sandbox that has or had
+// a thread waiting for I/O.
+func (w *rootWait) stall(c *cgroups) time.Duration {
+	work, known := readDeviceWork(w.device)
+	if !known {
+		return 0
+	}
+	return w.advance(work, func() bool { return c.hasThreadIn("D") })
+}
+
+func (w *rootWait) advance(work deviceWork, waitsForIO func() bool) time.Duration {
+	overdue, wasInIt := work.overdueSince(w.last), w.wasInIt
+	w.last, w.wasInIt = work, overdue > 0 && waitsForIO()
+	if !w.wasInIt && !wasInIt {
+		return 0
+	}
+	return overdue
 }

@@ -97,10 +97,11 @@ type linuxRuntime struct {
 
 	keptVisitors *semaphore.Weighted
 
-	containers containers
-	tracer     *tracing.Tracer
-	oomLog     *oomLog
-	rootDirs   rootDirs
+	containers  containers
+	tracer      *tracing.Tracer
+	oomLog      *oomLog
+	rootDirs    rootDirs
+	rootDevices map[string]*os.File
 
 	memory           memorySupply
 	memoryEvictor    *evictor

@@ -68,20 +68,32 @@ func (v *volume) close() {
 }
 
 func (v *volume) measure() {
+	if work, known := readDeviceWork(v.statistics); known {
+		v.noticeDelays(work)
+	}
+}
+
+func readDeviceWork(statistics *os.File) (_ deviceWork, known bool) {
 	// Documentation/block/stat.rst of Linux has the fields.
 	const reads, readSectors, writes, writtenSectors, inFlight, busyMs = 0, 2, 4, 6, 8, 9
-	fields := readStatistics(v.statistics)
+	fields := readStatistics(statistics)
 	if len(fields) <= busyMs {
-		return
+		return deviceWork{}, false
 	}
 	field := func(i int) int64 {
 		number, _ := strconv.ParseInt(fields[i], 10, 64)
 		return number
 	}
-	v.noticeDelays(deviceWork{
+	return deviceWork{
 		requests: field(reads) + field(writes), sectors: field(readSectors) + field(writtenSectors),
 		busy: time.Duration(field(busyMs)) * time.Millisecond, waiting: field(inFlight) > 0,
-	})
+	}, true
+}
+
+// overdueSince is how much longer the device has been busy than the slowest sound disk would have been.
+func (now deviceWork) overdueSince(last deviceWork) time.Duration {
+	allowed := time.Duration(now.requests-last.requests)*slowestRequest + time.Duration(now.sectors-last.sectors)*slowestSector
+	return max(now.busy-last.busy-allowed, 0)
 }
 
 // noticeDelays counts a stall if the device has had requests in flight since the last call, and has completed none.
@@ -95,8 +107,7 @@ func (v *volume) noticeDelays(now deviceWork) {
 	if now.waiting && last.waiting && now.requests == last.requests {
 		v.stalls.Add(1)
 	}
-	allowed := time.Duration(now.requests-last.requests)*slowestRequest + time.Duration(now.sectors-last.sectors)*slowestSector
-	v.overdue.Add(int64(max(now.busy-last.busy-allowed, 0)))
+	v.overdue.Add(int64(now.overdueSince(last)))
 }
 
 // openVolume mounts a file, which is read-only if the options have "ro".

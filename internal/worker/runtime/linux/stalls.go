@@ -45,6 +45,7 @@ type stallMeter struct {
 	host       *hostCPUs
 	disk       *diskWait
 	image      *imageWait
+	root       rootWait
 	limitCores float64
 	timer      *time.Timer
 	due        time.Time
@@ -334,7 +335,7 @@ func (m *stallMeter) measure(now time.Time) {
 		return
 	}
 	m.noteIfLate(now, used)
-	diskStall := m.disk.stall() + m.imageStall(used != m.used)
+	diskStall := m.disk.stall() + m.root.stall(m.cgroups) + m.imageStall(used != m.used)
 	if used == m.used && diskStall == 0 && m.rate == 0 && m.uncounted == 0 && m.nextGap(now) >= usualLookGap {
 		m.lookedAt, m.sample = now, m.host.sample(staleSample)
 		return

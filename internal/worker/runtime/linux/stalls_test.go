@@ -127,3 +127,11 @@ func TestAProgramIsStarvedByItsWorstStretchAndNotByItsTotal(t *testing.T) {
 	limit.noteStall(15*time.Minute+time.Second, limit.began.Add(time.Hour+time.Second))
 	require.True(t, limit.starved)
 }
+
+func TestASlowRootStallsOnlyTheSandboxesThatWaitForIO(t *testing.T) {
+	slow, sound := deviceWork{requests: 2, busy: time.Second}, deviceWork{requests: 200, busy: time.Second}
+	waits, computes := func() bool { return true }, func() bool { return false }
+	require.Equal(t, time.Second-2*slowestRequest, new(rootWait).advance(slow, waits))
+	require.Zero(t, new(rootWait).advance(slow, computes))
+	require.Zero(t, new(rootWait).advance(sound, waits))
+}

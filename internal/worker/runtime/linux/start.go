@@ -164,6 +164,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	kept := p.takeKeptInit(watch)
 	p.usageBefore = p.slot.beginUsage()
 	p.stalls.begin(p.slot, &e.cpus, spec.CpuMillis, p.usageBefore.cpu, p.storage().newDiskWait(), p.container.newImageWait())
+	p.stalls.root = newRootWait(e.rootDevices[p.hostFaults.traces.rootDir])
 	p.earlierBuffers = p.slot.cgroups.bufferBytes()
 	p.root = newRootWatch(root)
 	if kept != nil {

@@ -28,6 +28,7 @@ func (r *linuxRuntime) openTraces(config Config) error {
 	}
 	r.oomLog, logErr = openOOMLog()
 	r.rootDirs = findRootDirs(config.Roots)
+	r.rootDevices = r.openRootDevices()
 	r.undo = append(r.undo, r.tracer.Close, r.oomLog.close)
 	switch blind := errors.Join(tracerErr, logErr, checkPidsAreVisible(), r.rootDirs.checkTraceable()); {
 	case blind == nil:
