@@ -242,7 +242,7 @@ func (t *try) follow(ctx context.Context) (exit *apiv1.ExecEvent_Exit, _ error) 
 
 // explain returns a failure, or else lost if the platform may have caused it.
 func (t *try) explain(ctx context.Context, exit *apiv1.ExecEvent_Exit) error {
-	if exit.Usage.GetStarved() || !sandbox.Scorable(exit.Usage) {
+	if sandbox.CheckScorable(exit) != nil {
 		return sandbox.Lost("the platform held up its command, which then failed")
 	}
 	message := fmt.Sprintf("the command exited with code %d", exit.ExitCode)

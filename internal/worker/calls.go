@@ -100,7 +100,13 @@ func (w *worker) Inspect(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
-	return w.details(b), nil
+	details := w.details(b)
+	if process, ok := b.process.(runtime.Metered); ok {
+		if details.Usage, details.MemoryKills, err = process.SoFar(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return details, nil
 }
 
 func (w *worker) details(b *box) *apiv1.Details {

@@ -33,7 +33,7 @@ func (w *worker) Exec(req *apiv1.ExecRequest, stream eventStream) error {
 	if err != nil {
 		return err
 	}
-	return execs.FollowUnkeyed(command, emit)
+	return command.Follow(emit)
 }
 
 // unlessFenced keeps the fence's kill, which is the platform's fault, from looking like a command's exit.

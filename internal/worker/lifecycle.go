@@ -239,6 +239,7 @@ func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 	result.Snapshot = inc.snapshots.Promise(b.id, b.snapshots, result)
 	result.Worker, result.Commands = w.cfg.Name, b.history.Records()
 	b.warm.Explain(result)
+	result.Unscorable = sandbox.WhyUnscorable(result)
 	encoded := segment.Encode(result)
 	defer buffers.Pool.Put(&encoded)
 

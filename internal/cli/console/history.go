@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -15,6 +16,7 @@ func (c Console) History(r *apiv1.Result) {
 		return
 	}
 	fmt.Fprintf(c.Out, "%s ran on %s until %s: %s, code %d\n", r.Id, cell(r.Worker), time.UnixMicro(r.EndedUs).Format(time.DateTime), r.Reason, r.ExitCode)
+	c.Unscorable(r)
 	c.refusals(r.RefusedDestinations)
 	for _, command := range r.Commands {
 		fmt.Fprintf(c.Out, "\n#%d %s %s\n", command.Number, time.UnixMicro(command.StartedUs).Format(time.TimeOnly), cell(strings.Join(command.Command, " ")))
@@ -26,6 +28,9 @@ func (c Console) History(r *apiv1.Result) {
 		} else {
 			fmt.Fprintf(c.Out, "  %s, code %d, after %.2f s; %.2f s of CPU, %.0f MiB\n",
 				exit.Reason, exit.ExitCode, float64(command.EndedUs-command.StartedUs)/1e6, exit.Usage.GetCpuS(), exit.Usage.GetPeakMemoryMib())
+			if err := sandbox.CheckScorable(exit); err != nil {
+				fmt.Fprintln(c.Out, "  do not score it:", err)
+			}
 		}
 	}
 }

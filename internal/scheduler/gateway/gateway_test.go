@@ -144,7 +144,7 @@ func TestOversizedBodyIsRefusedUnread(t *testing.T) {
 func TestExecStreamsLines(t *testing.T) {
 	url := "http://" + serve(t, Config{}) + "/v1/sandboxes/id/exec"
 	for command, last := range map[string]string{
-		`["hi"]`:         `{"stdout": "", "stderr": "", "exit": {"exit_code": 0, "memory_kills": 0, "reason": "completed"}}`,
+		`["hi"]`:         `{"stdout": "", "stderr": "", "exit": {"exit_code": 0, "memory_kills": 0, "reason": "completed", "unscorable": ""}}`,
 		`["hi", "fail"]`: `{"error": {"code": "conflict", "message": "gone", "retryable": false}}`,
 	} {
 		_, body := curl(t, "POST", url, `{"command": `+command+`}`)

@@ -207,7 +207,8 @@ func TestATimeoutAfterALongWaitForAReaderCannotBeScored(t *testing.T) {
 	}{
 		{apiv1.Reason_timeout, sandbox.MaxFrozen / 2, true},
 		{apiv1.Reason_timeout, 2 * sandbox.MaxFrozen, false},
-		{apiv1.Reason_completed, 2 * sandbox.MaxFrozen, true},
+		{apiv1.Reason_completed, sandbox.MaxFrozen / 2, true},
+		{apiv1.Reason_completed, 2 * sandbox.MaxFrozen, false}, // it has failed, perhaps by its own timer
 	} {
 		run(t, func(t *testing.T, b *bench) {
 			f := b.launch("k")

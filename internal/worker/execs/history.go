@@ -25,7 +25,7 @@ type History struct {
 	records []*apiv1.CommandRecord
 }
 
-// Recording returns a Starter whose commands go into the history.
+// Recording returns a Starter whose commands go into the history. Their exits say there, and to their readers, whether they may be scored.
 func (h *History) Recording(start Starter) Starter {
 	return func(ctx context.Context, req *apiv1.ExecRequest) (runtime.Command, error) {
 		record := &apiv1.CommandRecord{Command: shortened(req.Command), StartedUs: time.Now().UnixMicro()}
@@ -82,7 +82,9 @@ type recorded struct {
 }
 
 func (c recorded) Follow(emit func(*apiv1.ExecEvent) error) error {
+	var waits readerWaits
 	return c.Command.Follow(func(event *apiv1.ExecEvent) error {
+		waits.excuse(event.Exit)
 		c.history.mu.Lock()
 		c.record.LastOutput = appendTail(appendTail(c.record.LastOutput, event.Stdout), event.Stderr)
 		c.record.Exit = event.Exit.CloneVT()
@@ -90,6 +92,8 @@ func (c recorded) Follow(emit func(*apiv1.ExecEvent) error) error {
 			c.record.EndedUs = time.Now().UnixMicro()
 		}
 		c.history.mu.Unlock()
+		waits.begin()
+		defer waits.end(len(event.Stdout) + len(event.Stderr))
 		return emit(event)
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -41,21 +40,21 @@ func (w readerWaits) heldUp() time.Duration {
 	return max(w.longest, w.total-sandbox.Seconds(float64(w.printed)/outputBytesPerS))
 }
 
-// excuse keeps a timeout that the waits may have caused from being scored.
+// excuse completes an exit, and keeps a failure that the waits may have caused from being scored. Only one long wait excuses
+// a command that failed by itself, or it could escape its verdict by printing faster than its client reads.
 func (w readerWaits) excuse(exit *apiv1.ExecEvent_Exit) {
-	if exit.GetReason() == apiv1.Reason_timeout {
-		exit.Usage = cmp.Or(exit.Usage, &apiv1.Usage{})
-		exit.Usage.FrozenS = max(exit.Usage.FrozenS, w.heldUp().Seconds())
+	if exit == nil {
+		return
 	}
-}
-
-// FollowUnkeyed passes on the output and exit of a command that has no key.
-func FollowUnkeyed(command runtime.Command, emit func(*apiv1.ExecEvent) error) error {
-	var waits readerWaits
-	return command.Follow(func(event *apiv1.ExecEvent) error {
-		waits.excuse(event.Exit)
-		waits.begin()
-		defer waits.end(len(event.Stdout) + len(event.Stderr))
-		return emit(event)
-	})
+	var wait time.Duration
+	if exit.Reason == apiv1.Reason_timeout {
+		wait = w.heldUp()
+	} else if sandbox.FailedByItself(exit) && w.longest > sandbox.MaxFrozen {
+		wait = w.longest
+	}
+	if wait > 0 {
+		exit.Usage = cmp.Or(exit.Usage, &apiv1.Usage{})
+		exit.Usage.FrozenS = max(exit.Usage.FrozenS, wait.Seconds())
+	}
+	exit.Unscorable = sandbox.WhyUnscorable(exit)
 }

@@ -145,6 +145,12 @@ type Evictable interface {
 	Eviction() *apiv1.Eviction
 }
 
+// Metered is a Process of a runtime that measures how the platform delays it.
+type Metered interface {
+	// SoFar returns the usage and memory_kills of its Details, and fails if it is lost.
+	SoFar(context.Context) (_ *apiv1.Usage, memoryKills uint32, _ error)
+}
+
 // A Command is one that Exec has started.
 type Command interface {
 	// Pid is its process ID inside the sandbox, or 0.

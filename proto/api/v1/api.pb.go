@@ -3193,7 +3193,10 @@ type Result struct {
 	// The name of the worker that ran it.
 	Worker string `protobuf:"bytes,621,opt,name=worker,proto3" json:"worker,omitempty"`
 	// Up to 32 of its commands, in order of start: the last 16, and earlier ones, with failures preferred.
-	Commands      []*CommandRecord `protobuf:"bytes,622,rep,name=commands,proto3" json:"commands,omitempty"`
+	Commands []*CommandRecord `protobuf:"bytes,622,rep,name=commands,proto3" json:"commands,omitempty"`
+	// Why this outcome must not be scored, whatever its reason and exit code: "frozen" or "starved". See Usage.
+	// It is empty if the outcome is the program's own.
+	Unscorable    string `protobuf:"bytes,623,opt,name=unscorable,proto3" json:"unscorable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3380,6 +3383,13 @@ func (x *Result) GetCommands() []*CommandRecord {
 		return x.Commands
 	}
 	return nil
+}
+
+func (x *Result) GetUnscorable() string {
+	if x != nil {
+		return x.Unscorable
+	}
+	return ""
 }
 
 // Usage is what a sandbox or a command used, and how the platform delayed it.
@@ -4584,6 +4594,11 @@ type Details struct {
 	Paused     bool     `protobuf:"varint,780,opt,name=paused,proto3" json:"paused,omitempty"`
 	// How many calls of Pause and Resume it has had.
 	PauseCalls uint32 `protobuf:"varint,781,opt,name=pause_calls,json=pauseCalls,proto3" json:"pause_calls,omitempty"`
+	// How the platform has delayed the whole sandbox so far: stalled_s, starved and frozen_s. The last leaves out
+	// freezes and pauses while it had no process. Only Inspect sets this and memory_kills.
+	Usage *Usage `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
+	// How many of its processes have been killed for lack of memory so far.
+	MemoryKills uint32 `protobuf:"varint,8,opt,name=memory_kills,json=memoryKills,proto3" json:"memory_kills,omitempty"`
 	// Of the request that made the sandbox.
 	Tag           []byte `protobuf:"bytes,120,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4679,6 +4694,20 @@ func (x *Details) GetPaused() bool {
 func (x *Details) GetPauseCalls() uint32 {
 	if x != nil {
 		return x.PauseCalls
+	}
+	return 0
+}
+
+func (x *Details) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *Details) GetMemoryKills() uint32 {
+	if x != nil {
+		return x.MemoryKills
 	}
 	return 0
 }
@@ -6602,7 +6631,9 @@ type ExecEvent_Exit struct {
 	Reason   Reason                 `protobuf:"varint,2,opt,name=reason,proto3,enum=swarmbox.v1.Reason" json:"reason,omitempty"`
 	Usage    *Usage                 `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
 	// How many of the sandbox's processes have been killed for lack of memory so far, in any command.
-	MemoryKills   uint32 `protobuf:"varint,4,opt,name=memory_kills,json=memoryKills,proto3" json:"memory_kills,omitempty"`
+	MemoryKills uint32 `protobuf:"varint,4,opt,name=memory_kills,json=memoryKills,proto3" json:"memory_kills,omitempty"`
+	// As in Result.
+	Unscorable    string `protobuf:"bytes,5,opt,name=unscorable,proto3" json:"unscorable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6663,6 +6694,13 @@ func (x *ExecEvent_Exit) GetMemoryKills() uint32 {
 		return x.MemoryKills
 	}
 	return 0
+}
+
+func (x *ExecEvent_Exit) GetUnscorable() string {
+	if x != nil {
+		return x.Unscorable
+	}
+	return ""
 }
 
 type ExecEvent_Attached struct {
@@ -7522,7 +7560,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"ask_worker\x18\x03 \x01(\bR\taskWorker\"4\n" +
 	"\vWaitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xbe\x06\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xdf\x06\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12+\n" +
@@ -7549,7 +7587,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\vcold_reason\x18\xc8\x06 \x01(\tR\n" +
 	"coldReason\x12\x17\n" +
 	"\x06worker\x18\xed\x04 \x01(\tR\x06worker\x127\n" +
-	"\bcommands\x18\xee\x04 \x03(\v2\x1a.swarmbox.v1.CommandRecordR\bcommands\x1a9\n" +
+	"\bcommands\x18\xee\x04 \x03(\v2\x1a.swarmbox.v1.CommandRecordR\bcommands\x12\x1f\n" +
+	"\n" +
+	"unscorable\x18\xef\x04 \x01(\tR\n" +
+	"unscorable\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\v\n" +
@@ -7588,17 +7629,20 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x0e\x10\x0f\"8\n" +
 	"\bTerminal\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12\x18\n" +
-	"\acolumns\x18\x02 \x01(\rR\acolumns\"\xff\x02\n" +
+	"\acolumns\x18\x02 \x01(\rR\acolumns\"\x9f\x03\n" +
 	"\tExecEvent\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x12\x16\n" +
 	"\x06stderr\x18\x02 \x01(\fR\x06stderr\x12/\n" +
 	"\x04exit\x18\x03 \x01(\v2\x1b.swarmbox.v1.ExecEvent.ExitR\x04exit\x12;\n" +
-	"\battached\x18\x04 \x01(\v2\x1f.swarmbox.v1.ExecEvent.AttachedR\battached\x1a\x9d\x01\n" +
+	"\battached\x18\x04 \x01(\v2\x1f.swarmbox.v1.ExecEvent.AttachedR\battached\x1a\xbd\x01\n" +
 	"\x04Exit\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12+\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x13.swarmbox.v1.ReasonR\x06reason\x12(\n" +
 	"\x05usage\x18\x03 \x01(\v2\x12.swarmbox.v1.UsageR\x05usage\x12!\n" +
-	"\fmemory_kills\x18\x04 \x01(\rR\vmemoryKills\x1a4\n" +
+	"\fmemory_kills\x18\x04 \x01(\rR\vmemoryKills\x12\x1e\n" +
+	"\n" +
+	"unscorable\x18\x05 \x01(\tR\n" +
+	"unscorable\x1a4\n" +
 	"\bAttached\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\rR\x03pid\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"h\n" +
@@ -7658,7 +7702,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x11SetTimeoutRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\ttimeout_s\x18\x02 \x01(\x01R\btimeoutS\x12'\n" +
-	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\x80\x04\n" +
+	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xcd\x04\n" +
 	"\aDetails\x12\x1d\n" +
 	"\n" +
 	"started_us\x18\x01 \x01(\x03R\tstartedUs\x12\x1f\n" +
@@ -7675,7 +7719,9 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\anetwork\x18\xec\x04 \x01(\v2\x14.swarmbox.v1.NetworkR\anetwork\x12\x17\n" +
 	"\x06paused\x18\x8c\x06 \x01(\bR\x06paused\x12 \n" +
 	"\vpause_calls\x18\x8d\x06 \x01(\rR\n" +
-	"pauseCalls\x12\x10\n" +
+	"pauseCalls\x12(\n" +
+	"\x05usage\x18\a \x01(\v2\x12.swarmbox.v1.UsageR\x05usage\x12!\n" +
+	"\fmemory_kills\x18\b \x01(\rR\vmemoryKills\x12\x10\n" +
 	"\x03tag\x18x \x01(\fR\x03tag\x1a\x92\x01\n" +
 	"\aCommand\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
@@ -8148,130 +8194,131 @@ var file_api_v1_api_proto_depIdxs = []int32{
 	47,  // 59: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
 	99,  // 60: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
 	55,  // 61: swarmbox.v1.Details.network:type_name -> swarmbox.v1.Network
-	43,  // 62: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
-	100, // 63: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
-	8,   // 64: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
-	47,  // 65: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
-	62,  // 66: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	65,  // 67: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
-	63,  // 68: swarmbox.v1.ListRunsResponse.missing:type_name -> swarmbox.v1.Missing
-	0,   // 69: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	30,  // 70: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	63,  // 71: swarmbox.v1.ListResponse.missing:type_name -> swarmbox.v1.Missing
-	63,  // 72: swarmbox.v1.PauseRunResponse.missing:type_name -> swarmbox.v1.Missing
-	63,  // 73: swarmbox.v1.KillRunResponse.missing:type_name -> swarmbox.v1.Missing
-	40,  // 74: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
-	63,  // 75: swarmbox.v1.ReadFeedResponse.missing:type_name -> swarmbox.v1.Missing
-	76,  // 76: swarmbox.v1.Tenant.cap:type_name -> swarmbox.v1.Resources
-	76,  // 77: swarmbox.v1.Tenant.reserve:type_name -> swarmbox.v1.Resources
-	76,  // 78: swarmbox.v1.Tenant.held:type_name -> swarmbox.v1.Resources
-	77,  // 79: swarmbox.v1.Tenants.tenants:type_name -> swarmbox.v1.Tenant
-	76,  // 80: swarmbox.v1.SetTenantRequest.cap:type_name -> swarmbox.v1.Resources
-	76,  // 81: swarmbox.v1.SetTenantRequest.reserve:type_name -> swarmbox.v1.Resources
-	102, // 82: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
-	101, // 83: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
-	10,  // 84: swarmbox.v1.BuildRequest.RegistryAuthEntry.value:type_name -> swarmbox.v1.RegistryAuth
-	1,   // 85: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
-	41,  // 86: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
-	45,  // 87: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
-	7,   // 88: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
-	76,  // 89: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
-	76,  // 90: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
-	2,   // 91: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
-	76,  // 92: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
-	76,  // 93: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
-	62,  // 94: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
-	9,   // 95: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
-	31,  // 96: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
-	31,  // 97: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
-	37,  // 98: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
-	38,  // 99: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
-	39,  // 100: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
-	37,  // 101: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
-	39,  // 102: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
-	43,  // 103: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
-	46,  // 104: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	49,  // 105: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	51,  // 106: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	52,  // 107: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	58,  // 108: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
-	60,  // 109: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	61,  // 110: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	37,  // 111: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	56,  // 112: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	54,  // 113: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
-	48,  // 114: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	69,  // 115: swarmbox.v1.Swarmbox.Pause:input_type -> swarmbox.v1.PauseRequest
-	69,  // 116: swarmbox.v1.Swarmbox.Resume:input_type -> swarmbox.v1.PauseRequest
-	70,  // 117: swarmbox.v1.Swarmbox.PauseRun:input_type -> swarmbox.v1.PauseRunRequest
-	70,  // 118: swarmbox.v1.Swarmbox.ResumeRun:input_type -> swarmbox.v1.PauseRunRequest
-	25,  // 119: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
-	26,  // 120: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
-	27,  // 121: swarmbox.v1.Swarmbox.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
-	64,  // 122: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	67,  // 123: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
-	72,  // 124: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	74,  // 125: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	74,  // 126: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
-	11,  // 127: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
-	13,  // 128: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
-	16,  // 129: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
-	18,  // 130: swarmbox.v1.Swarmbox.Build:input_type -> swarmbox.v1.BuildRequest
-	24,  // 131: swarmbox.v1.Swarmbox.UploadBuildPiece:input_type -> swarmbox.v1.UploadBuildPieceRequest
-	79,  // 132: swarmbox.v1.Swarmbox.SetTenant:input_type -> swarmbox.v1.SetTenantRequest
-	80,  // 133: swarmbox.v1.Swarmbox.RemoveTenant:input_type -> swarmbox.v1.RemoveTenantRequest
-	5,   // 134: swarmbox.v1.Swarmbox.ListTenants:input_type -> swarmbox.v1.Empty
-	81,  // 135: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	83,  // 136: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	84,  // 137: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	30,  // 138: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	34,  // 139: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	36,  // 140: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	30,  // 141: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	34,  // 142: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	30,  // 143: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	30,  // 144: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	40,  // 145: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	45,  // 146: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	45,  // 147: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	50,  // 148: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	5,   // 149: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
-	5,   // 150: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	59,  // 151: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
-	8,   // 152: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	5,   // 153: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	57,  // 154: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
-	57,  // 155: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
-	55,  // 156: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
-	5,   // 157: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
-	30,  // 158: swarmbox.v1.Swarmbox.Pause:output_type -> swarmbox.v1.Sandbox
-	30,  // 159: swarmbox.v1.Swarmbox.Resume:output_type -> swarmbox.v1.Sandbox
-	71,  // 160: swarmbox.v1.Swarmbox.PauseRun:output_type -> swarmbox.v1.PauseRunResponse
-	71,  // 161: swarmbox.v1.Swarmbox.ResumeRun:output_type -> swarmbox.v1.PauseRunResponse
-	29,  // 162: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
-	29,  // 163: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
-	28,  // 164: swarmbox.v1.Swarmbox.ListSnapshots:output_type -> swarmbox.v1.ListSnapshotsResponse
-	66,  // 165: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	68,  // 166: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	73,  // 167: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
-	75,  // 168: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	75,  // 169: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
-	12,  // 170: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
-	14,  // 171: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	5,   // 172: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
-	20,  // 173: swarmbox.v1.Swarmbox.Build:output_type -> swarmbox.v1.BuildEvent
-	5,   // 174: swarmbox.v1.Swarmbox.UploadBuildPiece:output_type -> swarmbox.v1.Empty
-	77,  // 175: swarmbox.v1.Swarmbox.SetTenant:output_type -> swarmbox.v1.Tenant
-	5,   // 176: swarmbox.v1.Swarmbox.RemoveTenant:output_type -> swarmbox.v1.Empty
-	78,  // 177: swarmbox.v1.Swarmbox.ListTenants:output_type -> swarmbox.v1.Tenants
-	82,  // 178: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	5,   // 179: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	5,   // 180: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	138, // [138:181] is the sub-list for method output_type
-	95,  // [95:138] is the sub-list for method input_type
-	95,  // [95:95] is the sub-list for extension type_name
-	95,  // [95:95] is the sub-list for extension extendee
-	0,   // [0:95] is the sub-list for field type_name
+	41,  // 62: swarmbox.v1.Details.usage:type_name -> swarmbox.v1.Usage
+	43,  // 63: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
+	100, // 64: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
+	8,   // 65: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
+	47,  // 66: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
+	62,  // 67: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	65,  // 68: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
+	63,  // 69: swarmbox.v1.ListRunsResponse.missing:type_name -> swarmbox.v1.Missing
+	0,   // 70: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	30,  // 71: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	63,  // 72: swarmbox.v1.ListResponse.missing:type_name -> swarmbox.v1.Missing
+	63,  // 73: swarmbox.v1.PauseRunResponse.missing:type_name -> swarmbox.v1.Missing
+	63,  // 74: swarmbox.v1.KillRunResponse.missing:type_name -> swarmbox.v1.Missing
+	40,  // 75: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
+	63,  // 76: swarmbox.v1.ReadFeedResponse.missing:type_name -> swarmbox.v1.Missing
+	76,  // 77: swarmbox.v1.Tenant.cap:type_name -> swarmbox.v1.Resources
+	76,  // 78: swarmbox.v1.Tenant.reserve:type_name -> swarmbox.v1.Resources
+	76,  // 79: swarmbox.v1.Tenant.held:type_name -> swarmbox.v1.Resources
+	77,  // 80: swarmbox.v1.Tenants.tenants:type_name -> swarmbox.v1.Tenant
+	76,  // 81: swarmbox.v1.SetTenantRequest.cap:type_name -> swarmbox.v1.Resources
+	76,  // 82: swarmbox.v1.SetTenantRequest.reserve:type_name -> swarmbox.v1.Resources
+	102, // 83: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
+	101, // 84: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
+	10,  // 85: swarmbox.v1.BuildRequest.RegistryAuthEntry.value:type_name -> swarmbox.v1.RegistryAuth
+	1,   // 86: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
+	41,  // 87: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
+	45,  // 88: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
+	7,   // 89: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
+	76,  // 90: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
+	76,  // 91: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
+	2,   // 92: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
+	76,  // 93: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
+	76,  // 94: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
+	62,  // 95: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
+	9,   // 96: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
+	31,  // 97: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
+	31,  // 98: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
+	37,  // 99: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
+	38,  // 100: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
+	39,  // 101: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
+	37,  // 102: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
+	39,  // 103: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
+	43,  // 104: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
+	46,  // 105: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	49,  // 106: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	51,  // 107: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	52,  // 108: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	58,  // 109: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
+	60,  // 110: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	61,  // 111: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	37,  // 112: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	56,  // 113: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	54,  // 114: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
+	48,  // 115: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	69,  // 116: swarmbox.v1.Swarmbox.Pause:input_type -> swarmbox.v1.PauseRequest
+	69,  // 117: swarmbox.v1.Swarmbox.Resume:input_type -> swarmbox.v1.PauseRequest
+	70,  // 118: swarmbox.v1.Swarmbox.PauseRun:input_type -> swarmbox.v1.PauseRunRequest
+	70,  // 119: swarmbox.v1.Swarmbox.ResumeRun:input_type -> swarmbox.v1.PauseRunRequest
+	25,  // 120: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	26,  // 121: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
+	27,  // 122: swarmbox.v1.Swarmbox.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
+	64,  // 123: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	67,  // 124: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
+	72,  // 125: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
+	74,  // 126: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
+	74,  // 127: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	11,  // 128: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
+	13,  // 129: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
+	16,  // 130: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
+	18,  // 131: swarmbox.v1.Swarmbox.Build:input_type -> swarmbox.v1.BuildRequest
+	24,  // 132: swarmbox.v1.Swarmbox.UploadBuildPiece:input_type -> swarmbox.v1.UploadBuildPieceRequest
+	79,  // 133: swarmbox.v1.Swarmbox.SetTenant:input_type -> swarmbox.v1.SetTenantRequest
+	80,  // 134: swarmbox.v1.Swarmbox.RemoveTenant:input_type -> swarmbox.v1.RemoveTenantRequest
+	5,   // 135: swarmbox.v1.Swarmbox.ListTenants:input_type -> swarmbox.v1.Empty
+	81,  // 136: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	83,  // 137: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	84,  // 138: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	30,  // 139: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	34,  // 140: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	36,  // 141: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	30,  // 142: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	34,  // 143: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	30,  // 144: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	30,  // 145: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	40,  // 146: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	45,  // 147: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	45,  // 148: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	50,  // 149: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	5,   // 150: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
+	5,   // 151: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	59,  // 152: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
+	8,   // 153: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	5,   // 154: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	57,  // 155: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
+	57,  // 156: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
+	55,  // 157: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
+	5,   // 158: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
+	30,  // 159: swarmbox.v1.Swarmbox.Pause:output_type -> swarmbox.v1.Sandbox
+	30,  // 160: swarmbox.v1.Swarmbox.Resume:output_type -> swarmbox.v1.Sandbox
+	71,  // 161: swarmbox.v1.Swarmbox.PauseRun:output_type -> swarmbox.v1.PauseRunResponse
+	71,  // 162: swarmbox.v1.Swarmbox.ResumeRun:output_type -> swarmbox.v1.PauseRunResponse
+	29,  // 163: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
+	29,  // 164: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
+	28,  // 165: swarmbox.v1.Swarmbox.ListSnapshots:output_type -> swarmbox.v1.ListSnapshotsResponse
+	66,  // 166: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	68,  // 167: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	73,  // 168: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
+	75,  // 169: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	75,  // 170: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	12,  // 171: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
+	14,  // 172: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	5,   // 173: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
+	20,  // 174: swarmbox.v1.Swarmbox.Build:output_type -> swarmbox.v1.BuildEvent
+	5,   // 175: swarmbox.v1.Swarmbox.UploadBuildPiece:output_type -> swarmbox.v1.Empty
+	77,  // 176: swarmbox.v1.Swarmbox.SetTenant:output_type -> swarmbox.v1.Tenant
+	5,   // 177: swarmbox.v1.Swarmbox.RemoveTenant:output_type -> swarmbox.v1.Empty
+	78,  // 178: swarmbox.v1.Swarmbox.ListTenants:output_type -> swarmbox.v1.Tenants
+	82,  // 179: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	5,   // 180: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	5,   // 181: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	139, // [139:182] is the sub-list for method output_type
+	96,  // [96:139] is the sub-list for method input_type
+	96,  // [96:96] is the sub-list for extension type_name
+	96,  // [96:96] is the sub-list for extension extendee
+	0,   // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_api_proto_init() }

@@ -24,6 +24,7 @@ def test_commands_survive_a_pause_and_new_ones_wait(client: swarmbox.Client) -> 
         assert waiting.result().exit_code == 0
         done = spanning.wait()
         assert done.stdout == b"done\n" and done.usage.frozen_s >= 1 and not done.scorable
+        assert (done.exit_code, done.unscorable, done.ok) == (0, "frozen", False)
 
 
 def test_another_trainer_resumes_a_run_and_its_job_is_run_again(

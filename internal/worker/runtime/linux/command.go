@@ -73,9 +73,11 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 		c.cpuIfAlone = p.meterCommand()
 	}
 	c.timeout = p.stalls.newTimeout(cmp.Or(sandbox.Seconds(req.TimeoutS), sandbox.MaxTimeout))
+	p.beginCommand(c.delaysBefore)
 	c.ask(q)
 	started, err := c.next()
 	if failed, ok := errors.AsType[*failure](err); ok && !failed.own {
+		p.endCommand()
 		c.end()
 		c.stdin.Close()
 		return nil, refuseCommand(failed)
@@ -143,6 +145,7 @@ func (c *command) Follow(emit func(*apiv1.ExecEvent) error) error {
 	defer c.stopBudget()
 	defer c.process.stalls.forget(c.timeout)
 	exit, err := c.forwardOutput(emit)
+	c.process.endCommand()
 	if errors.Is(err, runtime.ErrEnded) && c.startErr == nil {
 		exit, err = &apiv1.ExecEvent_Exit{ExitCode: runtime.KilledExitCode, Reason: apiv1.Reason_killed}, nil
 	}
@@ -242,7 +245,7 @@ func forwardLastOutput(last []frame, emit func(*apiv1.ExecEvent) error) error {
 }
 
 func (c *command) parseExit(ending frame) (*apiv1.ExecEvent_Exit, error) {
-	result, err := c.process.parseEnding(ending, c.timeout)
+	result, waitedForWorker, err := c.process.parseEnding(ending, c.timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -252,11 +255,11 @@ func (c *command) parseExit(ending frame) (*apiv1.ExecEvent_Exit, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.process.noteWaitForBroker(result.Usage, c.delaysBefore)
+	c.process.noteWaitsForWorker(result.Usage, c.delaysBefore, waitedForWorker)
 	if kills > c.killsBefore && blameMemory(result.Reason, result.ExitCode) != result.Reason {
 		result.Reason = apiv1.Reason_out_of_memory
 	}
-	return &apiv1.ExecEvent_Exit{ExitCode: result.ExitCode, Reason: result.Reason, Usage: result.Usage, MemoryKills: uint32(kills)}, nil
+	return &apiv1.ExecEvent_Exit{ExitCode: result.ExitCode, Reason: result.Reason, Usage: result.Usage, MemoryKills: uint32(kills), Unscorable: result.Unscorable}, nil
 }
 
 func (c *command) WriteStdin(ctx context.Context, data []byte, last bool) (written int, err error) {

@@ -35,6 +35,9 @@ func (p *process) noteFreezesLocked(result *apiv1.Result, before delays) (stopsC
 		}
 	}
 	result.Usage.FrozenS = max(result.Usage.FrozenS, longest.Round(time.Millisecond).Seconds())
+	if p.hostFaults.interruptedAt > before.at && sandbox.FailedByItself(result) {
+		result.Unscorable = sandbox.Frozen
+	}
 	return stoppedAlone > awakeTick && !hostFroze
 }
 
@@ -47,9 +50,11 @@ func (p *process) briefPausesSince(before delays) time.Duration {
 	return 0
 }
 
-// noteWaitForBroker completes a command's frozen_s. Its call for a broker comes by way of the init, and after a pause may still be unread.
-func (p *process) noteWaitForBroker(usage *apiv1.Usage, before delays) {
+// noteWaitsForWorker completes a command's frozen_s with a pause of the worker, if its output or input waited for that, or its call
+// for a broker. That call comes by way of the init, and after a pause may still be unread.
+func (p *process) noteWaitsForWorker(usage *apiv1.Usage, before delays, streamsWaited time.Duration) {
 	pause := p.enclosure.awake.longestPauseAfter(before.pauses).Round(time.Millisecond).Seconds()
+	usage.FrozenS = max(usage.FrozenS, min(pause, streamsWaited.Round(time.Millisecond).Seconds()))
 	if pause <= usage.FrozenS {
 		return
 	}
@@ -83,6 +88,7 @@ type ownFreeze struct {
 func (p *process) beginOwnFreeze(isPause bool) {
 	p.hostFaults.mu.Lock()
 	defer p.hostFaults.mu.Unlock()
+	p.countSpellLocked()
 	p.hostFaults.ownFreeze = &ownFreeze{began: time.Now(), counted: p.hostFaults.traces.hostFaults().AllStops, isPause: isPause}
 }
 

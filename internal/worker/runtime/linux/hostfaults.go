@@ -24,15 +24,17 @@ type hostFaults struct {
 	heldTooMuch  atomic.Bool // the guard has killed it
 	sentPackets  atomic.Bool // by the time that something in it failed
 
-	mu          sync.Mutex // held while looking, so that the slot cannot pass to another sandbox meanwhile
-	settled     bool       // there is nothing more to find out
-	memoryKills int64      // at the sandbox's own limit
-	lost        error
-	holds       []hold
-	ownStops    time.Duration // the part of the traced stops that were the worker's own freezes
-	paused      time.Duration // all of its pauses together
-	ownFreeze   *ownFreeze
-	traces      traces // until it is settled
+	mu            sync.Mutex // held while looking, so that the slot cannot pass to another sandbox meanwhile
+	settled       bool       // there is nothing more to find out
+	memoryKills   int64      // at the sandbox's own limit
+	lost          error
+	holds         []hold
+	ownStops      time.Duration // the part of the traced stops that were the worker's own freezes
+	paused        time.Duration // all of its pauses together
+	ownFreeze     *ownFreeze
+	interruptedAt time.Duration // on the awake clock: when a freeze last made a system call fail
+	spells        busySpells
+	traces        traces // until it is settled
 }
 
 func (s *hostFaults) loss() error {

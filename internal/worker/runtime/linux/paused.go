@@ -31,12 +31,8 @@ func (p *process) Pause(ctx context.Context) error {
 		return errCannotPause
 	}
 	// An init answers once the sandbox's own program has begun. Until then it would not stop that program's clock.
-	answered := make(chan bool, 1)
-	go func() { answered <- p.awaitInit() }()
-	select {
-	case <-answered:
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	if err := p.awaitInitUntil(ctx); err != nil {
+		return err
 	}
 	return p.tryFreezing(ctx, pauseTries, func(ctx context.Context, try int) error { return p.tryPause(ctx, freezeWithin<<try) })
 }

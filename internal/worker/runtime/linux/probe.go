@@ -1,6 +1,10 @@
 package linux
 
-import "sync"
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+)
 
 // The kernel closes the pipes and sockets of a killed program just as the program would have. It can kill a sandbox before the
 // socket of its dying init has closed, and a fence can begin a little before the worker's clock says so. Only the init can rule those out.
@@ -9,6 +13,8 @@ import "sync"
 type probe struct {
 	asking sync.Mutex
 	answer chan struct{} // has room for one
+	// hostFrozenMs is the longest freeze of the host in the sandbox's life, by the last answer.
+	hostFrozenMs atomic.Int32
 }
 
 // awaitInit returns true if the init has outlived all that we have seen so far, and its fence has not begun.
@@ -28,7 +34,20 @@ func (p *process) awaitInit() bool {
 	}
 }
 
-func (p *probe) noteAnswer() {
+// awaitInitUntil fails only if ctx ends first.
+func (p *process) awaitInitUntil(ctx context.Context) error {
+	answered := make(chan bool, 1)
+	go func() { answered <- p.awaitInit() }()
+	select {
+	case <-answered:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (p *probe) noteAnswer(hostFrozenMs int32) {
+	p.hostFrozenMs.Store(hostFrozenMs)
 	select {
 	case p.answer <- struct{}{}:
 	default:

@@ -7,12 +7,12 @@ import (
 )
 
 func FuzzParseEnding(f *testing.F) {
-	f.Add(make([]byte, 64))
+	f.Add(make([]byte, 72))
 	f.Add([]byte("short"))
-	f.Add([]byte("its stdout is longer than all of this body, which has a whole header"))
+	f.Add([]byte("its stdout is longer than all of this body, which has the whole of a header"))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if result, err := new(process).parseEnding(frame{body: body}, nil); err == nil {
-			require.Len(t, body, 60+len(result.Stdout)+len(result.Stderr))
+		if result, _, err := new(process).parseEnding(frame{body: body}, nil); err == nil {
+			require.Len(t, body, 68+len(result.Stdout)+len(result.Stderr))
 		}
 	})
 }

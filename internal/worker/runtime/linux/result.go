@@ -122,11 +122,11 @@ func (p *process) readResult() (*apiv1.Result, error) {
 			p.needsWorker.Store(true) // before the next frame, which may be the ending
 			p.enclosure.users.Go(func() { p.provideBroker(f.value) })
 		case f.kind == frameOK && f.value == 0: // that of a start has its time
-			p.probe.noteAnswer()
+			p.probe.noteAnswer(f.number())
 		case f.kind == frameSlowToDie:
 			p.noteSlowDeath(&death, f.file)
 		case f.kind == frameEnded:
-			result, err := p.parseEnding(f, p.timeout)
+			result, _, err := p.parseEnding(f, p.timeout)
 			if err != nil {
 				return nil, err
 			}
@@ -144,13 +144,13 @@ func (p *process) readResult() (*apiv1.Result, error) {
 var errBadFrame = errors.New("a helper sent a frame that makes no sense")
 
 // parseEnding reads what send_ending writes, in helper/src/program.c, for the program that has this timeout.
-func (p *process) parseEnding(f frame, t *timeout) (*apiv1.Result, error) {
+func (p *process) parseEnding(f frame, t *timeout) (_ *apiv1.Result, waitedForWorker time.Duration, _ error) {
 	body := f.body
 	counter := func(i int) int64 { return int64(binary.NativeEndian.Uint64(body[20+8*i:])) }
 	field := func(i int) int32 { return int32(binary.NativeEndian.Uint32(body[4*i:])) }
-	const headerBytes = 60
+	const headerBytes = 68
 	if len(body) < headerBytes || field(3) < 0 || int(field(3)) > len(body)-headerBytes {
-		return nil, errBadFrame
+		return nil, 0, errBadFrame
 	}
 	const truncated, failedWithNetwork = 1, 2
 	if field(2)&failedWithNetwork != 0 {
@@ -164,5 +164,5 @@ func (p *process) parseEnding(f frame, t *timeout) (*apiv1.Result, error) {
 		Usage: &apiv1.Usage{CpuS: float64(cpuUs) / 1e6, PeakMemoryMib: mib(peakKiB << 10), FrozenS: float64(field(4)) / 1000},
 	}
 	p.stalls.noteEnding(t, ending, lastThreads{time.Duration(counter(2)), time.Duration(counter(3)), counter(4)}, t != p.timeout)
-	return ending, nil
+	return ending, time.Duration(counter(5)) * time.Microsecond, nil
 }

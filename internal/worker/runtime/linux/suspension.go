@@ -74,6 +74,7 @@ func (p *process) beginStop(isPause bool) stop {
 
 // endStop thaws the sandbox, and leaves each timeout later by the length of the stop. It needs the gate.
 func (p *process) endStop(s stop, stoppedAny bool) {
+	p.noteInterruptedCalls()
 	if err := p.suspension.freezer.thaw(); err != nil {
 		p.lose(fmt.Errorf("it could not be thawed: %w", err))
 	}

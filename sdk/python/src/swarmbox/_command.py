@@ -11,7 +11,7 @@ from ._errors import SwarmboxError, Unavailable
 from ._inside import Inside
 from ._proto import api_pb2 as pb
 from ._scheduler import Manner, Scheduler, Stream
-from ._types import REASONS, ExecResult, Exit, Output, from_exit, from_usage, to_bytes
+from ._types import REASONS, ExecResult, Exit, Output, from_exit, from_usage, spoiled_by, to_bytes
 
 MAX_OUTPUT_BYTES = 16 << 20
 FOLLOWING = Manner(wait_s=math.inf, grace_s=1, output=True)
@@ -49,6 +49,7 @@ class Collector:
             truncated,
             usage=from_usage(ending.usage),
             memory_kills=ending.memory_kills,
+            unscorable=spoiled_by(ending),
         )
 
     async def take_all(self, events: AsyncGenerator[pb.ExecEvent, None]) -> ExecResult:

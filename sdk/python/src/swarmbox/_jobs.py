@@ -148,8 +148,7 @@ class Jobs:
         if result.reason == pb.killed:
             self.no_result(result.id, "killed", result.tag)
             return
-        failed = result.exit_code != 0 and result.reason == pb.completed
-        if cause := spoiled_by(result.usage, failed):
+        if cause := spoiled_by(result):
             self.no_result(result.id, cause)
             return
         job = self.by_id.get(result.id) or self._match(result)

@@ -139,15 +139,18 @@ class Exit:
     usage: Usage = field(default_factory=Usage, compare=False)
     memory_kills: int = field(default=0, compare=False)
     """For a command: how many of its sandbox's processes have been killed for memory so far."""
+    unscorable: "LossCause | None" = field(default=None, compare=False)
+    """Why it must not be scored: "frozen" or "starved"."""
 
     @property
     def scorable(self) -> bool:
         """False if the platform delayed it so much that its outcome says nothing about it."""
-        return not spoiled_by(self.usage, self.reason is Reason.COMPLETED and self.exit_code != 0)
+        return not self.unscorable
 
     @property
     def ok(self) -> bool:
-        return self.reason is Reason.COMPLETED and self.exit_code == 0
+        """It exited with 0, and that may be scored."""
+        return self.reason is Reason.COMPLETED and self.exit_code == 0 and self.scorable
 
 
 @dataclass(frozen=True, slots=True)
@@ -210,11 +213,15 @@ LossCause = Literal[
 ]
 
 
-def spoiled_by(usage: Usage | pb.Usage, failed: bool) -> LossCause | None:
-    """Return the delay that may explain an outcome. `failed` is by the program's own exit code."""
-    if usage.frozen_s > MAX_FROZEN_S:
+def spoiled_by(outcome: pb.Result | pb.ExecEvent.Exit) -> LossCause | None:
+    """Return the delay that may explain an outcome, as its worker has named it."""
+    if outcome.unscorable:
+        return "starved" if outcome.unscorable == "starved" else "frozen"
+    # Results that were stored before workers named it have only their usage.
+    if outcome.usage.frozen_s > MAX_FROZEN_S:
         return "frozen"
-    return "starved" if failed and usage.starved else None
+    failed = outcome.exit_code != 0 and outcome.reason == pb.completed
+    return "starved" if failed and outcome.usage.starved else None
 
 
 @dataclass(frozen=True, slots=True)
@@ -284,6 +291,7 @@ def from_exit(ending: pb.ExecEvent.Exit) -> Exit:
         REASONS[ending.reason],
         usage=from_usage(ending.usage),
         memory_kills=ending.memory_kills,
+        unscorable=spoiled_by(ending),
     )
 
 
@@ -314,4 +322,5 @@ def from_result(result: pb.Result, key: str) -> Result:
         cold_reason=result.cold_reason,
         commands=tuple(map(_from_record, result.commands)),
         usage=from_usage(result.usage),
+        unscorable=spoiled_by(result),
     )

@@ -652,7 +652,7 @@ class WaitRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., wait_s: _Optional[float] = ...) -> None: ...
 
 class Result(_message.Message):
-    __slots__ = ("id", "exit_code", "reason", "stdout", "stderr", "files", "truncated", "run", "key", "labels", "accepted_us", "started_us", "ended_us", "unread_files", "tag", "image_digest", "snapshot", "usage", "refused_destinations", "cold_reason", "worker", "commands")
+    __slots__ = ("id", "exit_code", "reason", "stdout", "stderr", "files", "truncated", "run", "key", "labels", "accepted_us", "started_us", "ended_us", "unread_files", "tag", "image_digest", "snapshot", "usage", "refused_destinations", "cold_reason", "worker", "commands", "unscorable")
     class LabelsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -682,6 +682,7 @@ class Result(_message.Message):
     COLD_REASON_FIELD_NUMBER: _ClassVar[int]
     WORKER_FIELD_NUMBER: _ClassVar[int]
     COMMANDS_FIELD_NUMBER: _ClassVar[int]
+    UNSCORABLE_FIELD_NUMBER: _ClassVar[int]
     id: str
     exit_code: int
     reason: Reason
@@ -704,7 +705,8 @@ class Result(_message.Message):
     cold_reason: str
     worker: str
     commands: _containers.RepeatedCompositeFieldContainer[CommandRecord]
-    def __init__(self, id: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., truncated: bool = ..., run: _Optional[str] = ..., key: _Optional[str] = ..., labels: _Optional[_Mapping[str, str]] = ..., accepted_us: _Optional[int] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., unread_files: _Optional[_Iterable[_Union[UnreadFile, _Mapping]]] = ..., tag: _Optional[bytes] = ..., image_digest: _Optional[str] = ..., snapshot: _Optional[str] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ..., refused_destinations: _Optional[_Iterable[str]] = ..., cold_reason: _Optional[str] = ..., worker: _Optional[str] = ..., commands: _Optional[_Iterable[_Union[CommandRecord, _Mapping]]] = ...) -> None: ...
+    unscorable: str
+    def __init__(self, id: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., truncated: bool = ..., run: _Optional[str] = ..., key: _Optional[str] = ..., labels: _Optional[_Mapping[str, str]] = ..., accepted_us: _Optional[int] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., unread_files: _Optional[_Iterable[_Union[UnreadFile, _Mapping]]] = ..., tag: _Optional[bytes] = ..., image_digest: _Optional[str] = ..., snapshot: _Optional[str] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ..., refused_destinations: _Optional[_Iterable[str]] = ..., cold_reason: _Optional[str] = ..., worker: _Optional[str] = ..., commands: _Optional[_Iterable[_Union[CommandRecord, _Mapping]]] = ..., unscorable: _Optional[str] = ...) -> None: ...
 
 class Usage(_message.Message):
     __slots__ = ("cpu_s", "peak_memory_mib", "stalled_s", "frozen_s", "starved")
@@ -778,16 +780,18 @@ class Terminal(_message.Message):
 class ExecEvent(_message.Message):
     __slots__ = ("stdout", "stderr", "exit", "attached")
     class Exit(_message.Message):
-        __slots__ = ("exit_code", "reason", "usage", "memory_kills")
+        __slots__ = ("exit_code", "reason", "usage", "memory_kills", "unscorable")
         EXIT_CODE_FIELD_NUMBER: _ClassVar[int]
         REASON_FIELD_NUMBER: _ClassVar[int]
         USAGE_FIELD_NUMBER: _ClassVar[int]
         MEMORY_KILLS_FIELD_NUMBER: _ClassVar[int]
+        UNSCORABLE_FIELD_NUMBER: _ClassVar[int]
         exit_code: int
         reason: Reason
         usage: Usage
         memory_kills: int
-        def __init__(self, exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ..., memory_kills: _Optional[int] = ...) -> None: ...
+        unscorable: str
+        def __init__(self, exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ..., memory_kills: _Optional[int] = ..., unscorable: _Optional[str] = ...) -> None: ...
     class Attached(_message.Message):
         __slots__ = ("pid", "offset")
         PID_FIELD_NUMBER: _ClassVar[int]
@@ -932,7 +936,7 @@ class SetTimeoutRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., timeout_s: _Optional[float] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
 
 class Details(_message.Message):
-    __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands", "entrypoint", "network", "paused", "pause_calls", "tag")
+    __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands", "entrypoint", "network", "paused", "pause_calls", "usage", "memory_kills", "tag")
     class Command(_message.Message):
         __slots__ = ("key", "pid", "command", "cwd", "terminal", "elapsed_s")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -957,6 +961,8 @@ class Details(_message.Message):
     NETWORK_FIELD_NUMBER: _ClassVar[int]
     PAUSED_FIELD_NUMBER: _ClassVar[int]
     PAUSE_CALLS_FIELD_NUMBER: _ClassVar[int]
+    USAGE_FIELD_NUMBER: _ClassVar[int]
+    MEMORY_KILLS_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     started_us: int
     deadline_us: int
@@ -967,8 +973,10 @@ class Details(_message.Message):
     network: Network
     paused: bool
     pause_calls: int
+    usage: Usage
+    memory_kills: int
     tag: bytes
-    def __init__(self, started_us: _Optional[int] = ..., deadline_us: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., commands: _Optional[_Iterable[_Union[Details.Command, _Mapping]]] = ..., entrypoint: _Optional[_Iterable[str]] = ..., network: _Optional[_Union[Network, _Mapping]] = ..., paused: bool = ..., pause_calls: _Optional[int] = ..., tag: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, started_us: _Optional[int] = ..., deadline_us: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., commands: _Optional[_Iterable[_Union[Details.Command, _Mapping]]] = ..., entrypoint: _Optional[_Iterable[str]] = ..., network: _Optional[_Union[Network, _Mapping]] = ..., paused: bool = ..., pause_calls: _Optional[int] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ..., memory_kills: _Optional[int] = ..., tag: _Optional[bytes] = ...) -> None: ...
 
 class ExecBatchRequest(_message.Message):
     __slots__ = ("requests",)

@@ -71,6 +71,13 @@ void end_waiting_for_worker(void) {
     pthread_mutex_unlock(&waiting);
 }
 
+int64_t waits_for_worker_us(void) {
+    pthread_mutex_lock(&waiting);
+    int64_t total_us = waited_us + (waiters > 0 ? running_us() - waiting_since_us : 0);
+    pthread_mutex_unlock(&waiting);
+    return total_us;
+}
+
 static bool waits_count;
 
 void count_waits_for_worker(void) { waits_count = true; }

@@ -126,6 +126,7 @@ int64_t running_us(void);      // it leaves out pauses of the host
 int64_t program_time_us(void); // it also leaves out this process's waits for the worker
 void begin_waiting_for_worker(void);
 void end_waiting_for_worker(void);
+int64_t waits_for_worker_us(void);
 void count_waits_for_worker(void); // past and future
 void forget_waits_for_worker(void);
 
@@ -398,6 +399,7 @@ struct program {
     int64_t began_us, frozen_us;               // on CLOCK_MONOTONIC; and the longest freeze from then until its end
     struct usage usage;    // for its ending
     struct thread_times last_threads; // likewise, if it has failed
+    int64_t held_up_us;               // likewise: how long its output and input waited for the worker
     struct output *output; // NULL if it has none
     void (*obey)(struct program *, struct order);
 };

@@ -75,7 +75,8 @@ static void enter_root(struct request *request) {
 
 static void obey_for_sandbox(struct program *program, struct order order) {
     if (order.kind == ORDER_PING) { // see ../../probe.go
-        if (!fence_has_begun()) send_frame(FRAME_OK, 0, NULL, 0);
+        int32_t frozen_ms = longest_freeze_us(program->began_us) / 1000;
+        if (!fence_has_begun()) send_frame(FRAME_OK, 0, &frozen_ms, sizeof frozen_ms);
         return;
     }
     if (order.kind == ORDER_BRANCH) {

@@ -224,6 +224,7 @@ enum reason watch_program(struct program *program) {
     if (reason == COMPLETED && program->children.exit_code == KILLED_CODE && worker_has_hung_up()) reason = KILLED;
     program->ended_us = now_us(CLOCK_REALTIME);
     program->frozen_us = longest_freeze_us(program->began_us);
+    program->held_up_us = waits_for_worker_us();
     bool failed_late = reason == COMPLETED && program->children.exit_code != 0 && now_us(CLOCK_MONOTONIC) - program->began_us > BRIEF_US;
     if (reason == TIMEOUT || (failed_late && !fence_has_begun())) program->last_threads = read_thread_times();
     if (!fence_has_begun()) return reason;
@@ -239,6 +240,7 @@ void send_ending(struct program *program, enum reason reason, bool truncated,
     bool failed_with_network = exit_code != 0 && has_sent_packets();
     int32_t ending[] = {exit_code, reason, truncated | failed_with_network << 1, output[0].iov_len, program->frozen_us / 1000};
     struct iovec parts[] = {{ending, sizeof ending}, {&program->usage, sizeof program->usage},
-                            {&program->last_threads, sizeof program->last_threads}, output[0], output[1]};
+                            {&program->last_threads, sizeof program->last_threads},
+                            {&program->held_up_us, sizeof program->held_up_us}, output[0], output[1]};
     send_parts(FRAME_ENDED, program->ended_us, parts, COUNT(parts), -1);
 }
