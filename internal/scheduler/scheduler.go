@@ -125,6 +125,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { s.carryOutKeptKills(ctx); return nil })
 	group.Go(func() error { s.keepSharing(ctx); return nil })
+	group.Go(func() error { s.confirmTenants(ctx); return nil })
 	group.Go(func() error { s.meetSiblings(ctx); return nil })
 	group.Go(func() error { s.pauses.Run(ctx); return nil })
 	group.Go(func() error {
@@ -218,13 +219,19 @@ func (s *Scheduler) watchReplica(ctx context.Context, cell uint32, replica nodev
 	if err != nil {
 		return err
 	}
-	for first := true; ; first = false {
+	for first, hasMap := true, false; ; first = false {
 		digest, err := stream.Recv()
 		if err != nil {
 			return err
 		}
 		if err := s.hearMap(digest.Map); err != nil {
 			return err
+		}
+		if cell == topology.MapCell && digest.Map != nil && digest.Map.Version < s.Map().Version {
+			go s.offerTenants(ctx)
+		}
+		if hasMap = hasMap || digest.Map != nil; hasMap {
+			s.tables.Confirm(time.Now())
 		}
 		silence.Reset(placement.SilentAfter)
 		s.clocks.hear(time.Now(), cell, digest, first)

@@ -31,18 +31,29 @@ func (s *Scheduler) SetTenant(ctx context.Context, req *apiv1.SetTenantRequest) 
 	case node != nil && node.AdmitsHash(req.TokenSha256):
 		return nil, sandbox.BadRequest("that token is an operator's")
 	}
-	changed, err := s.changeTenants(ctx, func(next *nodev1.ClusterMap) error { return tenants.Set(next, req) })
+	changed, err := s.changeTenants(ctx, req, func(next *nodev1.ClusterMap) error { return tenants.Set(next, req) })
 	if err != nil {
 		return nil, err
 	}
-	return s.describeTenants(new(tenants.Tables).Of(changed).Named(sandbox.TenantNamed(req.Name)))[0], nil
+	tenant := tenantIn(changed, req.Name)
+	if tenant == nil {
+		return nil, sandbox.NotFound("an earlier copy of this call took effect, and the tenant has been removed since")
+	}
+	return s.describeTenants(tenant)[0], nil
+}
+
+func tenantIn(m *nodev1.ClusterMap, name string) *nodev1.Tenancy_Tenant {
+	return new(tenants.Tables).Of(m).Named(sandbox.TenantNamed(name))
 }
 
 // RemoveTenant kills runs even if the tenant has gone already, so that a call which failed half way can be repeated.
 func (s *Scheduler) RemoveTenant(ctx context.Context, req *apiv1.RemoveTenantRequest) (*apiv1.Empty, error) {
-	_, err := s.changeTenants(ctx, func(next *nodev1.ClusterMap) error { return tenants.Remove(next, req.Name) })
+	changed, err := s.changeTenants(ctx, req, func(next *nodev1.ClusterMap) error { return tenants.Remove(next, req.Name) })
 	if err != nil && apiv1.ErrorOf(err).Code != apiv1.Error_not_found {
 		return nil, err
+	}
+	if tenantIn(changed, req.Name) != nil { // this is a late copy, and the name is in use again
+		return &apiv1.Empty{}, nil
 	}
 	ctxtime.Sleep(ctx, mapArrivesWithin) // for its last creates to be published
 	for cursor := sandbox.Scoped(req.Name, ""); cursor != ""; {
@@ -71,28 +82,66 @@ func (s *Scheduler) RemoveTenant(ctx context.Context, req *apiv1.RemoveTenantReq
 // ListTenants implements the API.
 func (s *Scheduler) ListTenants(context.Context, *apiv1.Empty) (*apiv1.Tenants, error) {
 	table := s.Tenants()
-	if !table.Known() {
-		return nil, sandbox.Unavailable("this scheduler has yet to hear from a ledger")
+	if table.MayBeOutdated() {
+		return nil, sandbox.Unavailable("this scheduler has yet to hear the present tenants from a ledger")
 	}
-	return &apiv1.Tenants{Tenants: s.describeTenants(table.All()...)}, nil
+	return &apiv1.Tenants{Tenants: s.describeTenants(table.All()...), Version: new(table.Version())}, nil
 }
 
 // changeTenants edits the newest map, again if another change got there first, and waits for schedulers to have it.
-func (s *Scheduler) changeTenants(ctx context.Context, edit func(*nodev1.ClusterMap) error) (*nodev1.ClusterMap, error) {
+func (s *Scheduler) changeTenants(ctx context.Context, call tenants.Call, edit func(*nodev1.ClusterMap) error) (*nodev1.ClusterMap, error) {
 	if err := s.checkCaller(ctx); err != nil {
 		return nil, err
 	}
 	changing, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	changed, err := s.ledgers().ChangeMap(changing, 0, edit)
-	for apiv1.ErrorOf(err).GetCode() == apiv1.Error_conflict {
+	var refusal error
+	held := s.Map()
+	editOnce := func(next *nodev1.ClusterMap) error {
+		restoreTenants(next, held)
+		refusal = tenants.Once(next, call, func() error { return edit(next) })
+		return refusal
+	}
+	changed, err := s.ledgers().ChangeMap(changing, 0, editOnce)
+	for refusal == nil && apiv1.ErrorOf(err).GetCode() == apiv1.Error_conflict {
 		if !ctxtime.Sleep(changing, rand.N(rewatchWait)) {
 			return nil, sandbox.Unavailable("the cluster's map keeps changing: %v", err)
 		}
-		changed, err = s.ledgers().ChangeMap(changing, 0, edit)
+		changed, err = s.ledgers().ChangeMap(changing, 0, editOnce)
 	}
 	if err == nil {
 		ctxtime.Sleep(ctx, mapArrivesWithin)
 	}
 	return changed, err
+}
+
+// restoreTenants gives the next map the tenants of one that was held before that was begun, if a repair has taken the ledger's back.
+func restoreTenants(next, held *nodev1.ClusterMap) (wasLost bool) {
+	if wasLost = held.GetTenancy() != nil && held.Id == next.Id && held.Version >= next.Version; wasLost {
+		next.Tenancy = held.Tenancy.CloneVT()
+	}
+	return wasLost
+}
+
+// offerTenants is for a cell that makes the maps, and has sent an older one than this scheduler's. Its replica may only be behind.
+func (s *Scheduler) offerTenants(ctx context.Context) {
+	held := s.Map()
+	for again := held.GetTenancy() != nil; again; {
+		_, err := s.ledgers().ChangeMap(ctx, 0, func(next *nodev1.ClusterMap) error {
+			if !restoreTenants(next, held) {
+				return sandbox.Conflict("the map is no older than this scheduler's")
+			}
+			return nil
+		})
+		again = apiv1.ErrorOf(err).GetRetryable() && ctxtime.Sleep(ctx, time.Second)
+	}
+}
+
+// confirmTenants stands in for digests. A ledger whose disks hang sends none, but it still answers reads, and its sandboxes live on.
+func (s *Scheduler) confirmTenants(ctx context.Context) {
+	for range ctxtime.Ticks(ctx, time.Second) {
+		if now := time.Now(); s.Tenants().InUse() && !s.view.HearsAny(now) && s.confirmCells(ctx) == nil {
+			s.tables.Confirm(now)
+		}
+	}
 }

@@ -19,8 +19,8 @@ import (
 
 var errNoToken = apiv1.Errorf(apiv1.Error_unauthenticated, `the token is missing or wrong: set SWARMBOX_TOKEN, or send "Authorization: Bearer TOKEN"`)
 
-// errNoTenantsYet sends a tenant's client to another scheduler, where errNoToken would make it give up.
-var errNoTenantsYet = sandbox.Unavailable("this scheduler has yet to hear from a ledger, so it cannot tell whether the token is a tenant's")
+// errTenantsUnknown sends a tenant's client to another scheduler, where errNoToken would make it give up.
+var errTenantsUnknown = sandbox.Unavailable("this scheduler has yet to hear the present tenants from a ledger, so it cannot tell whether the token is a tenant's")
 
 // A door authenticates callers, and charges their calls to the budget.
 type door struct {
@@ -65,7 +65,8 @@ func (d door) isToken(text string) bool {
 // identify returns whom a token names, or nil if the cluster has no tenants to keep apart.
 func (d door) identify(token string) (*tenants.Caller, error) {
 	table := d.tenants()
-	if tenant, found := table.OfToken(token); found {
+	outdated := table.MayBeOutdated()
+	if tenant, found := table.OfToken(token); found && !outdated {
 		return &tenants.Caller{Tenant: tenant}, nil
 	}
 	switch isOperator := d.node == nil || d.node.Admits("Bearer "+token); {
@@ -73,8 +74,8 @@ func (d door) identify(token string) (*tenants.Caller, error) {
 		return &tenants.Caller{Operator: true}, nil
 	case isOperator:
 		return nil, nil
-	case token != "" && !table.Known():
-		return nil, errNoTenantsYet
+	case token != "" && outdated:
+		return nil, errTenantsUnknown
 	}
 	return nil, errNoToken
 }

@@ -10,9 +10,11 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -28,21 +30,31 @@ var validName = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]*$`)
 
 // A Table is the tenants of one version of the map. It never changes.
 type Table struct {
-	of *nodev1.ClusterMap
+	of   *nodev1.ClusterMap
+	from *Tables
 	// Both go by the names used inside the cluster.
 	byName  map[string]*nodev1.Tenancy_Tenant
 	byToken map[string]string
 }
 
 // Tables makes a table once for each map.
-type Tables struct{ latest atomic.Pointer[Table] }
+type Tables struct {
+	latest      atomic.Pointer[Table]
+	confirmedAt atomic.Pointer[time.Time]
+}
+
+// TrustedFor is how long a scheduler that reaches no ledger goes by its tokens. If the ledgers are really down, no sandbox is left by then.
+const TrustedFor = timing.LostWithin
+
+// Confirm notes that some ledger had no newer map at a time.
+func (ts *Tables) Confirm(at time.Time) { ts.confirmedAt.Store(&at) }
 
 // Of takes nil for a map that has yet to arrive.
 func (ts *Tables) Of(m *nodev1.ClusterMap) *Table {
 	if t := ts.latest.Load(); t != nil && t.of == m {
 		return t
 	}
-	t := &Table{of: m, byName: map[string]*nodev1.Tenancy_Tenant{}, byToken: map[string]string{}}
+	t := &Table{of: m, from: ts, byName: map[string]*nodev1.Tenancy_Tenant{}, byToken: map[string]string{}}
 	for _, tenant := range m.GetTenancy().GetTenants() {
 		t.byName[tenant.Name] = tenant
 		for _, hash := range tenant.TokenSha256 {
@@ -55,6 +67,15 @@ func (ts *Tables) Of(m *nodev1.ClusterMap) *Table {
 
 // Known reports whether the map has arrived.
 func (t *Table) Known() bool { return t.of != nil }
+
+// Version is that of the map.
+func (t *Table) Version() uint64 { return t.of.GetVersion() }
+
+// MayBeOutdated reports whether tokens may have been added or revoked unheard.
+func (t *Table) MayBeOutdated() bool {
+	at := t.from.confirmedAt.Load()
+	return !t.Known() || at != nil && time.Since(*at) > TrustedFor
+}
 
 // InUse reports whether the cluster has ever had a tenant. Until then, all that it holds is the default tenant's.
 func (t *Table) InUse() bool { return t.of.GetTenancy() != nil }

@@ -1,0 +1,32 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
+	"github.com/swarmbox/swarmbox/internal/scheduler/tenants"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+func TestASchedulerThatIsLongCutOffSendsTenantsElsewhere(t *testing.T) {
+	m, tables := &nodev1.ClusterMap{}, new(tenants.Tables)
+	require.NoError(t, tenants.Set(m, &apiv1.SetTenantRequest{Name: "a", TokenSha256: credentials.HashToken("old")}))
+	d := door{node: &credentials.Node{}, tenants: func() *tenants.Table { return tables.Of(m) }}
+
+	tables.Confirm(time.Now().Add(-tenants.TrustedFor - time.Second))
+	for _, token := range []string{"old", "new"} {
+		_, err := d.identify(token)
+		require.Equal(t, errTenantsUnknown, err)
+	}
+
+	tables.Confirm(time.Now())
+	caller, err := d.identify("old")
+	require.NoError(t, err)
+	require.Equal(t, "a", caller.Tenant)
+	_, err = d.identify("new")
+	require.Equal(t, errNoToken, err)
+}
