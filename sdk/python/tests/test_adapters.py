@@ -24,7 +24,7 @@ async def test_inspect_does_not_score_a_sandbox_that_somebody_killed(
     environment: Any = environments["default"]
     running = asyncio.create_task(environment.exec(["sh", "-c", "touch began; sleep 600"]))
     await environment.exec(["sh", "-c", "until [ -e began ]; do sleep 0.01; done"])
-    await environment._sandbox.kill()
+    await environment._trial.sandbox.kill()
     with pytest.raises(swarmbox.Conflict):
         await running
     with pytest.raises(swarmbox.Conflict):

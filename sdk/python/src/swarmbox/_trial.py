@@ -1,105 +1,204 @@
-"""One sandbox in the place of a framework's container. The providers are thin layers over this."""
+"""One sandbox in the place of a framework's container. The adapters are thin layers over this."""
 
 import asyncio
 import contextlib
+import copy
 import dataclasses
-from collections.abc import Sequence
+import time
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import Unpack
 
 from ._adapters import MEMORY_WITH_NO_LIMIT_MIB, check_scorable, failure_to_start
 from ._client import AsyncClient
-from ._errors import SandboxLost
+from ._errors import BadRequest, Conflict, Forbidden, NotFound, SandboxLost, SwarmboxError
 from ._sandbox import AsyncSandbox, ExecOptions
-from ._types import ExecResult, Exit, Job
+from ._transfers import NoSuchDirectory, download_file, upload_file
+from ._types import MAX_FROZEN_S, ExecResult, Exit, Job
 
 MAX_OUTPUT_BYTES = 16 << 20
 WEB_PORTS = 80, 443
 # For a task that names no limit, and so has the whole host under Docker.
 _CPU_WITH_NO_LIMIT_MILLIS, _CPU_REQUEST_MILLIS = 4000, 1000
 _DISK_WITH_NO_LIMIT_MIB, _DISK_REQUEST_MIB = 64 << 10, 4 << 10
+_MAX_DOWNLOAD_BYTES = _DISK_WITH_NO_LIMIT_MIB << 20
+# A framework's timers run on while a trial waits for the platform.
+_MAX_WAIT_S, _MAX_WAITING_SHARE = 5.0, 0.1
+# It prints the user and group that a missing directory is to have.
+_OWNER_IF_MISSING = (
+    '[ -d "$0" ] || while read -r name id _; do case $name in Uid:|Gid:) echo "$id";; esac; '
+    "done </proc/self/status"
+)
+
+
+class Mark:
+    """Says why a trial must not be scored, if it must not. Its sandboxes share one."""
+
+    error: SwarmboxError | None = None
+
+    def spoil(self, error: SwarmboxError) -> None:
+        self.error = self.error or copy.copy(error)
+
+    def check(self) -> None:
+        if self.error:
+            raise copy.copy(self.error)
 
 
 class Trial:
-    """Once the platform has spoiled a command, every later one raises.
+    """Once the platform has spoiled a trial, every later call raises.
 
-    An agent may catch the first error and go on, and its grader must then fail too.
+    A framework may cancel the call that was spoiled, or catch its error and go on. Its grader must
+    then fail too.
     """
 
     def __init__(self, run: str, no_memory_limit: str) -> None:
         """`no_memory_limit` begins the error for a task that needed more than it was given."""
+        self.mark = Mark()
+        self.sandbox_id = ""
         self._run, self._no_memory_limit = run, no_memory_limit
-        self._undo = contextlib.AsyncExitStack()
         self._client: AsyncClient | None = None
-        self._started: AsyncSandbox | None = None
-        self._spoiled: SandboxLost | None = None
-        self._names_memory = False
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._names_memory = self._was_cancelled = False
+        self._started_at = self._waited_before_s = 0.0
 
     @property
     def client(self) -> AsyncClient:
-        if not self._client:
-            self._client = self._undo.push_async_exit(AsyncClient())
+        """A client belongs to one event loop, and some frameworks make a loop for each call."""
+        if not self._client or self._loop is not asyncio.get_running_loop():
+            self._waited_before_s = self._waited_s
+            self._client, self._loop = AsyncClient(), asyncio.get_running_loop()
         return self._client
 
     @property
-    def is_started(self) -> bool:
-        return self._started is not None
-
-    @property
     def sandbox(self) -> AsyncSandbox:
-        if not self._started:
+        if not self.sandbox_id:
             raise RuntimeError("the environment has not been started")
-        return self._started
+        return self.client.attach(self.sandbox_id)
 
-    async def start(self, job: Job, workdir: str | None) -> None:
+    async def start(self, job: Job, workdir: str | None) -> AsyncSandbox:
         job = dataclasses.replace(job, idle=True)
         self._names_memory = bool(job.memory_mib)
         job.memory_mib = job.memory_mib or MEMORY_WITH_NO_LIMIT_MIB
         if not job.cpu_millis:
-            job.cpu_millis, job.cpu_request_millis = _CPU_WITH_NO_LIMIT_MILLIS, _CPU_REQUEST_MILLIS
-        if not job.disk_mib:
-            job.disk_mib, job.disk_request_mib = _DISK_WITH_NO_LIMIT_MIB, _DISK_REQUEST_MIB
+            job.cpu_request_millis = job.cpu_request_millis or _CPU_REQUEST_MILLIS
+            job.cpu_millis = max(job.cpu_request_millis, _CPU_WITH_NO_LIMIT_MILLIS)
+        if job.image and not job.disk_mib:
+            job.disk_request_mib = job.disk_request_mib or _DISK_REQUEST_MIB
+            job.disk_mib = max(job.disk_request_mib, _DISK_WITH_NO_LIMIT_MIB)
         sandbox = await self.client.start(job, run=self._run, progress=False)
-        self._started = await self._undo.enter_async_context(sandbox)
-        if workdir and not (done := await self.exec(["mkdir", "-p", workdir], user="root")).ok:
-            raise OSError(f"cannot make {workdir}: {done.stderr.decode(errors='replace')}")
+        self.sandbox_id, self._started_at = sandbox.id, time.monotonic()
+        self._waited_before_s -= self._waited_s  # a wait for room takes none of the agent's time
+        if workdir:
+            await self._make_workdir(workdir, "root" if job.image else "")
+        return sandbox
 
-    async def stop(self) -> None:
-        self._started = self._client = None
-        await self._undo.aclose()
+    async def _make_workdir(self, path: str, maker: str) -> None:
+        done = await self.exec(["sh", "-c", _OWNER_IF_MISSING, path])
+        if owner := ":".join(done.stdout.decode().split()):
+            make = 'mkdir -p -- "$0"' + (' && chown -- "$1" "$0"' if maker else "")
+            done = await self.exec(["sh", "-c", make, path, owner], user=maker)
+        if not done.ok:
+            raise OSError(f"cannot make {path}: {done.stderr.decode(errors='replace')}")
 
-    async def exec(self, command: Sequence[str], **options: Unpack[ExecOptions]) -> ExecResult:
-        done = failure_to_start(command) or await self.sandbox.exec(
-            command, max_output_bytes=MAX_OUTPUT_BYTES, **options
-        )
-        self.check(done)
+    async def stop(self, *_: object) -> None:
+        sandbox_id, self.sandbox_id = self.sandbox_id, ""
+        client, self._client = self.client, None
+        async with client, client.attach(sandbox_id) if sandbox_id else contextlib.nullcontext():
+            pass
+
+    __aexit__ = stop
+
+    @contextlib.asynccontextmanager
+    async def calling(self) -> AsyncIterator[AsyncSandbox]:
+        """Surround every use of the sandbox."""
+        self.mark.check()
+        try:
+            try:
+                yield self.sandbox
+            except (BadRequest, Conflict, Forbidden, NotFound, OSError):
+                await self.audit()  # the sandbox's own state may explain these
+                raise
+            await self.audit()
+        except asyncio.CancelledError:
+            self._was_cancelled = True
+            raise
+        except SwarmboxError as error:
+            if not isinstance(error, BadRequest | Conflict | Forbidden | NotFound):
+                self.mark.spoil(error)
+            raise
+
+    async def audit(self) -> None:
+        """Raise if anything that has befallen the sandbox, in a call or between two, spoils it."""
+        if not self.sandbox_id:  # a call in the background has ended with it
+            return
+        try:
+            details = await self.sandbox._inspect()
+        except SwarmboxError as error:  # no program can end an idle sandbox
+            self.mark.spoil(error)
+            raise
+        usage, lived_s = details.usage, time.monotonic() - self._started_at
+        waited_s, allowed_s = self._waited_s, _MAX_WAIT_S
+        if self._was_cancelled:  # a timer has fired, and a stall does not extend a framework's
+            waited_s, allowed_s = waited_s + usage.stalled_s, MAX_FROZEN_S
+        if usage.frozen_s > MAX_FROZEN_S:
+            self._lose(f"the platform froze the sandbox for {usage.frozen_s:.1f} s")
+        elif waited_s > max(allowed_s, _MAX_WAITING_SHARE * lived_s):
+            self._lose(f"the trial waited for the platform for {waited_s:.1f} s of {lived_s:.1f}")
+        elif details.memory_kills and not self._names_memory:
+            self._lose(f"{self._no_memory_limit}, and needed over {MEMORY_WITH_NO_LIMIT_MIB} MiB")
+        self.mark.check()
+
+    def check(self, done: Exit) -> None:
+        """Raise if a command's outcome spoils the trial."""
+        try:
+            check_scorable(done)
+        except SwarmboxError as error:
+            self.mark.spoil(error)
+        self.mark.check()
+
+    async def exec(
+        self,
+        command: Sequence[str],
+        *,
+        max_output_bytes: int = MAX_OUTPUT_BYTES,
+        **options: Unpack[ExecOptions],
+    ) -> ExecResult:
+        async with self.calling() as sandbox:
+            done = failure_to_start(command) or await sandbox.exec(
+                command, max_output_bytes=max_output_bytes, **options
+            )
+            self.check(done)
         return done
 
     async def upload_file(self, source: Path, target: str) -> None:
-        def read() -> tuple[bytes, bool]:
-            return source.read_bytes(), bool(source.stat().st_mode & 0o100)
-
-        content, executable = await asyncio.to_thread(read)
-        await self.sandbox.write_file(target, content, executable=executable, user="root")
+        async with self.calling() as sandbox:
+            await upload_file(sandbox, source, target, "root")
 
     async def download_file(self, source: str, target: Path) -> None:
-        def write(content: bytes) -> None:
-            target.parent.mkdir(parents=True, exist_ok=True)
-            target.write_bytes(content)
+        async with self._downloading(source) as sandbox:
+            await download_file(sandbox, source, target, "root", _MAX_DOWNLOAD_BYTES)
 
-        await asyncio.to_thread(write, await self.sandbox.read_file(source, user="root"))
+    async def download_directory(self, source: str, target: Path) -> None:
+        async with self._downloading(source) as sandbox:
+            await sandbox.download(source, target, user="root", max_bytes=_MAX_DOWNLOAD_BYTES)
 
-    def check(self, done: Exit) -> None:
-        try:
-            check_scorable(done)
-        except SandboxLost as error:
-            self._spoiled = error
-        if done.memory_kills and not self._names_memory:
-            self._spoiled = SandboxLost(
-                f"{self._no_memory_limit}, and needed over {MEMORY_WITH_NO_LIMIT_MIB} MiB"
-            )
-        if self._spoiled:
-            raise self._spoiled
+    @contextlib.asynccontextmanager
+    async def _downloading(self, source: str) -> AsyncIterator[AsyncSandbox]:
+        """Frameworks take a failed download for a file that the agent did not make."""
+        async with self.calling() as sandbox:
+            try:
+                yield sandbox
+            except OSError as error:
+                if not isinstance(error, NoSuchDirectory):
+                    self._lose(f"{source} could not be copied out of the sandbox: {error}")
+                raise
+
+    @property
+    def _waited_s(self) -> float:
+        return self._waited_before_s + (self._client._transport.waited_s if self._client else 0)
+
+    def _lose(self, why: str) -> None:
+        self.mark.spoil(SandboxLost(why))
 
 
 def as_text(done: ExecResult) -> tuple[int, str, str]:

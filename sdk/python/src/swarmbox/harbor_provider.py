@@ -3,7 +3,10 @@
 harbor run --env swarmbox.harbor_provider:SwarmboxEnvironment ...
 """
 
+import contextlib
 import re
+import weakref
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
 
@@ -19,11 +22,18 @@ from harbor.environments.definition import (
 from harbor.models.task.config import NetworkMode, NetworkPolicy
 
 from ._adapters import MEMORY_WITH_NO_LIMIT_MIB, delayed
-from ._trial import WEB_PORTS, Trial, as_text
+from ._errors import SandboxLost, SwarmboxError
+from ._trial import WEB_PORTS, Mark, Trial, as_text
 from ._types import Job, Reason
 
 _VERIFIER_LOGS = "/logs/verifier"
 _MAX_RUN_CHARS = 64
+# By Harbor's ID of the trial, whose verifier may have a sandbox of its own.
+_MARKS = weakref.WeakValueDictionary[object, Mark]()
+
+
+class RuntimeRequestError(SandboxLost):
+    """Harbor goes by an error's name. It retries this one, and neither grades nor counts it."""
 
 
 class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
@@ -87,7 +97,26 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
         if (self.environment_dir / "docker-compose.yaml").exists():
             raise ValueError("Swarmbox runs one container for a task, and not Docker Compose")
 
+    @contextlib.asynccontextmanager
+    async def _ungraded_if_spoiled(self) -> AsyncIterator[Trial]:
+        try:
+            self._trial.mark.check()
+            yield self._trial
+        except SwarmboxError as error:
+            if self._trial.mark.error:
+                raise RuntimeRequestError(str(self._trial.mark.error)) from error
+            raise
+
     async def start(self, force_build: bool) -> None:
+        self._trial.mark = _MARKS.setdefault(self.context_id or object(), Mark())
+        async with self._ungraded_if_spoiled() as trial:
+            try:
+                await self._start(force_build)
+            except SwarmboxError as error:
+                trial.mark.spoil(error)
+                raise
+
+    async def _start(self, force_build: bool) -> None:
         job = Job(
             [],
             image=await self._image(force_build),
@@ -120,6 +149,8 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
 
     async def stop(self, delete: bool) -> None:
         await self._trial.stop()
+        async with self._ungraded_if_spoiled():
+            pass  # Harbor drops a step's later errors, but counts this one
 
     async def exec(
         self,
@@ -130,34 +161,41 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
         user: str | int | None = None,
     ) -> ExecResult:
         user = self._resolve_user(user)
-        done = await self._trial.exec(
-            ["bash", "-c", command],
-            cwd=cwd or self.task_env_config.workdir or "",
-            env=self._merge_env(env) or {},
-            timeout_s=timeout_sec or 0,
-            user="" if user is None else str(user),
-        )
-        if done.usage.starved and _VERIFIER_LOGS in command:  # it exits with 0 if its tests fail
-            raise delayed(done.usage)
+        async with self._ungraded_if_spoiled() as trial:
+            done = await trial.exec(
+                ["bash", "-c", command],
+                cwd=cwd or self.task_env_config.workdir or "",
+                env=self._merge_env(env) or {},
+                timeout_s=timeout_sec or 0,
+                user="" if user is None else str(user),
+            )
+            if done.usage.starved and _VERIFIER_LOGS in command:  # it exits with 0 if tests fail
+                trial.mark.spoil(delayed(done.usage))
+                trial.mark.check()
         if done.reason is Reason.TIMEOUT:
             raise RuntimeError(f"Command timed out after {timeout_sec} seconds")  # as with Docker
         exit_code, stdout, stderr = as_text(done)
         return ExecResult(stdout=stdout, stderr=stderr, return_code=exit_code)
 
     async def upload_file(self, source_path: Path | str, target_path: str) -> None:
-        await self._trial.upload_file(Path(source_path), target_path)
+        async with self._ungraded_if_spoiled() as trial:
+            await trial.upload_file(Path(source_path), target_path)
 
     async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
-        await self._trial.sandbox.upload(source_dir, target_dir, user="root")
+        async with self._ungraded_if_spoiled() as trial, trial.calling() as sandbox:
+            await sandbox.upload(source_dir, target_dir, user="root")
 
     async def download_file(self, source_path: str, target_path: Path | str) -> None:
-        await self._trial.download_file(source_path, Path(target_path))
+        async with self._ungraded_if_spoiled() as trial:
+            await trial.download_file(source_path, Path(target_path))
 
     async def download_dir(self, source_dir: str, target_dir: Path | str) -> None:
-        await self._trial.sandbox.download(source_dir, target_dir, user="root")
+        async with self._ungraded_if_spoiled() as trial:
+            await trial.download_directory(source_dir, Path(target_dir))
 
     async def _apply_network_policy(self, network_policy: NetworkPolicy) -> None:
-        await self._trial.sandbox.set_network(self._destinations(network_policy))
+        async with self._ungraded_if_spoiled() as trial, trial.calling() as sandbox:
+            await sandbox.set_network(self._destinations(network_policy))
 
     def _destinations(self, policy: NetworkPolicy) -> list[str]:
         if policy.network_mode == NetworkMode.PUBLIC:

@@ -21,10 +21,8 @@ from inspect_ai.util import (
 )
 from pydantic import BaseModel
 
-from ._adapters import check_scorable, failure_to_start
-from ._client import AsyncClient
-from ._errors import BadRequest, Conflict, Forbidden, NotFound
-from ._sandbox import AsyncSandbox
+from ._errors import BadRequest, Conflict, Forbidden, NotFound, mentions
+from ._trial import Trial
 from ._types import Job, Reason
 
 _RUN = "inspect"
@@ -57,13 +55,10 @@ class SwarmboxConfig(BaseModel, frozen=True, extra="forbid"):
 class SwarmboxEnvironment(SandboxEnvironment):
     """One sandbox for each sample, on the cluster that the environment names."""
 
-    def __init__(
-        self, sandbox: AsyncSandbox, undo: contextlib.AsyncExitStack, *, has_users: bool
-    ) -> None:
+    def __init__(self, trial: Trial, *, has_users: bool) -> None:
         super().__init__()
         self._has_users = has_users
-        self._undo = undo
-        self._sandbox = sandbox
+        self._trial = trial
 
     @classmethod
     async def sample_init(
@@ -76,14 +71,18 @@ class SwarmboxEnvironment(SandboxEnvironment):
         if job.image and "SWARMBOX_REGISTRY_USER" in os.environ:
             password = os.environ.get("SWARMBOX_REGISTRY_PASSWORD", "")
             job.registry_auth = os.environ["SWARMBOX_REGISTRY_USER"], password
-        async with contextlib.AsyncExitStack() as undo:
-            client = await undo.enter_async_context(AsyncClient())
-            sandbox = await undo.enter_async_context(await client.start(job, run=_RUN))
+        trial = Trial(_RUN, "the sandbox's config names no memory_mib")
+        try:
+            sandbox = await trial.start(job, None)
             if job.image:
                 await sandbox.run_entrypoint()
             else:
                 await sandbox.exec(["sh", "-c", _PREPARE])
-            return {"default": cls(sandbox, undo.pop_all(), has_users=bool(job.image))}
+        except BaseException:
+            with anyio.CancelScope(shield=True):
+                await trial.stop()
+            raise
+        return {"default": cls(trial, has_users=bool(job.image))}
 
     @classmethod
     async def sample_cleanup(
@@ -95,7 +94,12 @@ class SwarmboxEnvironment(SandboxEnvironment):
     ) -> None:
         with anyio.CancelScope(shield=True):
             for environment in environments.values():
-                await environment.as_type(cls)._undo.aclose()
+                trial = environment.as_type(cls)._trial
+                try:  # a scorer need not use the sandbox, so nothing may have looked yet
+                    if not (interrupted or trial.mark.error):
+                        await trial.audit()
+                finally:
+                    await trial.stop()
 
     @classmethod
     def config_deserialize(cls, config: dict[str, Any]) -> BaseModel:
@@ -113,7 +117,7 @@ class SwarmboxEnvironment(SandboxEnvironment):
         concurrency: bool = True,
     ) -> ExecResult[str]:
         async with self._as_inspect_expects(user):
-            done = failure_to_start(cmd) or await self._sandbox.exec(
+            done = await self._trial.exec(
                 cmd,
                 stdin=input or b"",
                 cwd=cwd or "",
@@ -122,12 +126,11 @@ class SwarmboxEnvironment(SandboxEnvironment):
                 timeout_s=timeout or 0,
                 max_output_bytes=SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE,
             )
-        check_scorable(done)
         stdout, stderr = done.stdout.decode(errors="replace"), done.stderr.decode(errors="replace")
         if done.reason is Reason.TIMEOUT:
             message = f"the command timed out after {timeout} seconds"
             raise SandboxTimeoutError(message, stdout + stderr, reason="command")
-        if done.reason is Reason.FAILED_TO_START and _mentions(stderr, errno.EACCES):
+        if done.reason is Reason.FAILED_TO_START and mentions(stderr, errno.EACCES):
             raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), cmd[0])
         if done.truncated:
             limit = SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE_STR
@@ -137,9 +140,9 @@ class SwarmboxEnvironment(SandboxEnvironment):
     async def write_file(
         self, file: str, contents: str | bytes, *, user: str | None = None
     ) -> None:
-        async with self._as_inspect_expects(user):
+        async with self._as_inspect_expects(user), self._trial.calling() as sandbox:
             with _file_errors(file):
-                await self._sandbox.write_file(file, contents, user=user or "")
+                await sandbox.write_file(file, contents, user=user or "")
 
     @overload
     async def read_file(
@@ -154,9 +157,9 @@ class SwarmboxEnvironment(SandboxEnvironment):
     async def read_file(
         self, file: str, text: bool = True, *, user: str | None = None
     ) -> str | bytes:
-        async with self._as_inspect_expects(user):
+        async with self._as_inspect_expects(user), self._trial.calling() as sandbox:
             with _file_errors(file):
-                content = await self._sandbox.read_file(file, user=user or "")
+                content = await sandbox.read_file(file, user=user or "")
         if len(content) > SandboxEnvironmentLimits.MAX_READ_FILE_SIZE:
             raise OutputLimitExceededError(SandboxEnvironmentLimits.MAX_READ_FILE_SIZE_STR, None)
         return content.decode() if text else content
@@ -171,7 +174,7 @@ class SwarmboxEnvironment(SandboxEnvironment):
         try:
             yield
         except Conflict as error:
-            await self._sandbox._inspect()
+            self._trial.mark.check()
             raise SandboxUnavailableError(str(error)) from error
 
 
@@ -190,21 +193,17 @@ def _file_errors(path: str) -> Iterator[None]:
     try:
         yield
     except (NotFound, Forbidden, BadRequest) as error:
-        if _mentions(str(error), errno.EFBIG):
+        if mentions(str(error), errno.EFBIG):
             limit = SandboxEnvironmentLimits.MAX_READ_FILE_SIZE_STR
             raise OutputLimitExceededError(limit, None) from error
         if isinstance(error, NotFound):
-            if not _mentions(str(error), errno.ENOENT):
+            if not mentions(str(error), errno.ENOENT):
                 raise  # it is the sandbox's cell that is missing
             number = errno.ENOENT
         elif isinstance(error, Forbidden):
             number = errno.EACCES
-        elif _mentions(str(error), errno.EISDIR):
+        elif mentions(str(error), errno.EISDIR):
             number = errno.EISDIR
         else:
             raise _FileUnusableError(f"{path}: {error}") from error
         raise OSError(number, os.strerror(number), path) from error
-
-
-def _mentions(message: str, number: int) -> bool:
-    return os.strerror(number).lower() in message.lower()

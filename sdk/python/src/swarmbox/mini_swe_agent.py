@@ -3,36 +3,51 @@
 mini --environment-class swarmbox.mini_swe_agent.SwarmboxEnvironment ...
 """
 
-import contextlib
 import inspect
+import os
 import platform
 import traceback
-from typing import Any
+from typing import Any, Literal
 
 from minisweagent.exceptions import Submitted
-from pydantic import BaseModel
+from pydantic import BaseModel, Field
 
-from ._adapters import MEMORY_WITH_NO_LIMIT_MIB, check_scorable, failure_to_start
-from ._blocking import Client
-from ._errors import SandboxLost
+from ._blocking import Sandbox, _Block
+from ._loop import wait
+from ._trial import Trial
 from ._types import Job, Reason
 
 _RUN = "mini-swe-agent"
 _SUBMIT = "COMPLETE_TASK_AND_SUBMIT_FINAL_OUTPUT"  # the agent's first line, when it has finished
+_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 24 * 3600}
 
 
-class SwarmboxEnvironmentConfig(BaseModel):
+class SwarmboxEnvironmentConfig(BaseModel, extra="forbid"):
+    """It has the settings of the Docker environment, and refuses what it cannot serve."""
+
     image: str
     cwd: str = ""
     """By default, the image's."""
     env: dict[str, str] = {}
+    forward_env: list[str] = []
+    """Variables to take from this process, unless `env` has them."""
     timeout: int = 30
     """For each command, in seconds."""
     interpreter: list[str] = ["bash", "-lc"]
     cpu_millis: int = 0
     memory_mib: int = 0
-    sandbox_timeout_s: float = 2 * 3600
+    container_timeout: str = Field("2h", pattern=r"^[0-9]+(\.[0-9]+)?[smhd]?$")
+    sandbox_timeout_s: float = 0
+    """In place of `container_timeout`."""
     allow_network: list[str] = []
+    run_args: list[Literal["--rm"]] = []
+    pull_timeout: int = 0
+    """It has no effect, since a sandbox waits for its image for as long as that takes."""
+
+    @property
+    def lifetime_s(self) -> float:
+        time = self.container_timeout
+        return self.sandbox_timeout_s or float(time.rstrip("smhd")) * _SECONDS.get(time[-1], 1)
 
 
 def _from_swe_bench_runner() -> dict[str, str]:
@@ -57,17 +72,21 @@ class SwarmboxEnvironment:
             [],
             idle=True,
             image=config.image,
-            env=config.env,
+            env={name: os.environ[name] for name in config.forward_env if name in os.environ}
+            | config.env,
             cpu_millis=config.cpu_millis,
-            memory_mib=config.memory_mib or MEMORY_WITH_NO_LIMIT_MIB,
-            timeout_s=config.sandbox_timeout_s,
+            memory_mib=config.memory_mib,
+            timeout_s=config.lifetime_s,
             allow_network=config.allow_network,
         )
-        with contextlib.ExitStack() as undo:
-            client = undo.enter_context(Client())
-            self.sandbox = undo.enter_context(client.start(job, run=_RUN))
+        self._trial = Trial(_RUN, "the environment names no memory_mib")
+        self._block = _Block[Trial]._of(self._trial).__enter__()
+        try:
+            self.sandbox = Sandbox._of(wait(self._trial.start(job, config.cwd)))
             self.sandbox.run_entrypoint()
-            self._undo = undo.pop_all()
+        except BaseException:
+            self.cleanup()
+            raise
 
     def execute(
         self, action: dict[str, Any], cwd: str = "", *, timeout: int | None = None
@@ -75,14 +94,7 @@ class SwarmboxEnvironment:
         timeout = timeout or self.config.timeout
         # The agent expects stdout and stderr as one.
         command = ["sh", "-c", 'exec "$@" 2>&1', "sh", *self.config.interpreter, action["command"]]
-        done = failure_to_start(command) or self.sandbox.exec(
-            command, cwd=cwd or self.config.cwd, timeout_s=timeout
-        )
-        check_scorable(done)
-        if done.memory_kills and not self.config.memory_mib:
-            raise SandboxLost(
-                f"the environment names no memory_mib, and needed over {MEMORY_WITH_NO_LIMIT_MIB}"
-            )
+        done = wait(self._trial.exec(command, cwd=cwd or self.config.cwd, timeout_s=timeout))
         output = (done.stdout + done.stderr).decode(errors="replace")
         first_line, _, rest = output.lstrip().partition("\n")
         if done.ok and not done.truncated and first_line.strip() == _SUBMIT:
@@ -105,8 +117,8 @@ class SwarmboxEnvironment:
 
     def cleanup(self) -> None:
         """Kill the sandbox. That also happens when the process exits."""
-        self._undo.close()
+        self._block.__exit__()
 
     def __del__(self) -> None:  # which is all that mini-swe-agent's batch runs rely on
-        if hasattr(self, "_undo"):
+        if hasattr(self, "_block"):
             self.cleanup()

@@ -101,7 +101,7 @@ class SwarmboxProvider:
         await _trial(handle).download_file(source_path, target_path)
 
     async def status(self, handle: SandboxHandle) -> SandboxStatus:
-        if not _trial(handle).is_started:
+        if not _trial(handle).sandbox_id:
             return SandboxStatus.STOPPED
         try:
             return _STATUSES[await _trial(handle).sandbox.state()]

@@ -104,13 +104,14 @@ class _Runtime(RemoteRuntime):  # type: ignore[misc]
 
     async def _request(self, *args: Any, **kwargs: Any) -> Any:
         """The server keeps its own timers. A command beside it shows if the platform held it up."""
-        beside = await self._trial.sandbox.spawn(["cat"], open_stdin=True)
-        failed = True
-        try:
-            response = await super()._request(*args, **kwargs)
-            failed = bool(getattr(response, "exit_code", 0))
-            return response
-        finally:
-            with contextlib.suppress(Conflict):  # the agent has killed it
-                await beside.write(b"", close=True)
-            self._trial.check(dataclasses.replace(await beside.wait(), exit_code=int(failed)))
+        async with self._trial.calling() as sandbox:
+            beside = await sandbox.spawn(["cat"], open_stdin=True)
+            failed = True
+            try:
+                response = await super()._request(*args, **kwargs)
+                failed = bool(getattr(response, "exit_code", 0))
+                return response
+            finally:
+                with contextlib.suppress(Conflict):  # the agent has killed it
+                    await beside.write(b"", close=True)
+                self._trial.check(dataclasses.replace(await beside.wait(), exit_code=int(failed)))

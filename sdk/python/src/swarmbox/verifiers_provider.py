@@ -26,7 +26,7 @@ from verifiers.v1.runtimes import (
 from ._blocking import Client
 from ._command import AsyncCommand
 from ._errors import SwarmboxError
-from ._sandbox import ExecOptions
+from ._sandbox import AsyncSandbox, ExecOptions
 from ._trial import MAX_OUTPUT_BYTES, WEB_PORTS, Trial, as_text
 from ._types import Job, Output
 
@@ -79,20 +79,20 @@ class SwarmboxBackend(RuntimeBackend):  # type: ignore[misc]
         )
         with _as_sandbox_error():
             await self._trial.start(job, config.workdir)
-            self.info.id = self._trial.sandbox.id
+            self.info.id = self._trial.sandbox_id
 
     async def prepare_execution(
         self, routes: list[str] | None, network: NetworkPolicyConfig | None = None
     ) -> None:
         policy = NetworkPolicyConfig() if routes is None else network or self.config
         rules = self._destinations(policy) + [r for route in routes or [] for r in _rules(route)]
-        with _as_sandbox_error():
-            await self._trial.sandbox.set_network(list(dict.fromkeys(rules)))
+        async with _calling(self._trial) as sandbox:
+            await sandbox.set_network(list(dict.fromkeys(rules)))
 
     async def exec(self, runtime: Runtime, argv: list[str], env: dict[str, str]) -> RuntimeProcess:
-        with _as_sandbox_error():
+        async with _calling(self._trial) as sandbox:
             options = self._options(runtime, env)
-            command = await self._trial.sandbox.spawn(argv, open_stdin=True, **options)
+            command = await sandbox.spawn(argv, open_stdin=True, **options)
         return _Process(self._trial, command)
 
     async def run(self, runtime: Runtime, argv: list[str], env: dict[str, str]) -> ProgramResult:
@@ -103,9 +103,9 @@ class SwarmboxBackend(RuntimeBackend):  # type: ignore[misc]
     async def read(self, runtime: Runtime, path: str, max_bytes: int | None = None) -> bytes:
         command = ["cat"] if max_bytes is None else ["head", "-c", str(max_bytes)]
         stdout, stderr = bytearray(), bytearray()
-        with _as_sandbox_error():
+        async with _calling(self._trial) as sandbox:
             options = self._options(runtime, {})
-            async for event in self._trial.sandbox.stream([*command, "--", path], **options):
+            async for event in sandbox.stream([*command, "--", path], **options):
                 if isinstance(event, Output):
                     stdout += event.stdout
                     stderr += event.stderr
@@ -116,18 +116,18 @@ class SwarmboxBackend(RuntimeBackend):  # type: ignore[misc]
         return bytes(stdout)
 
     async def write(self, runtime: Runtime, path: str, data: bytes) -> None:
-        with _as_sandbox_error():
+        async with _calling(self._trial) as sandbox:
             path = posixpath.join(self.config.workdir or "", path)
-            await self._trial.sandbox.write_file(path, data, user=runtime.user or "")
+            await sandbox.write_file(path, data, user=runtime.user or "")
 
     async def teardown(self) -> None:
         await self._trial.stop()
 
     def cleanup(self) -> None:
         """This is called as Python exits, when there is no event loop."""
-        if self._trial.is_started:
+        if self._trial.sandbox_id:
             with Client(patience_s=_KILL_AT_EXIT_S) as client:
-                client.attach(self._trial.sandbox.id).kill()
+                client.attach(self._trial.sandbox_id).kill()
 
     def _options(self, runtime: Runtime, env: dict[str, str]) -> ExecOptions:
         cwd = self.config.workdir or ""
@@ -155,7 +155,7 @@ class _Process(RuntimeProcess):  # type: ignore[misc]
         self.stdout, self.stderr = map(self._read, self._unread)
 
     async def write(self, data: bytes) -> None:
-        with _as_sandbox_error():
+        async with _calling(self._trial):
             await self._command.write(data)
 
     async def wait(self) -> int:
@@ -177,7 +177,7 @@ class _Process(RuntimeProcess):  # type: ignore[misc]
 
     async def _follow(self) -> int:
         try:
-            with _as_sandbox_error():
+            async with _calling(self._trial):
                 async with contextlib.aclosing(self._command.output()) as events:
                     while isinstance(event := await anext(events), Output):
                         await self._keep(event)
@@ -218,3 +218,10 @@ def _as_sandbox_error() -> Iterator[None]:
         yield
     except (SwarmboxError, OSError) as error:
         raise SandboxError(str(error)) from error
+
+
+@contextlib.asynccontextmanager
+async def _calling(trial: Trial) -> AsyncIterator[AsyncSandbox]:
+    with _as_sandbox_error():
+        async with trial.calling() as sandbox:
+            yield sandbox

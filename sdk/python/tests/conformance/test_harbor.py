@@ -3,10 +3,13 @@
 import json
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import pytest
+
+import swarmbox
 
 from ..cluster import REPOSITORY, Cluster, eventually
 from ..registry import extend_debian
@@ -86,19 +89,37 @@ def test_a_tasks_dockerfile_is_built(cluster: Cluster, registry: str, tmp_path: 
     assert verdict(trial(cluster, tmp_path, "oracle", dockerfile)) == 1
 
 
-@pytest.mark.parametrize(("agent", "reward"), [("oracle", 1), ("nop", 0)])
-def test_a_separate_grader_gets_only_the_artifacts(
-    cluster: Cluster, registry: str, tmp_path: Path, agent: str, reward: int
-) -> None:
-    image = f"{registry}/debian:test"
-    files = {
+def with_separate_grader(image: str) -> dict[str, str]:
+    return {
         "task.toml": f"""artifacts = ["/app/sum.txt"]
 [environment]\ndocker_image = "{image}"\nworkdir = "/app"\n{SMALL}
 [verifier.environment]\n{SMALL}""",
         "tests/Dockerfile": f"FROM {image}\nWORKDIR /app\nCOPY test.sh /tests/",
     }
+
+
+@pytest.mark.parametrize(("agent", "reward"), [("oracle", 1), ("nop", 0)])
+def test_a_separate_grader_gets_only_the_artifacts(
+    cluster: Cluster, registry: str, tmp_path: Path, agent: str, reward: int
+) -> None:
+    image = f"{registry}/debian:test"
+    files = with_separate_grader(image)
     result = trial(cluster, tmp_path, agent, image, test="! ls numbers.txt", more=files)
     assert verdict(result) == reward
+
+
+def test_a_separate_grader_scores_no_agent_whose_sandbox_was_killed(
+    cluster: Cluster, client: swarmbox.Client, registry: str, tmp_path: Path
+) -> None:
+    image, run = f"{registry}/debian:test", f"harbor-{tmp_path.name}"
+    files = with_separate_grader(image) | {"solution/solve.sh": "#!/bin/bash\n>/began; sleep 600\n"}
+    with ThreadPoolExecutor() as pool:
+        result = pool.submit(trial, cluster, tmp_path, "oracle", image, more=files)
+        eventually(lambda: bool(client.list(run=run)), within_s=180)
+        with client.attach(client.list(run=run)[0].id) as box:
+            box.exec(["sh", "-c", "until [ -e /began ]; do sleep 0.1; done"])
+    assert not result.result()["reward_valid"]
+    assert result.result()["exception_info"]["policy"]["should_retry"]
 
 
 def test_the_entrypoint_has_run_and_a_log_grows(

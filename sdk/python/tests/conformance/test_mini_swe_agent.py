@@ -34,6 +34,25 @@ def test_the_model_is_shown_only_a_memory_limit_that_was_named(
         code_of_taking(2100)
 
 
+def test_dockers_settings_are_served_or_refused(
+    cluster: Cluster, registry: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("SWARMBOX_URL", ",".join(cluster.urls))
+    monkeypatch.setenv("MSWEA_GLOBAL_CONFIG_DIR", str(tmp_path))
+    monkeypatch.setenv("DATA", "small")
+    from swarmbox.mini_swe_agent import SwarmboxEnvironment
+
+    image = f"{registry}/debian:test"
+    box = SwarmboxEnvironment(image=image, cwd="/new", forward_env=["DATA"], run_args=["--rm"])
+    try:
+        assert box.execute({"command": "echo $DATA $PWD"})["output"] == "small /new\n"
+    finally:
+        box.cleanup()
+    for setting in {"run_args": ["--gpus=all"]}, {"volumes": ["/a"]}:
+        with pytest.raises(ValueError, match=next(iter(setting))):
+            SwarmboxEnvironment(image=image, **setting)
+
+
 def test_it_fixes_the_bug_though_schedulers_are_killed(registry: str, tmp_path: Path) -> None:
     download = ["download", "-q", "--no-deps", "--no-binary=cachetools", "cachetools==4.2.0"]
     subprocess.check_call([sys.executable, "-m", "pip", *download, "-d", tmp_path])

@@ -1,0 +1,115 @@
+"""Whatever a framework cancels or swallows, it cannot grade a trial that the platform spoiled."""
+
+import asyncio
+import contextlib
+import signal
+import time
+from collections.abc import AsyncIterator, Iterator
+from pathlib import Path
+
+import pytest
+
+from swarmbox import Job, NotFound, SandboxLost
+from swarmbox._trial import Trial
+
+from .cluster import Cluster, eventually, up
+from .test_frozen import descendants, signal_all
+
+
+@pytest.fixture
+def own(monkeypatch: pytest.MonkeyPatch) -> Iterator[Cluster]:
+    with up("--workers=1", "--schedulers=1") as started:
+        monkeypatch.setenv("SWARMBOX_URL", ",".join(started.urls))
+        yield started
+
+
+@pytest.fixture
+def shared(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SWARMBOX_URL", ",".join(cluster.urls))
+
+
+@contextlib.asynccontextmanager
+async def started(image: str = "", workdir: str = "") -> AsyncIterator[Trial]:
+    trial = Trial("trials", "it names no memory")
+    try:
+        await trial.start(Job([], image=image, memory_mib=256, disk_mib=512 * bool(image)), workdir)
+        yield trial
+    finally:
+        await trial.stop()
+
+
+def freeze_while_it_sleeps(cluster: Cluster) -> None:
+    worker = cluster.nodes("worker")[0]["pid"]
+    eventually(lambda: "sleep 600" in descendants(worker).values())
+    signal_all(worker, signal.SIGSTOP)
+    time.sleep(3)
+    signal_all(worker, signal.SIGCONT)
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize("script", ["exec sleep 600", "sleep 600 >/dev/null 2>&1 &"])
+async def test_a_freeze_that_no_command_reports_spoils_it(own: Cluster, script: str) -> None:
+    async with started() as trial:
+        command = asyncio.create_task(trial.exec(["sh", "-c", script]))
+        if script.endswith("&"):
+            await command
+        await asyncio.to_thread(freeze_while_it_sleeps, own)
+        command.cancel()
+        with pytest.raises(SandboxLost, match="froze"):
+            async with trial.calling() as sandbox:
+                await sandbox.read_file("answer")
+
+
+@pytest.mark.anyio
+async def test_a_timer_that_fires_while_no_scheduler_answers_spoils_it(own: Cluster) -> None:
+    async with started() as trial:
+        own.signal("scheduler", 0, signal.SIGSTOP)
+        try:
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(trial.exec(["true"]), 6)
+        finally:
+            own.signal("scheduler", 0, signal.SIGCONT)
+        with pytest.raises(SandboxLost, match="waited for the platform"):
+            await trial.exec(["true"])
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+async def test_an_agent_that_is_only_slow_is_graded() -> None:
+    async with started() as trial:
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(trial.exec(["sleep", "600"]), 1.5)
+        assert (await trial.exec(["true"])).ok
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+async def test_only_a_file_that_is_missing_may_fail_to_come_out(
+    registry: str, tmp_path: Path
+) -> None:
+    sent, back = tmp_path / "large", tmp_path / "back/large"
+    sent.write_bytes(bytes(101 << 20) + b"end")
+    sent.chmod(0o600)
+    async with started(f"{registry}/debian:agent", "/new/app") as trial:
+        await trial.upload_file(sent, "/new")
+        assert (await trial.exec(["stat", "-c%a %U", "/new/large", "/new/app"])).stdout == (
+            b"600 root\n755 agent\n"
+        )
+        await trial.download_file("/new/large", back)
+        assert back.read_bytes() == sent.read_bytes()
+        with pytest.raises(NotFound):
+            await trial.download_file("/none", back)
+        with pytest.raises(OSError, match="No such file"):
+            await trial.download_directory("/none", tmp_path)
+        assert (await trial.exec(["rm", "/usr/bin/tar"], user="root")).ok
+        for call in trial.download_directory("/new", tmp_path), trial.exec(["true"]):
+            with pytest.raises(SandboxLost, match="could not be copied"):
+                await call
+
+
+@pytest.mark.usefixtures("shared")
+def test_each_call_may_have_an_event_loop_of_its_own() -> None:
+    trial = Trial("trials", "it names no memory")
+    asyncio.run(trial.start(Job([], memory_mib=256), None))
+    assert asyncio.run(trial.exec(["echo", "hi"])).stdout == b"hi\n"
+    asyncio.run(trial.stop())
