@@ -193,3 +193,18 @@ func TestAKillFromTheHostOfAnyUserOfAnImageLosesIt(t *testing.T) {
 	signalAll(awaitSleepers(t, mark, 1), unix.SIGKILL)
 	runtimetest.RequireCode(t, apiv1.Error_lost, command.Follow(func(*apiv1.ExecEvent) error { return nil }))
 }
+
+// Nothing is reserved for it here, so its write fails though it is within its request, and the evictor has no cause to choose it.
+func TestABorrowerWhoseWriteHasFailedEndsWithoutACall(t *testing.T) {
+	needTracing(t)
+	r := newDiskRig(t)
+	spec := runtimetest.Shell("until [ -e /dev/shm/go ]; do sleep 0.05; done; sleep 1; dd if=/dev/zero of=log bs=1M count=10 oflag=direct; sleep 1000")
+	spec.Image, spec.DiskMib, spec.DiskRequestMib = "busybox", 100, 50
+	require.NoError(t, sandbox.Normalize(spec))
+	spec.PinnedImage = r.pinned
+	s, err := r.TryNormalized(spec)
+	require.NoError(t, err)
+	defer fill(t, r.disk.Name())()
+	_ = s.WriteFile(t.Context(), &apiv1.File{Path: "/dev/shm/go"}) // it may be lost already
+	require.Nil(t, s.Wait())
+}

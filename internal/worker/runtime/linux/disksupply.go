@@ -3,6 +3,7 @@ package linux
 import (
 	"math"
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -21,9 +22,30 @@ func (diskSupply) kind() apiv1.Supply    { return apiv1.Supply_disk }
 func (diskSupply) setShared(bool)        {}
 func (diskSupply) bytesPerSecond() int64 { return writeBytesPerSecond }
 
-// evictLayers frees unused layers until so many bytes are spare, so that no sandbox gives way for their sake.
-func (s diskSupply) evictLayers(bytes int64) headroom {
-	s.account().MakeRoom(diskspace.Borrowers, bytes)
+// relieve does all that harms no sandbox, towards having so many bytes to spare. It also finds those whose writes have failed.
+func (s diskSupply) relieve(v *evictor, all []*borrower, wantedBytes int64, now time.Time) headroom {
+	room := s.headroom()
+	if room.spareBytes() < 0 {
+		s.fullAt.Store(&now)
+	}
+	isLent := false
+	for _, b := range all {
+		lentBytes := b.container.disk.takenBytes() - b.requestBytes
+		isLent = isLent || lentBytes > 0
+		if b.excessBytes() <= 0 && lentBytes > growthBytes && room.spareBytes() < room.marginBytes && b.mayReclaim(now) { // it has removed files
+			v.beginReclaim(b, now)
+		}
+		if room.spareBytes() < 0 && now.Sub(b.vouchedAt) > time.Second && !b.vouching.Swap(true) {
+			b.vouchedAt = now
+			go func() {
+				defer b.vouching.Store(false)
+				_, _ = b.vouch() // which ends it
+			}()
+		}
+	}
+	if isLent {
+		s.account().MakeRoom(diskspace.Borrowers, wantedBytes)
+	}
 	return s.headroom()
 }
 
@@ -32,10 +54,25 @@ func (s diskSupply) headroom() headroom {
 	return headroom{disk.FreeBytes, diskspace.Borrowers.Floor(disk.SizeBytes)}
 }
 
-// usedBy counts what its file takes of the host's disk. That includes the blocks of removed files, until they are reclaimed.
+// usedBy is within the request for as long as its files would fit a disk of that size. Its file can take more even so:
+// ext4 sends writers that meet to other groups of blocks, outside what is reserved.
 func (diskSupply) usedBy(b *borrower) int64 {
-	const strayBytes = 1 << 20 // of a new filesystem, outside what is reserved
 	d := b.container.disk
+	if !d.holdsMoreThan(b.requestBytes) {
+		return min(d.takenBytes(), b.requestBytes)
+	}
+	return d.takenBytes()
+}
+
+func (d *scratchDisk) holdsMoreThan(requestBytes int64) bool {
+	var inside unix.Statfs_t
+	return withFD(d.root, func(fd int) error { return unix.Fstatfs(fd, &inside) }) == nil &&
+		int64(inside.Blocks-inside.Bfree)*inside.Bsize >= requestBytes-requestBytes/tablesFraction
+}
+
+// takenBytes counts what its file takes of the host's disk. That includes the blocks of removed files, until they are reclaimed.
+func (d *scratchDisk) takenBytes() int64 {
+	const strayBytes = 1 << 20 // of a new filesystem, outside what is reserved
 	var file unix.Stat_t
 	_ = withFD(d.file, func(fd int) error { return unix.Fstat(fd, &file) }) // it may have been closed
 	return file.Blocks*512 - 2*d.bitmapBytes() - d.skippableInodes()*inodeBytes - strayBytes
@@ -75,10 +112,10 @@ func (c *container) hasOutgrownAFullDisk() bool {
 	c.pool.mu.Lock()
 	requestMiB := int64(c.pool.inUse[c])
 	c.pool.mu.Unlock()
-	var inside unix.Statfs_t
-	return requestMiB > 0 && requestMiB < int64(c.disk.sizeMiB) && (diskSupply{c.pool}).headroom().spareBytes() < 0 &&
-		withFD(c.disk.root, func(fd int) error { return unix.Fstatfs(fd, &inside) }) == nil &&
-		int64(inside.Blocks-inside.Bfree)*inside.Bsize>>20 >= requestMiB-requestMiB/tablesFraction
+	const noticedWithin = 10 * time.Second
+	fullAt := c.pool.fullAt.Load()
+	wasFull := fullAt != nil && time.Since(*fullAt) < noticedWithin || (diskSupply{c.pool}).headroom().spareBytes() < 0
+	return requestMiB > 0 && requestMiB < int64(c.disk.sizeMiB) && wasFull && c.disk.holdsMoreThan(requestMiB<<20)
 }
 
 // withFD is safe while another goroutine closes the file.

@@ -60,6 +60,8 @@ type borrower struct {
 	firstHeldAt          time.Time // in this shortage
 	reclaimedAt          time.Time // when that last began
 	reclaiming           atomic.Bool
+	vouchedAt            time.Time
+	vouching             atomic.Bool
 	swappedBytes         int64
 }
 
@@ -170,13 +172,13 @@ func (v *evictor) check(all []*borrower, now time.Time) time.Duration {
 			b.firstHeldAt = time.Time{}
 		}
 	}
-	if disk, ok := v.supply.(diskSupply); ok && len(above) > 0 {
-		room = disk.evictLayers(turnBytes + 1)
+	if disk, ok := v.supply.(diskSupply); ok {
+		room = disk.relieve(v, all, turnBytes+1, now)
 	}
 	slices.SortFunc(above, func(a, b *borrower) int { return cmp.Compare(b.excessBytes(), a.excessBytes()) })
 	v.isShort.Store(len(above) > 0 && room.spareBytes() < room.marginBytes)
 	if len(above) > 0 && room.spareBytes() < 0 {
-		v.makeRoom(above, room, now)
+		v.makeRoom(all, above, room, now)
 	} else {
 		takeTurns(above, room, now)
 	}
@@ -217,7 +219,7 @@ func takeTurns(above []*borrower, room headroom, now time.Time) {
 }
 
 // makeRoom acts on the sandbox that is furthest above its request, while all the others that are above theirs wait.
-func (v *evictor) makeRoom(above []*borrower, room headroom, now time.Time) {
+func (v *evictor) makeRoom(all, above []*borrower, room headroom, now time.Time) {
 	victim := above[0]
 	for _, b := range above {
 		if b == victim || now.Sub(b.grewAt) <= staysGrowing {
@@ -230,16 +232,24 @@ func (v *evictor) makeRoom(above []*borrower, room headroom, now time.Time) {
 	case v.dying != nil && !v.dying.isGone.Load() && now.Sub(v.evictedAt) < deathPatience:
 	case v.dying != nil:
 		v.dying = nil // and the room is measured again
-	case !urgent && slices.ContainsFunc(above, isReclaiming):
-	case !urgent && !victim.reclaiming.Load() && now.Sub(victim.reclaimedAt) > reclaimPatience:
-		victim.reclaimedAt = now
-		victim.reclaiming.Store(true)
-		go func(bytes int64) {
-			v.reclaim(victim.process, bytes)
-			victim.reclaiming.Store(false)
-		}(victim.excessBytes())
+	case !urgent && slices.ContainsFunc(all, isReclaiming):
+	case !urgent && victim.mayReclaim(now):
+		v.beginReclaim(victim, now)
 	case v.headroom().spareBytes() < 0: // a reclaim may have ended since it was measured
 		go victim.evict(v.kind()) // which can wait for its disk
 		v.dying, v.evictedAt = victim, now
 	}
+}
+
+func (b *borrower) mayReclaim(now time.Time) bool {
+	return !b.reclaiming.Load() && now.Sub(b.reclaimedAt) > reclaimPatience
+}
+
+func (v *evictor) beginReclaim(b *borrower, now time.Time) {
+	b.reclaimedAt = now
+	b.reclaiming.Store(true)
+	go func(bytes int64) {
+		v.reclaim(b.process, bytes)
+		b.reclaiming.Store(false)
+	}(b.excessBytes())
 }

@@ -2,10 +2,13 @@ package linux_test
 
 import (
 	"fmt"
+	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/diskspace"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
@@ -92,10 +95,33 @@ func TestSandboxesWhosePeaksDoNotFitTogetherTakeTurns(t *testing.T) {
 func TestASandboxThatFillsTheDiskIsEvictedAndOneThatRemovesItsFilesIsNot(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	r := open(t, linux.Config{Dir: smallDisk(t) + "/worker", Slots: 2})
+	begin := borrowersOfDisk(t, smallDisk(t))
+	tidy := begin("sleep 1000")
+	tidy.Output("dd if=/dev/zero of=/f bs=1M count=70 oflag=direct && rm /f")
+	greedy := begin("dd if=/dev/zero of=/f bs=1M count=300 oflag=direct && sleep 1000") // if it outruns the worker, its write fails
+	require.Nil(t, greedy.Wait())
+	require.Equal(t, apiv1.Supply_disk, evictionOf(greedy).GetShortOf())
+	tidy.Output("dd if=/dev/zero of=/f bs=1M count=10 oflag=direct")
+}
+
+func TestASandboxWithinItsDiskRequestIsNotEvictedForWhatItHasRemoved(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	disk := smallDisk(t)
+	s := borrowersOfDisk(t, disk)("sleep 1000")
+	s.Output("dd if=/dev/zero of=/f bs=1M count=26 oflag=direct && rm /f")
+	nearlyAll := (&diskspace.Account{Dir: disk}).Measure().FreeBytes - 12<<20
+	require.NoError(t, exec.Command("fallocate", "-l", fmt.Sprint(nearlyAll), disk+"/ballast").Run())
+	time.Sleep(2 * time.Second) // in which the evictor looks many times
+	s.Output("dd if=/dev/zero of=/f bs=1M count=10 oflag=direct")
+}
+
+// borrowersOfDisk starts sandboxes that request 20 MiB, and may write 1,000.
+func borrowersOfDisk(t *testing.T, disk string) (begin func(script string) *runtimetest.Sandbox) {
+	r := open(t, linux.Config{Dir: disk + "/worker", Slots: 2})
 	require.NoError(t, r.CheckImages())
 	pinned, h := mountBusybox(t, r), runtimetest.Enclose(t, r, runtimetest.Patience*10)
-	begin := func(script string) *runtimetest.Sandbox {
+	return func(script string) *runtimetest.Sandbox {
 		spec := runtimetest.Shell(script)
 		spec.Image, spec.DiskMib, spec.DiskRequestMib = "busybox", 1000, 20
 		require.NoError(t, sandbox.Normalize(spec))
@@ -107,10 +133,4 @@ func TestASandboxThatFillsTheDiskIsEvictedAndOneThatRemovesItsFilesIsNot(t *test
 		require.NoError(t, err)
 		return s
 	}
-	tidy := begin("sleep 1000")
-	tidy.Output("dd if=/dev/zero of=/f bs=1M count=70 oflag=direct && rm /f")
-	greedy := begin("dd if=/dev/zero of=/f bs=1M count=300 oflag=direct && sleep 1000") // if it outruns the worker, its write fails
-	require.Nil(t, greedy.Wait())
-	require.Equal(t, apiv1.Supply_disk, evictionOf(greedy).GetShortOf())
-	tidy.Output("dd if=/dev/zero of=/f bs=1M count=10 oflag=direct")
 }
