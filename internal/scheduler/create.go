@@ -91,6 +91,12 @@ func (s *Scheduler) createAll(ctx context.Context, req *apiv1.CreateBatchRequest
 		return s.answerAll(ctx, time.Now().Add(timing.CreateWithin), ended, len(specs), send)
 	}
 	deadline := time.Now().Add(timing.CreateWithin)
+	if slices.ContainsFunc(valid, func(c *dispatch.Create) bool { return c.Spec.Image != valid[0].Spec.Image }) {
+		placing, giveUp := context.WithDeadline(ctx, deadline)
+		defer giveUp()
+		go s.placeAsPinned(placing, valid)
+		return s.answerAll(ctx, deadline, ended, len(specs), send)
+	}
 	s.pinImages(ctx, valid)
 	if err := s.checkCaller(ctx); err != nil {
 		return err
@@ -104,6 +110,39 @@ func (s *Scheduler) createAll(ctx context.Context, req *apiv1.CreateBatchRequest
 		giveUp()
 	}
 	return err
+}
+
+// placeAsPinned places each create once its own image has been looked up, so that a slow look-up holds back no other.
+// It gives up on them when ctx ends.
+func (s *Scheduler) placeAsPinned(ctx context.Context, creates []*dispatch.Create) {
+	byImage := map[string][]*dispatch.Create{}
+	for _, c := range creates {
+		byImage[c.Spec.Image] = append(byImage[c.Spec.Image], c)
+	}
+	pinned := make(chan []*dispatch.Create, len(byImage))
+	for _, group := range byImage {
+		go func() {
+			s.pinImages(ctx, group)
+			pinned <- group
+		}()
+	}
+	for left := len(creates); left > 0; {
+		ready := <-pinned
+		for len(pinned) > 0 {
+			ready = append(ready, <-pinned...)
+		}
+		left -= len(ready)
+		if err := s.checkCaller(ctx); err != nil {
+			for _, c := range ready {
+				c.Error = sandbox.Unavailable("this scheduler was held up, and did nothing for this create; send it again")
+				c.Done()
+			}
+			continue
+		}
+		ready = s.holdToShares(ready)
+		s.placer.Do(func() { s.placer.core.Place(ready) })
+		context.AfterFunc(ctx, func() { s.placer.Do(func() { s.placer.core.GiveUp(ready) }) })
+	}
 }
 
 // answerAll sends the answers of so many creates, as they end.
