@@ -33,12 +33,15 @@ func (w *worker) openImages(peers *rpc.Peers) (*cache.Cache, error) {
 	return images, err
 }
 
-// useImage keeps a box's image mounted until the box is released, or says why it cannot.
+// useImage keeps a box's image mounted until the box is released, or says why it cannot. It is called with mu held.
 func (w *worker) useImage(b *box) (err error) {
 	if b.image == nil {
 		return fmt.Errorf("it was not told what %s stands for", b.spec.Image)
 	}
-	b.releaseImage, err = w.images.Use(b.spec, b.image)
+	if b.imageUser, err = w.images.Use(b.spec, b.image); err == nil {
+		stop := context.AfterFunc(w.current.ctx, b.imageUser.End) // at the fence
+		b.releaseImage = func() { stop(); b.imageUser.Release() }
+	}
 	return err
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/images/cache"
 	"github.com/swarmbox/swarmbox/internal/memory/buffers"
 	"github.com/swarmbox/swarmbox/internal/process/goruntime"
 	"github.com/swarmbox/swarmbox/internal/results/segment"
@@ -37,6 +38,7 @@ type box struct {
 	memoryMiB    uint32
 	image        *nodev1.Image     // nil if it has none
 	snapshots    *snapshots.Source // likewise
+	imageUser    *cache.User
 	releaseImage func()
 	releaseDisk  func()
 	ticket       *admission.Ticket
@@ -87,6 +89,7 @@ func (w *worker) release(inc *incarnation, b *box, last *nodev1.Change) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	b.advance(released)
+	b.imageUser.End()
 	delete(inc.boxes, b.id.Seq)
 	if b.execs != nil {
 		w.execs.Retire(b.id, b.execs)

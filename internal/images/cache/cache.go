@@ -3,7 +3,7 @@
 //
 // cache.go answers creates, load.go mounts an image, and program.go fetches what a start reads. layer.go is a layer's file,
 // fetch.go fills it from the sources of sources.go, and room.go bounds the disk. tend.go works in the background, and made.go
-// is for the layers that this worker makes.
+// is for the layers that this worker makes. abandon.go ends reads that nobody needs.
 package cache
 
 import (
@@ -82,6 +82,8 @@ type entry struct {
 	busy  chan struct{} // nil unless it is being mounted or unmounted
 	*mount
 	users           int
+	liveUsers       int       // those that are sandboxes, and have not ended
+	endedAt         time.Time // when one last did
 	askedAt, usedAt time.Time
 	refusedAt       time.Time // zero once a create has been accepted since
 	failure         error
@@ -118,9 +120,9 @@ func (c *Cache) Close() {
 
 func (c *Cache) noteNeed() { c.neededAt.Store(new(time.Now())) }
 
-// Use keeps a spec's image mounted until release is called. If the spec cannot start yet, it begins to fetch what that needs,
+// Use keeps a spec's image mounted until its user is released. If the spec cannot start yet, it begins to fetch what that needs,
 // and returns sandbox.ImageOnItsWay, or another error if there is little hope. It never waits.
-func (c *Cache) Use(spec *sandbox.Spec, image *nodev1.Image) (release func(), err error) {
+func (c *Cache) Use(spec *sandbox.Spec, image *nodev1.Image) (*User, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// A snapshot's size counts all that its ancestors have ever written, most of which may never be read.
@@ -135,7 +137,8 @@ func (c *Cache) Use(spec *sandbox.Spec, image *nodev1.Image) (release func(), er
 		return nil, sandbox.ImageOnItsWay(&apiv1.Image{Name: spec.Image, Digest: image.Digest, Step: "waiting for a worker that is fetching others"}, time.Second)
 	case e.busy == nil && c.prepare(e, spec) && !e.Waits.IsJammed(): // or its start would miss its deadline
 		e.hasRun, e.refusedAt = true, time.Time{}
-		return c.hold(e, spec.WholeImage), nil
+		e.liveUsers++
+		return &User{cache: c, entry: e, isLive: true, release: c.hold(e, spec.WholeImage)}, nil
 	case e.failure != nil:
 		return nil, fmt.Errorf("fetching it has failed: %v", e.failure)
 	}
@@ -153,7 +156,7 @@ func (c *Cache) want(image *nodev1.Image, whenLoaded func(*entry)) (*entry, erro
 	case e.busy != nil:
 		return e, nil
 	case e.mount != nil:
-		failure := e.Failure()
+		failure := e.whyUnusable()
 		if failure == nil {
 			e.image = image // for its collectors
 			return e, nil

@@ -35,13 +35,20 @@ const (
 type need struct {
 	whole              bool
 	program, path, dir string
+	interpreter        string // of a program that is among the create's own files
 }
 
 func needOf(spec *sandbox.Spec, config *apiv1.ImageConfig) need {
 	if len(spec.Command) == 0 {
 		return need{}
 	}
-	return need{program: spec.Command[0], path: cmp.Or(spec.Env["PATH"], defaultPath), dir: config.GetWorkingDir()}
+	n := need{program: spec.Command[0], path: cmp.Or(spec.Env["PATH"], defaultPath), dir: config.GetWorkingDir()}
+	for _, file := range spec.Files {
+		if path.Base(file.Path) == path.Base(n.program) {
+			n.interpreter = cmp.Or(readAsExecDoes(bytes.NewReader(file.Content)), n.interpreter)
+		}
+	}
+	return n
 }
 
 // fetchOnce reports whether a need has been met, and otherwise sees to it. It is called with mu held, for a ready entry.
@@ -89,6 +96,7 @@ func (m *mount) fetch(n need, progress *progress) (err error) {
 			file.Close()
 		}
 	}
+	m.readProgram(n.dir, n.interpreter)
 	if strings.Contains(n.program, "/") {
 		m.readProgram(n.dir, n.program)
 	} else if n.program != "" {

@@ -28,6 +28,11 @@ func (c *Cache) beginTending() {
 		c.background.Go(c.tendLoop)
 		c.background.Go(c.fillLoop)
 		c.background.Go(c.yieldLoop)
+		c.background.Go(func() {
+			for ctxtime.Beat(c.ctx, time.Second) {
+				c.abandonReads()
+			}
+		})
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -127,14 +128,15 @@ func (r *linuxRuntime) MountImage(source *server.Source) (*server.Mount, error) 
 }
 
 type container struct {
-	pool       *scratchPool
-	image      *mountedImage // nil for a writable root's: see upper.go
-	disk       *scratchDisk
-	bases      *basePool
-	base       *base // once it has a slot
-	user       string
-	workingDir string
-	overlay    *os.File // its root, from when that is mounted until its result is known
+	pool              *scratchPool
+	image             *mountedImage // nil for a writable root's: see upper.go
+	disk              *scratchDisk
+	bases             *basePool
+	base              *base // once it has a slot
+	user              string
+	workingDir        string
+	imageWaitedBefore time.Duration
+	overlay           *os.File // its root, from when that is mounted until its result is known
 }
 
 // newContainer returns nil for a spec with no image. The container must be closed.
@@ -152,6 +154,7 @@ func (c *containers) newContainer(spec *sandbox.Spec) (*container, error) {
 		return nil, err
 	}
 	made := &container{pool: &c.scratch, bases: &c.bases, image: mounted.(*mountedImage), disk: disk, user: spec.User, workingDir: image.Config.GetWorkingDir()}
+	made.imageWaitedBefore = made.imageWaited()
 	c.scratch.beginUse(made, sandbox.DiskRequestMiB(spec))
 	return made, nil
 }
@@ -185,6 +188,10 @@ func (c *container) checkDisk() error {
 	if err := c.image.disk.Failure(); err != nil {
 		return fmt.Errorf("a read of its image has failed: %w", err)
 	}
+	return c.checkWrites()
+}
+
+func (c *container) checkWrites() error {
 	if c.overlay == nil {
 		return nil
 	}

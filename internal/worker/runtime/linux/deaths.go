@@ -11,7 +11,8 @@ import (
 
 // A killed process holds its files and locks until it has had a CPU to die on. So a result waits for deaths for as long as
 // the host holds them up. It does not wait for those that use much CPU, since a program can make them take as long as it likes.
-// The sandbox's cgroup tells the two apart, however many processes it has. See await_deaths in helper/src/init.c.
+// Nor does it wait for a reader of an image, which may be unable to die until the store is back.
+// The sandbox's cgroup tells the first two apart, however many processes it has. See await_deaths in helper/src/init.c.
 
 // costlyDeath is far more than an ordinary one, which takes about a millisecond.
 const costlyDeath = 200 * time.Millisecond
@@ -29,7 +30,7 @@ func (p *process) noteSlowDeath(w *slowDeathWatch, stopWaiting *os.File) {
 	_, _ = p.vouch() // so that calls hear of a loss, and not of an end
 	p.end(runtime.ErrEnded)
 	p.slot.forgiveDebt() // a process that is throttled cannot begin to die
-	if w.isOwnDoing(p.slot.cgroups) {
+	if w.isOwnDoing(p.slot.cgroups) || time.Since(w.since) > longImageWait && p.container.imageIsStuck() {
 		_, _ = stopWaiting.Write(binary.NativeEndian.AppendUint64(nil, 1))
 	}
 }

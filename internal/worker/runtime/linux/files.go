@@ -81,7 +81,7 @@ func (p *process) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) er
 func (p *process) visitFile(ctx context.Context, q *request, handle func(frame) error) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, fileTime, errHeldUp)
 	defer cancel()
-	delaysBefore := p.delays()
+	delaysBefore, imageWaitedBefore := p.delays(), p.container.imageWaited()
 	killsBefore, err := p.vouch()
 	if err != nil {
 		return err
@@ -95,7 +95,7 @@ func (p *process) visitFile(ctx context.Context, q *request, handle func(frame) 
 	for {
 		f, err := v.next()
 		if err != nil || f.kind == frameOK {
-			return p.fileError(p.explainHoldUp(err, delaysBefore), killsBefore)
+			return p.fileError(p.explainHoldUp(err, delaysBefore, p.container.imageWaited()-imageWaitedBefore), killsBefore)
 		}
 		if err := handle(f); err != nil {
 			return err
@@ -103,8 +103,11 @@ func (p *process) visitFile(ctx context.Context, q *request, handle func(frame) 
 	}
 }
 
-// explainHoldUp takes the blame for a call that has run out of time off the sandbox, if its disk may be why.
-func (p *process) explainHoldUp(err error, before delays) error {
+// explainHoldUp takes the blame for a call that has run out of time off the sandbox, if its disk or its image may be why.
+func (p *process) explainHoldUp(err error, before delays, imageWaited time.Duration) error {
+	if errors.Is(err, errHeldUp) && imageWaited > longImageWait {
+		return sandbox.Unavailable("the call has waited for the sandbox's image to be fetched, and was given up after %v", fileTime)
+	}
 	if errors.Is(err, errHeldUp) && p.delays().diskHeldUpSince(before) {
 		return sandbox.Unavailable("the worker's disk held up the call for %v", fileTime)
 	}
@@ -132,11 +135,13 @@ func (p *process) fileError(err error, killsBefore int64) error {
 	}
 }
 
-// describeFileError knows what two errors mean when they come from open_regular_file.
+// describeFileError knows what some errors mean when they come from open_regular_file or end_without_files.
 func describeFileError(errno unix.Errno) string {
 	switch errno {
 	case unix.ENXIO:
 		return "not a regular file"
+	case unix.EREMOTEIO:
+		return "the sandbox was ended while a read of its image waited for the store"
 	case unix.EXDEV:
 		return "it leads out of the working directory"
 	}

@@ -1,6 +1,8 @@
 package linux
 
 import (
+	"encoding/binary"
+	"os"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/images/server"
@@ -72,4 +74,30 @@ func (v *volume) hasFetched() bool {
 	before := v.fetchedFor
 	v.fetchedFor, _ = v.fetches.Waited()
 	return v.fetchedFor > before
+}
+
+// longImageWait is more than a fetch takes from a store that is up.
+const longImageWait = 2 * time.Second
+
+func (c *container) imageIsStuck() bool {
+	if c == nil {
+		return false
+	}
+	_, unbroken := c.image.disk.Waited()
+	return unbroken > longImageWait
+}
+
+// imageWaited is for how long reads of its image have waited for fetches since it was made.
+func (c *container) imageWaited() time.Duration {
+	if c == nil {
+		return 0
+	}
+	total, _ := c.image.disk.Waited()
+	return total - c.imageWaitedBefore
+}
+
+// tellImageWaited answers image_wait_us, in helper/src/imagewait.c.
+func (c *container) tellImageWaited(answer *os.File) {
+	defer answer.Close()
+	_, _ = answer.Write(binary.NativeEndian.AppendUint64(nil, uint64(c.imageWaited().Microseconds())+1)) // or else the init counts no wait
 }

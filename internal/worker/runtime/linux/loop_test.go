@@ -39,10 +39,10 @@ func stall(disk *volume) {
 func TestAFileCallThatAStalledDiskHeldUpCanBeRetried(t *testing.T) {
 	p, disk := processWithDisk(t)
 	before := p.delays()
-	require.Equal(t, errHeldUp, p.explainHoldUp(errHeldUp, before))
+	require.Equal(t, errHeldUp, p.explainHoldUp(errHeldUp, before, 0))
 	stall(disk)
-	require.True(t, apiv1.ErrorOf(p.explainHoldUp(errHeldUp, before)).GetRetryable())
-	require.NoError(t, p.explainHoldUp(nil, before))
+	require.True(t, apiv1.ErrorOf(p.explainHoldUp(errHeldUp, before, 0)).GetRetryable())
+	require.NoError(t, p.explainHoldUp(nil, before, 0))
 }
 
 func TestAStartThatRanOutOfTimeOnAStalledDiskIsNotTheRequests(t *testing.T) {
@@ -79,4 +79,8 @@ func TestATimeoutOnASlowDiskIsNotThePrograms(t *testing.T) {
 		p.doubtLocked(&apiv1.Result{Reason: apiv1.Reason_timeout}, before)
 		require.Equal(t, test.lost, p.hostFaults.loss() != nil, name)
 	}
+}
+
+func TestAFileCallThatWaitedForItsImageIsNotBlamedOnTheSandbox(t *testing.T) {
+	require.True(t, apiv1.ErrorOf(new(process).explainHoldUp(errHeldUp, delays{}, fileTime)).Retryable)
 }

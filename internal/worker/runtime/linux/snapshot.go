@@ -52,7 +52,7 @@ func (p *process) tryFreezing(ctx context.Context, tries int, attempt func(ctx c
 func (p *process) ReadLastFiles(ctx context.Context, read runtime.FilesReader) error {
 	err := p.hostFaults.loss()
 	if err == nil {
-		err = cmp.Or(p.readUpper(ctx, read), p.container.checkDisk())
+		err = cmp.Or(p.readUpper(ctx, read), p.container.checkWrites())
 	}
 	p.container.close(err == nil && !p.container.disk.isTrimmed)
 	return err
@@ -60,7 +60,7 @@ func (p *process) ReadLastFiles(ctx context.Context, read runtime.FilesReader) e
 
 func (p *process) TrimLastFiles() {
 	d := p.container.disk
-	_ = d.withRoot(unix.Syncfs) // while what it has yet to write still has its room. checkDisk reports a failure.
+	_ = d.withRoot(unix.Syncfs) // while what it has yet to write still has its room. checkWrites reports a failure.
 	d.trim(0)
 	if !d.isTrimmed {
 		d.isTrimmed = true

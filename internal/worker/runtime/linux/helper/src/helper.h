@@ -84,6 +84,7 @@ enum frame_kind {
     FRAME_UNREAD_FILE,
     FRAME_LISTENER,
     FRAME_SLOW_TO_DIE,
+    FRAME_ASKS_OF_IMAGE,
     FRAME_REJECTED,
     FRAME_OVERLAY,
     FRAME_LAST_OUTPUT,
@@ -375,6 +376,18 @@ bool await_no_live_children(int64_t until_us, int stop); // true if none is, or 
 struct usage { int64_t cpu_us, peak_kib; } children_usage(struct children *);
 void forget_usage(void); // of the children that have been reaped so far
 void kill_every_process(void);
+
+// ---- imagewait.c: what an init does while reads of its image wait for the store ----
+
+// Returns for how long they have waited since the last call, or else since the sandbox began. *seen_us is 0 at first.
+int64_t image_wait_us(int64_t *seen_us);
+// Forks a container's clerk. It calls begin_sending before each of its frames, and finish_file after each file.
+pid_t fork_watched_clerk(void);
+void begin_sending(void);
+void finish_file(void);
+// Returns -1 once the clerk has ended. But if it is stuck, and the sandbox is overdue or has been killed,
+// this kills it and returns how many files it has finished.
+int64_t watch_clerk(pid_t clerk, bool is_overdue);
 
 // ---- threads.c ----
 

@@ -136,6 +136,7 @@ static int send_output_file(int64_t index, const char *path) {
         done += MAX(got, 0);
     }
     int error = got < 0 ? errno : 0;
+    begin_sending();
     if (!error) send_frame(FRAME_FILE, index << 1 | !!(status.st_mode & S_IXUSR), content, done);
     free(content);
     close(fd);
@@ -150,11 +151,21 @@ static void send_output_files(struct request *request) {
     if (count > 0) become_clerk(user, BE_NOBODY);
     for (int64_t i = 0; i < count; i++) {
         int32_t error = send_output_file(i, take_string(request));
+        begin_sending();
         errno = error;
         if (only_host_causes(error)) fail("read an output file");
         bool is_absent = error == ENOENT || error == ENOTDIR;
         if (error && !is_absent) send_frame(FRAME_UNREAD_FILE, i, &error, sizeof error);
+        finish_file();
     }
+}
+
+// Speaks for a clerk that waits for the store. A result that lacks files for that reason never reads as completed.
+static void end_without_files(struct program *program, enum reason reason, struct request *files, int64_t first_unread) {
+    take_string(files);
+    for (int64_t i = first_unread, count = take_number(files); i < count; i++)
+        send_frame(FRAME_UNREAD_FILE, i, &(int32_t){EREMOTEIO}, sizeof(int32_t));
+    send_ending(program, reason == COMPLETED ? KILLED : reason, truncated, kept);
 }
 
 // Returns once every process is gone, and says whether all was so ordinary that we might stay.
@@ -186,13 +197,17 @@ static bool run_sandbox(struct request *request, const int locks[2]) {
     finish_reading(&output);
     program.usage = children_usage(&program.children);
     // A container's clerk has to enter a user namespace, which a process with threads cannot. And no clerk can stay.
-    bool needs_child = (in_container() && program.children.has_reaper) || (sandbox.may_stay && has_output_files);
-    pid_t clerk = needs_child ? must(fork(), "fork") : 0;
+    bool is_watched = in_container() && has_output_files;
+    bool needs_child = is_watched || (in_container() && program.children.has_reaper) || (sandbox.may_stay && has_output_files);
+    pid_t clerk = is_watched ? fork_watched_clerk() : needs_child ? must(fork(), "fork") : 0;
     if (clerk == 0) {
         send_output_files(&output_files);
+        begin_sending();
         send_ending(&program, reason, truncated, kept);
         if (needs_child) _exit(0);
     }
+    int64_t first_unread = is_watched ? watch_clerk(clerk, reason != COMPLETED) : -1;
+    if (first_unread >= 0) end_without_files(&program, reason, &output_files, first_unread);
 
     int clerks_status = 0;
     if (clerk && !program.children.has_reaper) waitpid(clerk, &clerks_status, 0);

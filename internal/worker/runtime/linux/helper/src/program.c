@@ -174,10 +174,13 @@ static enum reason await_reason(struct program *program) {
     enum { CHILDREN, STARTED, ORDERS, STOP, BROKERS, STDOUT, STDERR, EVENTS };
     struct output *output = program->output;
     // Most programs print and end, and so never need a reader or a reaper.
-    for (int64_t reader_at_us = INT64_MAX;;) {
+    for (int64_t reader_at_us = INT64_MAX, image_waited_us = 0;;) {
         bool starting = is_starting(program, 0); // then orders wait, since a command must find the sandbox's files
         int64_t now = now_us(CLOCK_MONOTONIC);
         int64_t left_us = program->deadline_us - program_time_us();
+        int64_t excused_us = left_us <= 0 && starting ? image_wait_us(&image_waited_us) : 0;
+        program->deadline_us += excused_us;
+        left_us += excused_us;
         if (left_us <= 0 && starting) report_slow_start(program);
         if (left_us <= 0) return has_completed(program) ? COMPLETED : TIMEOUT;
         if (now >= reader_at_us) {
