@@ -115,3 +115,25 @@ func TestASnapshotThatHasReadLostNeverReadsStored(t *testing.T) {
 	_, err = l.Create(t.Context(), shell(snapshot, "true"))
 	require.ErrorIs(t, err, client.ErrLost)
 }
+
+func TestAPendingSnapshotWhoseOnlyCopyIsDamagedIsLost(t *testing.T) {
+	l := start(t, workers(1, 2))
+	parent := l.open(t, &apiv1.CreateRequest{Image: l.busybox(t, "busybox", "note")})
+	parent.sh("head -c 8m /dev/urandom >/work")
+	bringBack := l.takeStoreAway(t)
+	name := parent.snapshot("").Image
+	for _, path := range files(t, l.worker().Dir, "*.layer") {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if len(content) > 8<<20 {
+			content[4<<20] ^= 1
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+		}
+	}
+	fork, err := l.Create(t.Context(), shell(name, "md5sum /work"))
+	require.NoError(t, err)
+	bringBack()
+	require.Equal(t, apiv1.Snapshot_lost, l.finalState(t, name))
+	_, err = l.WaitResult(t.Context(), fork.Id)
+	require.ErrorIs(t, err, client.ErrLost)
+}

@@ -218,12 +218,17 @@ func (c *Cache) storeThrough(ctx context.Context, collector nodev1.CollectorClie
 }
 
 // upload first fetches whatever this worker lacks of the layer, which may be of a snapshot that another made.
-func (c *Cache) upload(ctx context.Context, collector nodev1.CollectorClient, name *nodev1.ImageLayer, image *nodev1.Image) error {
+func (c *Cache) upload(ctx context.Context, collector nodev1.CollectorClient, name *nodev1.ImageLayer, image *nodev1.Image) (err error) {
 	l, release, err := c.pinLayer(name)
 	if err != nil {
 		return err
 	}
 	defer release()
+	defer func() {
+		if err != nil && ctx.Err() == nil && l.isBeyondRepair(ctx) {
+			err = sandbox.BadRequest("its only copy is damaged")
+		}
+	}()
 	l.image.CompareAndSwap(nil, image)
 	if err := l.prepare(ctx, true, &progress{}); err != nil {
 		return err
@@ -231,6 +236,26 @@ func (c *Cache) upload(ctx context.Context, collector nodev1.CollectorClient, na
 	if err := l.fetchAll(ctx, l.all(), fetchesAtOnce, &progress{}); err != nil {
 		return err
 	}
+	return l.send(ctx, collector)
+}
+
+// isBeyondRepair checks the file of a layer that the store lacks, and has other workers asked for what is damaged.
+func (l *layer) isBeyondRepair(ctx context.Context) bool {
+	_, err := images.ReadIndex(l.data, l.name)
+	isDamaged := err != nil && l.fetchIndex(ctx) != nil
+	for i, chunk := range l.index() {
+		if chunk.Check(l.data) != nil {
+			isDamaged = true
+			l.mu.Lock()
+			l.setPresent(uint32(i), false) // so the next upload fetches it
+			l.mu.Unlock()
+		}
+	}
+	return isDamaged && l.lostReports.Load() >= maxLostReports
+}
+
+func (l *layer) send(ctx context.Context, collector nodev1.CollectorClient) error {
+	name := l.name
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(keepTimeout, cancel)

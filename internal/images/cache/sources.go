@@ -174,6 +174,9 @@ func (l *layer) read(ctx context.Context, calls [][]*nodev1.ByteRange, isRight f
 			if err == nil && !isRight(data) {
 				err = images.ErrDamaged
 			}
+			if err == nil && l.mayBeOnlyHere() {
+				l.lostReports.Store(0)
+			}
 			switch {
 			case err == nil || ctx.Err() != nil:
 				return data, err
@@ -239,8 +242,14 @@ func (l *layer) call(ctx context.Context, s source, req *nodev1.ReadLayerRequest
 func (l *layer) mayBeOnlyHere() bool { return l.name.MadeHere && !l.isStored.Load() }
 
 func (l *layer) isInStore(ctx context.Context) bool {
+	_ = l.askStore(ctx) // without an answer it may not be
+	return l.isStored.Load()
+}
+
+// askStore sets isStored if the store has the layer. It fails unless the store has answered.
+func (l *layer) askStore(ctx context.Context) error {
 	end := &nodev1.ReadLayerRequest{Layer: l.name, Ranges: []*nodev1.ByteRange{{Offset: uint64(images.FileBytes(l.name)) - 1, Bytes: 1}}}
-	_ = l.cache.callAny(ctx, collectorsOf(l.image.Load()), findTimeout, func(ctx context.Context, collector nodev1.CollectorClient) error {
+	return l.cache.callAny(ctx, collectorsOf(l.image.Load()), findTimeout, func(ctx context.Context, collector nodev1.CollectorClient) error {
 		_, err := collector.ReadLayer(ctx, end)
 		if err == nil {
 			l.isStored.Store(true)
@@ -249,7 +258,6 @@ func (l *layer) isInStore(ctx context.Context) bool {
 		}
 		return err
 	})
-	return l.isStored.Load()
 }
 
 // reportDamage asks one collector after another, since only one that knows a name of the layer can have it converted again.
@@ -259,7 +267,11 @@ func (l *layer) reportDamage(ranges []*nodev1.ByteRange) {
 	}
 	defer l.reporting.Unlock()
 	defer ctxtime.Sleep(l.ctx, reportEvery)
-	if l.mayBeOnlyHere() && !l.isInStore(l.cache.ctx) {
+	if l.mayBeOnlyHere() && l.askStore(l.cache.ctx) != nil {
+		return
+	}
+	if l.mayBeOnlyHere() { // and no worker has sent that part
+		l.lostReports.Add(1)
 		return
 	}
 	c, image, isLost := l.cache, l.image.Load(), false
