@@ -14,4 +14,4 @@
 
 **Not chosen.** Keepalives are answered by a closed socket for 60 s. Evicting the oldest half-closed connection would reset a program that is waiting for its answer.
 
-**Left.** 512 closed connections whose peers take nothing still hold up the next, for up to 5 minutes.
+**Left.** 512 closed connections whose peers take nothing still hold up the next, for up to 30 minutes.

@@ -18,6 +18,9 @@ const (
 	maxConnections = 128
 	// maxCarried also counts those that their programs have closed, and whose peers have yet to take the data.
 	maxCarried = 4 * maxConnections
+	// StalledAfter is how long a peer may acknowledge nothing. One that is reading acknowledges nothing until a sixteenth of its
+	// buffer is free, which under Linux can be 2 MiB.
+	StalledAfter = 30 * time.Minute
 	// The kernel tells nobody of an acknowledgement, so the gateway looks for one.
 	firstLookAfter, lookEvery = time.Millisecond, 250 * time.Millisecond
 )
@@ -73,7 +76,7 @@ func (g *Gateway) Delivery() (progress uint64, pending bool) {
 // awaitDelivery returns once the peer has taken all that was written, or has stalled, or ctx ends.
 func awaitDelivery(ctx context.Context, outside *tunnel.Socket) {
 	var before uint64
-	for pause, moved := firstLookAfter, time.Now(); time.Since(moved) < tunnel.StalledAfter; pause = min(2*pause, lookEvery) {
+	for pause, moved := firstLookAfter, time.Now(); time.Since(moved) < StalledAfter; pause = min(2*pause, lookEvery) {
 		acknowledged, pending := outside.Delivery()
 		if !pending || !ctxtime.Sleep(ctx, pause) {
 			return

@@ -30,7 +30,11 @@ func (o *outflow) look() (progress uint64, pending bool) {
 
 // await is for a sandbox that has ended. It returns once its peers have had their time to take the last bytes, or ctx ends.
 func (o *outflow) await(ctx context.Context) {
-	for stalled := time.Duration(0); stalled < tunnel.StalledAfter; {
+	patience := tunnel.StalledAfter
+	if o.gateway.Load() != nil {
+		patience = egress.StalledAfter
+	}
+	for stalled := time.Duration(0); stalled < patience; {
 		before, _ := o.look()
 		if !ctxtime.Sleep(ctx, tunnel.Linger) {
 			return
