@@ -121,6 +121,9 @@ func TestAWarmJobDoesWhatAColdOneDoes(t *testing.T) {
 	settings := pythonJob(numpy, "-uO", "-c", "import os, time; assert 0; print(hash('a'), 'é', time.tzname); os._exit(0)")
 	settings.Env = map[string]string{"PYTHONHASHSEED": "5", "PYTHONIOENCODING": "latin-1", "TZ": "XYZ3"}
 	assert.Empty(t, l.compare(t, "settings", settings))
+	locale := pythonJob(&apiv1.CreateRequest{Preload: []string{"sys"}, Env: map[string]string{"LANG": "C"}}, "-c", "import os; os.system('echo é | wc -m')")
+	assert.Empty(t, l.compare(t, "the C locale", locale))
+	assert.Empty(t, l.compare(t, "an audit hook", pythonJob(numpy, "-c", "import os, sys; sys.addaudithook(lambda event, _, end=os._exit: event == 'os.listdir' and end(3))")))
 
 	for _, bad := range []*apiv1.CreateRequest{pythonJob(&apiv1.CreateRequest{Preload: []string{"a; b"}}), {Idle: true, Preload: []string{"numpy"}}} {
 		_, err := l.Create(t.Context(), bad)
@@ -144,6 +147,8 @@ func TestAnImagesModulesArePreloadedOnlyIfJobsCanShareThem(t *testing.T) {
 	files := []imagetest.Entry{
 		imagetest.File(packages+"early.pth", 0o644, "import os, random; random.early = random.Random(); os.getenv('EARLY')"),
 		imagetest.File("opt/main.py", 0o644, "import grader"), imagetest.File("opt/grader.py", 0o644, "print('mine')"),
+		imagetest.File("tests/path.py", 0o644, "import sys; sys.path.insert(0, '/opt'); import grader"),
+		imagetest.File("tests/variable.py", 0o644, "import os; os.environ['LEVEL'] = '2'; import grader; print(grader.level)"),
 		imagetest.File(packages+"grader.py", 0o644, "import os, random; fixed, own, level = random.Random(1), random.Random(), os.getenv('LEVEL')"),
 	}
 	for name, module := range unfit {
@@ -159,6 +164,8 @@ func TestAnImagesModulesArePreloadedOnlyIfJobsCanShareThem(t *testing.T) {
 	require.Equal(t, 1+2*3, l.distinct(t, 3, grader, "import grader; print(grader.fixed.random(), grader.own.random(), grader.random.early.random())"))
 	require.Equal(t, 1, l.distinct(t, 3, grader, "import grader; print(grader.level); grader.level += 'x'; open(grader.__file__, 'w').write('level = 2')"))
 	l.compare(t, "a module beside a script", pythonJob(grader, "/opt/main.py"))
+	l.compare(t, "an image's script changes sys.path", pythonJob(grader, "/tests/path.py"))
+	l.compare(t, "an image's script sets a variable", pythonJob(grader, "/tests/variable.py"))
 	for _, name := range []string{"LEVEL", "EARLY"} {
 		req := pythonJob(grader, "-c", "import grader; print(grader.level)")
 		req.Env = map[string]string{name: "2"}

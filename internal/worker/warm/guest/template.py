@@ -9,6 +9,7 @@ import sys
 
 __builtins__ = dict(vars(builtins))  # a job may replace any of them
 STANDARD = os.path.dirname(os.__file__)
+LC_CTYPE = os.environ.get("LC_CTYPE")  # which Python sets as it starts in the C locale: see PEP 538
 REPORT = "SWARMBOX_REHEARSAL"  # in a rehearsal, this variable has the descriptor for what it finds
 
 
@@ -31,6 +32,7 @@ FORGETTERS = {"_destroy", "_removeHandlerRef", "WeakSet.__init__.<locals>._remov
 FORGETTERS |= {f"Weak{kind}Dictionary.__init__.<locals>.remove" for kind in ("Key", "Value")}
 # sympy imports these at its first sum or simplify, which would cost every job 50 ms or more.
 SYMPYS_LATE_IMPORTS = "sympy.tensor.tensor", "sympy.sets.setexpr", "sympy.physics.units"
+NAMES_ONLY = bytes(byte if chr(byte).isalnum() or chr(byte) == "_" else ord(" ") for byte in range(256))  # for bytes.translate
 Mark = type("Mark", (), {})
 
 marks: list = []  # one object that is known to be the job's
@@ -261,6 +263,8 @@ def describe(manifest: str, asked: bytes) -> None:
         "directory": [os.getcwd()],
         "entry": os.listdir(),
     }
+    rehearsal["variables"] = [os.fsencode(name) for name in entries["variable"]]
+    rehearsal["submodules"] = [os.fsencode(name) for name in entries["submodule"]]
     with open(manifest, "wb") as out:
         out.writelines(os.fsencode(f"{kind} {value}\0") for kind, values in entries.items() for value in values)
     sys.stdout.flush()
@@ -280,6 +284,25 @@ def is_shadowed(program: str) -> bool:
             directory = os.path.dirname(os.path.realpath(program))
     names = [name for name in os.listdir(directory) if "." not in name or name.endswith((".py", ".pyc", ".so"))]
     return any(name.partition(".")[0] in rehearsal["modules"] for name in names)
+
+
+def prepares_its_imports(script: str) -> bool:
+    """Does what checkText does in ../manifest.go, since the worker never sees a script that is in the image."""
+    most_bytes = 1 << 20
+    if not os.path.isfile(script):
+        return False
+    with open(script, "rb") as file:
+        text = file.read(min(os.path.getsize(script), most_bytes + 1))
+    packed = b"".join(text.split())
+    uses_of_path = packed.split(b"sys.path")[1:]
+    if len(text) > most_bytes or any(use.lstrip(b"[-0123456789:]").startswith((b".insert", b"=")) for use in uses_of_path):
+        return True
+    if b"environ" in text or b"putenv" in text:
+        words = set(text.translate(NAMES_ONLY).split())
+        if not words.isdisjoint(rehearsal["variables"]):
+            return True
+    mentioned = [name for name in rehearsal["submodules"] if name.partition(b".")[0] in text and name[name.rindex(b".") :] in text]
+    return not all(any(before + name in packed for before in (b"import", b"from", b",")) for name in mentioned)
 
 
 def is_imported_submodule(name: str) -> bool:
@@ -309,6 +332,8 @@ def begin_job(argv: list, command: list, environment: list) -> bool:
         return False
     if argv[0] == "-m" and is_imported_submodule(command[-len(argv)]):
         return False
+    if prepares_its_imports(command[-len(argv)].replace(".", "/") + ".py" if argv[0] == "-m" else argv[0]):
+        return False
     sys.argv[:] = argv
     marks.append(Mark())
     if hasattr(sys, "orig_argv"):
@@ -321,6 +346,8 @@ def begin_job(argv: list, command: list, environment: list) -> bool:
     if "logging" in sys.modules:
         logging = sys.modules["logging"]
         logging._startTime = time.time() if isinstance(logging._startTime, float) else time.time_ns()
+    if LC_CTYPE:
+        os.environ["LC_CTYPE"] = LC_CTYPE
     return True
 
 

@@ -20,6 +20,7 @@ enum { FILE_INPUT = 257, METH_O = 8 };
 PYTHON void PyConfig_InitPythonConfig(config *), PyConfig_Clear(config *), PyErr_Print(void), PyErr_Clear(void);
 PYTHON status PyConfig_SetBytesArgv(config *, long, char **), PyConfig_Read(config *), Py_InitializeFromConfig(config *);
 PYTHON config *_Py_GetConfig(void);
+PYTHON int PySys_AddAuditHook(int (*)(const char *, object *, void *), void *);
 PYTHON int Py_RunMain(void), Py_FinalizeEx(void), PyList_SetItem(object *, long, object *), PyObject_IsTrue(object *);
 PYTHON object *PyDict_New(void), *PyDict_GetItemString(object *, const char *), *PySys_GetObject(const char *), *PyList_New(long),
     *PyRun_StringFlags(const char *, int, object *, object *, void *), *PyObject_CallFunction(object *, const char *, ...),
@@ -140,11 +141,20 @@ static int finalize(void) {
 
 static object *call(const char *name) { return PyObject_CallFunction(function(name), NULL); }
 
-// The last of a job's atexit functions. No tracer of the job's may see our code, and no error of ours may show.
+static bool is_audited;
+
+static int notice_audit_hooks(const char *event, object *arguments, void *unused) {
+    (void)arguments, (void)unused;
+    is_audited |= !strcmp(event, "sys.addaudithook");
+    return 0;
+}
+
+// The last of a job's atexit functions. No tracer or audit hook of the job's may see our code, and no error of ours may show.
 static object *at_exit(object *self, object *thaw) {
     (void)self;
     object *none = Py_BuildValue("");
-    object *answer = !PyEval_GetFrame() && call("gettrace") == none && call("getprofile") == none ? call("end_job") : NULL;
+    bool is_unseen = !is_audited && !PyEval_GetFrame() && call("gettrace") == none && call("getprofile") == none;
+    object *answer = is_unseen ? call("end_job") : NULL;
     bool is_done = answer && PyObject_IsTrue(answer);
     if (is_done && can_return) __builtin_longjmp(finalizer, 1);
     if (is_done) PyObject_CallFunction(function("set_modules_aside"), "O", thaw);
@@ -178,6 +188,7 @@ static int make_template(int argc, char **argv, char **environment) {
         _exit(1);
     }
     is_template = false;
+    PySys_AddAuditHook(notice_audit_hooks, NULL);
     end_thread_pools();
     overwritten = (struct jump){{0x48, 0xb8}, finalize, {0xff, 0xe0}};
     swap_start_of_finalize();
