@@ -55,7 +55,9 @@ func TestBesideBusyNeighboursEachProgramGetsItsOwnVerdict(t *testing.T) {
 	for name, script := range soundPrograms {
 		sound[name] = c.start(script)
 	}
-	for _, wrong := range []*runtimetest.Sandbox{c.start("sleep 1000"), c.start("sh -c 'while :; do :; done'")} {
+	endless := runtimetest.Shell(c.pinned + "sh -c 'while :; do :; done'") // with a full share, since it needs all of its time
+	endless.TimeoutS = delayedTimeoutS
+	for _, wrong := range []*runtimetest.Sandbox{c.start("sleep 1000"), c.Begin(endless)} {
 		runtimetest.RequireEnding(t, wrong.Wait(), apiv1.Reason_timeout, 137)
 	}
 	for name, s := range sound {

@@ -80,7 +80,8 @@ func TestADebtOfCPUIsNotLeftToTheNextSandbox(t *testing.T) {
 	t.Parallel()
 	h := enclose(t, linux.Config{Slots: 1})
 	// One read fills the buffer, and freeing it is one exit: each is many seconds' worth of this quota.
-	debtor := runtimetest.Command("dd", "if=/dev/zero", "of=/dev/null", "bs=2000M", "count=1")
+	// It reads for ever, since a debt is owed on one CPU, and a program that moves to another as its read ends can still exit.
+	debtor := runtimetest.Command("dd", "if=/dev/zero", "of=/dev/null", "bs=2000M")
 	debtor.CpuMillis, debtor.MemoryMib, debtor.TimeoutS = 10, 2200, 3
 	runtimetest.RequireEnding(t, h.Run(debtor), apiv1.Reason_timeout, runtime.KilledExitCode)
 	next := runtimetest.Command("/bin/busybox", "true")
