@@ -108,6 +108,7 @@ func TestAFencedWorkerJoinsAgainWithoutTheStore(t *testing.T) {
 	time.Sleep(timing.FenceWithin)
 	require.NoError(t, syscall.Kill(o.worker().PID(), syscall.SIGCONT))
 	o.create(t, shell("", "true")).awaitExit()
+	o.create(t, o.job("true")).awaitExit()
 }
 
 func TestAJobThatBringsItsScriptIsRefusedUntilTheInterpreterIsHere(t *testing.T) {

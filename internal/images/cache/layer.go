@@ -74,6 +74,18 @@ func (c *Cache) openLayer(name *nodev1.ImageLayer) (*layer, error) {
 	return f.open, nil
 }
 
+// keepOpen is called with the cache's mu held, and release without.
+func keepOpen(layers []*layer) (release func()) {
+	for _, l := range layers {
+		l.users++
+	}
+	return func() {
+		for _, l := range layers {
+			l.close()
+		}
+	}
+}
+
 func (l *layer) close() {
 	l.cache.mu.Lock()
 	defer l.cache.mu.Unlock()

@@ -39,6 +39,11 @@ func (m *mount) isWhole() bool {
 // load mounts a busy entry, in place of an old mount if it has one.
 func (c *Cache) load(e *entry, image *nodev1.Image, old *mount, whenLoaded func(*entry)) {
 	began := time.Now()
+	if old != nil && old.ctx.Err() != nil { // its reads were abandoned, and opening its layers again could need the store
+		c.mu.Lock()
+		defer keepOpen(old.layers)()
+		c.mu.Unlock()
+	}
 	c.unmount(old)
 	m := &mount{needs: map[need]bool{}}
 	m.ctx, m.cancel = context.WithCancel(c.ctx)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -111,17 +112,9 @@ func (c *Cache) KeepUnstored(image *nodev1.Image) (release func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if e := c.entries[string(image.File.Sha256)]; e != nil && e.mount != nil {
-		for _, l := range e.layers {
-			if l.mayBeOnlyHere() {
-				l.users, kept = l.users+1, append(kept, l)
-			}
-		}
+		kept = slices.DeleteFunc(slices.Clone(e.layers), func(l *layer) bool { return !l.mayBeOnlyHere() })
 	}
-	return func() {
-		for _, l := range kept {
-			l.close()
-		}
-	}
+	return keepOpen(kept)
 }
 
 func (c *Cache) pinLayer(name *nodev1.ImageLayer) (_ *layer, release func(), _ error) {
