@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -29,8 +31,7 @@ func (w *worker) reserveDisks(inc *incarnation, boxes []*box, admitted []int, re
 			continue
 		}
 		reserving.Go(func() {
-			if refusal, err := w.reserveDisk(inc, b); err != nil {
-				w.cfg.Logger.Debug("a create is refused", "because", err)
+			if refusal := w.reserveDisk(inc, b); refusal != "" {
 				w.decide(inc, b, &nodev1.Binding{}) // as if it had lost its key
 				resp.Placements[i].Refusal = refusal
 				refusalsMetric.WithLabelValues(refusal).Inc()
@@ -41,14 +42,47 @@ func (w *worker) reserveDisks(inc *incarnation, boxes []*box, admitted []int, re
 	return slices.DeleteFunc(admitted, func(i int) bool { return resp.Placements[i].Refusal != "" })
 }
 
-func (w *worker) reserveDisk(inc *incarnation, b *box) (refusal string, err error) {
-	if b.spec.SnapshotAtExit {
-		if err := inc.snapshots.CheckBacklog(); err != nil {
-			return "it has no room for another pending snapshot", err
+const diskIsSlow = "its disk is hung, or too slow"
+
+// reserveDisk waits for as long as an offer lasts, since KillRun waits for the box. While the disk holds such a call up, no other is made.
+func (w *worker) reserveDisk(inc *incarnation, b *box) (refusal string) {
+	if w.lateReservations.Load() > 0 {
+		return diskIsSlow
+	}
+	done, spec := make(chan reservation, 1), b.spec
+	go func() { done <- w.takeRoom(inc, spec) }()
+	select {
+	case r := <-done:
+		b.releaseDisk = r.release
+		return r.refusal
+	case <-time.After(timing.CreateWithin):
+	}
+	w.lateReservations.Add(1)
+	go func() {
+		defer w.lateReservations.Add(-1)
+		if r := <-done; r.release != nil {
+			r.release()
 		}
+	}()
+	return diskIsSlow
+}
+
+type reservation struct {
+	refusal string
+	release func() // may be nil
+}
+
+func (w *worker) takeRoom(inc *incarnation, spec *sandbox.Spec) reservation {
+	if spec.SnapshotAtExit && inc.snapshots.CheckBacklog() != nil {
+		return reservation{refusal: "it has no room for another pending snapshot"}
 	}
-	if w.cfg.ScratchMiB == 0 {
-		b.releaseDisk, err = w.runtime.ReserveDisk(b.spec)
+	if w.cfg.ScratchMiB != 0 {
+		return reservation{}
 	}
-	return admission.DiskRefusal, err
+	release, err := w.runtime.ReserveDisk(spec)
+	if err != nil {
+		w.cfg.Logger.Debug("a create is refused", "because", err)
+		return reservation{refusal: admission.DiskRefusal}
+	}
+	return reservation{release: release}
 }

@@ -106,6 +106,8 @@ type worker struct {
 	news       chan struct{} // asks for a publish
 	lingerMs   atomic.Uint32 // as the ledger last asked
 
+	lateReservations atomic.Int64 // see reserveDisk
+
 	// mu guards what follows, and the incarnation with its lease and sandboxes. It is never held
 	// over I/O.
 	mu            sync.Mutex

@@ -154,3 +154,24 @@ func TestFilesThatMakeNoImageAreTheProgramsFault(t *testing.T) {
 	_, err := l.Create(t.Context(), shell(l.run(t, req).GetSnapshot(), "true"))
 	require.ErrorIs(t, err, client.ErrBadRequest)
 }
+
+func TestAHungDiskDoesNotHoldUpTheKillOfARunThatItHasRefused(t *testing.T) {
+	l := startOnSmallDisk(t, 256)
+	job := func(run string, diskMiB uint32) *apiv1.CreateRequest {
+		req := shell(l.busybox(t, "busybox", "note"), "true")
+		req.Run, req.DiskMib = run, diskMiB
+		return req
+	}
+	l.output(t, job("earlier", 16))
+	dir, err := os.Open(l.worker().Dir)
+	require.NoError(t, err)
+	defer dir.Close()
+	const freeze, thaw = 0xc0045877, 0xc0045878 // FIFREEZE and FITHAW
+	require.NoError(t, unix.IoctlSetInt(int(dir.Fd()), freeze, 0))
+	_, createErr := l.WithPatience(-1, -1).Create(t.Context(), job("doomed", 32))
+	killErr := l.KillRun(t.Context(), "doomed")
+	require.NoError(t, unix.IoctlSetInt(int(dir.Fd()), thaw, 0))
+	require.Error(t, createErr)
+	require.NoError(t, killErr)
+	l.output(t, job("later", 32))
+}

@@ -114,8 +114,11 @@ func TestAFencedWorkerJoinsAgainWithoutTheStore(t *testing.T) {
 func TestAJobThatBringsItsScriptIsRefusedUntilTheInterpreterIsHere(t *testing.T) {
 	o := startOutage(t)
 	req := &apiv1.CreateRequest{Image: o.image, DiskMib: 16, Command: []string{"/run"}, Files: []*apiv1.File{{Path: "run", Executable: true, Content: []byte("#!/opt/sh\n")}}}
-	_, err := o.WithPatience(patience, -1).Create(t.Context(), req.CloneVT())
-	require.ErrorIs(t, err, client.ErrRefused)
+	for range 10 { // the first create of any new program is refused
+		_, err := o.WithPatience(patience, -1).Create(t.Context(), req.CloneVT())
+		require.ErrorIs(t, err, client.ErrRefused)
+		time.Sleep(200 * time.Millisecond)
+	}
 	o.bringBack()
 	require.Equal(t, "ran\n", o.output(t, req))
 }
