@@ -865,3 +865,14 @@ It now allows that, and such a run shows only that the sandbox completed. That i
 ## An unknown name in `COPY --chown`
 
 `TestDockerfiles` expected `--chown=bob` to fail, and BuildKit builds it as root's. The test now expects root, and expects `--chown=70000` to fail.
+
+## `TestADebtOfCPUIsNotLeftToTheNextSandbox`
+
+Its debtor made one read of 2 GB with 10 millicores, and once completed where the test expects `timeout`. The kernel throttles a process only as it leaves the kernel, and it seems to keep a debt for each CPU.
+Moved to another CPU in the last megabyte of its read, the debtor completed 3 times of 5. Left alone, with a third of each core taken, it did so 0 times of 34. It did finish within its timeout, so that verdict was right.
+The debtor now reads for ever. The assertions are the same.
+
+## `TestATimeoutAfterALongWaitForAReaderCannotBeScored`
+
+It required that a command which exits with 3 after a long wait for its reader be scorable, which is [the bug](bugs/held-up-output-fires-a-timer.md). It now requires the opposite, and that the same exit after a short wait is scorable.
+`TestAnExitAndItsRecordAgreeOnWhetherItMayBeScored` requires that a success after a long wait is.

@@ -1,0 +1,17 @@
+# A failing program made itself `starved`
+
+**Found by.** A model that tested verdicts.
+
+**How it showed.** 200 threads that woke on one tick, alone on a worker, had `stalled_s` 2.2 of 3.1 s, and the SDK ended the failing job as `Lost` (`sdk_program_starves_itself`).
+
+**Cause.** Threads that wait for each other have the same counters as threads that take turns behind a neighbour. The check against that needed four looks, and three set `starved`.
+
+**Fix.** A stall is at most what others used or stole of the sandbox's CPUs. If its threads outnumber those CPUs, it is at most twice what others used of each. Neither bound applies while a quota above the sandbox's own is running out.
+
+**Test.** `TestTheHostsCountersSayWhoHadTheCPU`.
+
+**Cost.** None beyond [reading `/proc/stat`](chatty-processes-get-no-stall.md).
+
+**What failed.** The first version still failed the script. An interval that carries a wait over stretched the host's load and not the sandbox's part of it, so its own work passed for a neighbour's.
+
+**Still open.** Once others use over a sixth of its CPUs, such a program can still be `starved`.
