@@ -64,7 +64,7 @@ func (c *Client) setRunPaused(ctx context.Context, m method[*apiv1.PauseRunReque
 
 type pauseSubject struct{ id, run string }
 
-// abandonedPauses has the keys of the pauses and resumes that were given up on. The next call names them, so that none lands after it.
+// abandonedPauses has the keys of the pauses, resumes and kills of runs that were given up on. The next call names them, so that none lands after it.
 type abandonedPauses struct {
 	keys sync.Map // from pauseSubject to []string
 }
@@ -76,7 +76,7 @@ func (a *abandonedPauses) around(subject pauseSubject, send func(key string, aba
 	err := send(key, abandoned)
 	if errors.Is(err, ErrUnavailable) || errors.Is(err, ErrRefused) {
 		a.keys.Store(subject, slices.Concat(abandoned[max(0, len(abandoned)+1-sandbox.MaxAbandonedKeys):], []string{key}))
-	} else if len(abandoned) > 0 {
+	} else if len(abandoned) > 0 && (err == nil || subject.run == "") { // a sandbox's other errors are for good
 		a.keys.Delete(subject)
 	}
 	return err

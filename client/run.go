@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"iter"
 
 	"google.golang.org/protobuf/proto"
@@ -77,13 +76,22 @@ func (c *Client) listRuns(ctx context.Context, partial bool) (*apiv1.ListRunsRes
 
 // KillRun kills every sandbox of a run. Once it has returned nil, the run's name is safe to use again.
 func (c *Client) KillRun(ctx context.Context, run string) error {
-	_, err := call(ctx, c, (*scheduler).KillRun, &apiv1.KillRunRequest{Run: run, Key: rand.Text()}, manner{inTurn: true})
+	_, err := c.killRun(ctx, run, false)
 	return err
 }
 
 // KillRunPartial is KillRun, but does not wait for cells that are out of reach. It returns those, or nil if the kill was complete.
 // Sandboxes may go on running there. None that is created after it has returned is killed.
 func (c *Client) KillRunPartial(ctx context.Context, run string) (*apiv1.Missing, error) {
-	resp, err := call(ctx, c, (*scheduler).KillRun, &apiv1.KillRunRequest{Run: run, Key: rand.Text(), Partial: true}, manner{inTurn: true})
-	return resp.GetMissing(), err
+	return c.killRun(ctx, run, true)
+}
+
+func (c *Client) killRun(ctx context.Context, run string, partial bool) (missing *apiv1.Missing, err error) {
+	err = c.pauses.around(pauseSubject{run: run}, func(key string, abandoned []string) error {
+		req := &apiv1.KillRunRequest{Run: run, Key: key, AbandonedKeys: abandoned, Partial: partial}
+		resp, err := call(ctx, c, (*scheduler).KillRun, req, manner{inTurn: true})
+		missing = resp.GetMissing()
+		return err
+	})
+	return missing, err
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
@@ -32,8 +33,29 @@ func (k *killLoans) begin(cell uint32, now time.Time) bool {
 	return true
 }
 
+// KeepKills tells the absent cells at once, in case only the scheduler is cut off from them. Otherwise they learn it from ReadPauses.
 func (l *ledger) KeepKills(ctx context.Context, req *nodev1.KeptKills) (*apiv1.Empty, error) {
-	return &apiv1.Empty{}, l.submit(ctx, &ledgerv1.Command{KeepKills: req})
+	if err := l.submit(ctx, &ledgerv1.Command{KeepKills: req}); err != nil {
+		return nil, err
+	}
+	for _, k := range req.Kills {
+		if k.Done || int(k.Cell) >= l.cells.CellCount() {
+			continue
+		}
+		l.env.Go(func() {
+			ctx, cancel := l.env.WithTimeout(context.Background(), compareTimeout)
+			defer cancel()
+			_, _ = ledgerclient.Call(ctx, l.cells.Cell(k.Cell), nodev1.LedgerClient.KeepKills, noticeOf(k))
+		})
+	}
+	return &apiv1.Empty{}, nil
+}
+
+// noticeOf returns what a cell logs of a kill that has left it out. It is not the one to carry that out.
+func noticeOf(k *nodev1.KeptKill) *nodev1.KeptKills {
+	k = k.CloneVT()
+	k.Done = true
+	return &nodev1.KeptKills{Kills: []*nodev1.KeptKill{k}}
 }
 
 // TakeKills begins anywhere, so that a kill which keeps failing holds up no other.
@@ -51,7 +73,7 @@ func (l *ledger) DropKills(ctx context.Context, req *nodev1.KeptKills) (*apiv1.E
 }
 
 func (l *ledger) FindKills(ctx context.Context, calls *nodev1.KeptKills) (*nodev1.FoundKills, error) {
-	return read(ctx, l, func(s *state.State) *nodev1.FoundKills { return s.FindKills(calls.Kills) })
+	return read(ctx, l, func(s *state.State) *nodev1.FoundKills { return s.DateKills(calls.Kills, l.env.Now()) })
 }
 
 func (l *ledger) KeysKept(ctx context.Context, _ *apiv1.Empty) (*nodev1.KeysKeptResponse, error) {

@@ -53,13 +53,12 @@ func (l *ledger) updateMap(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		var pauses []*ledgerv1.Command
 		if l.cfg.Cell >= len(l.cfg.firstLedgers()) {
-			if pauses, err = l.pausesToInherit(ctx, l.cfg.Cell); err != nil {
+			if err := l.inheritPauses(ctx, l.cfg.Cell); err != nil {
 				return err
 			}
 		}
-		return l.append(ctx, append(pauses, &ledgerv1.Command{Map: first}))
+		return l.append(ctx, []*ledgerv1.Command{{Map: first}})
 	}
 	if l.isRecoveringMaps() {
 		return l.recoverMaps(ctx)
@@ -207,11 +206,7 @@ func (l *ledger) recoverMaps(ctx context.Context) error {
 			}
 		}
 		if peek(l, (*state.State).AwaitsFirstPanel) {
-			pauses, err := l.pausesToInherit(ctx, due.cells)
-			if len(pauses) > 0 {
-				err = l.append(ctx, pauses)
-			}
-			if err != nil {
+			if err := l.inheritPauses(ctx, due.cells); err != nil {
 				return err
 			}
 		}

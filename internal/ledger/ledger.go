@@ -95,6 +95,7 @@ type ledger struct {
 	heardPresentMap atomic.Bool
 	// comparedWithAll is set by recoverMaps.
 	comparedWithAll atomic.Pointer[comparison]
+	pausesAgreedAt  sync.Map // by cell
 	// Two queues, so that leases never wait behind results or keys.
 	leases, urgent *queue
 	barriers       *batch.Queue[struct{}]
@@ -183,7 +184,7 @@ func newLedger(ctx context.Context, cfg Config, openLog func(raftlog.Machine) Lo
 
 // loops is a replica's background work.
 func (l *ledger) loops() []func(context.Context) {
-	return []func(context.Context){l.doChores, l.checkRetentions, l.auditLogged, l.keepMap, l.moveKeys, l.makeDigests, l.watchKills}
+	return []func(context.Context){l.doChores, l.checkRetentions, l.auditLogged, l.keepMap, l.followPauses, l.moveKeys, l.makeDigests, l.watchKills}
 }
 
 func (cfg Config) firstLedgers() topology.Ledgers {
@@ -301,6 +302,11 @@ func (l *ledger) doChores(ctx context.Context) {
 		leads := l.leads()
 		commands := peek(l, func(s *state.State) []*ledgerv1.Command { return s.Chores(l.env.Now(), leads, l.env.Uint64()) })
 		commands = slices.DeleteFunc(l.withIdentityChores(commands), l.isHastyPanel)
+		for _, c := range commands {
+			if c.Expire != nil {
+				c.Expire.KeepsResumes = !l.cellsAgreeOnPauses()
+			}
+		}
 		if len(commands) == 0 {
 			continue
 		}

@@ -69,7 +69,7 @@ var callers = map[string][]credentials.Role{
 	nodev1.Ledger_List_FullMethodName:          {scheduler},
 	nodev1.Ledger_ListRuns_FullMethodName:      {scheduler},
 	nodev1.Ledger_Now_FullMethodName:           {scheduler},
-	nodev1.Ledger_KeepKills_FullMethodName:     {scheduler},
+	nodev1.Ledger_KeepKills_FullMethodName:     {scheduler, ledger},
 	nodev1.Ledger_TakeKills_FullMethodName:     {scheduler},
 	nodev1.Ledger_DropKills_FullMethodName:     {scheduler},
 	nodev1.Ledger_FindKills_FullMethodName:     {scheduler},

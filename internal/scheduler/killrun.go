@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
@@ -38,27 +37,55 @@ func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 }
 
 func (s *Scheduler) killRun(ctx context.Context, req *apiv1.KillRunRequest) (*apiv1.KillRunResponse, error) {
-	nonce := sandbox.Nonce(req.Run, cmp.Or(req.Key, rand.Text()))
-	toKeep, earlier := s.killsToKeep(req.Run, nonce), &nodev1.FoundKills{}
-	if req.Partial && req.Key != "" && len(toKeep) > 1 {
+	resume, err := callOnRun(req.Run, req.Key, req.AbandonedKeys, false)
+	if err != nil {
+		return nil, err
+	}
+	resume.Nonce, resume.Kill = sandbox.Nonce(req.Run, cmp.Or(req.Key, rand.Text())), true
+	toKeep, order := s.killsToKeep(req.Run, resume.Nonce), newPauseOrder()
+	var earlier []*nodev1.FoundKills
+	if len(toKeep) > 1 {
 		finding, cancel := context.WithTimeout(ctx, placement.SilentAfter)
-		earlier, _ = s.findKills(finding, toKeep[:1]) // a partial kill goes on without those that are silent
+		earlier, _ = s.findKills(finding, toKeep[:1]) // the other cells do not wait for one that is silent
 		cancel()
+	}
+	leftOut, forCells := map[uint32]bool{}, uint32(len(toKeep))
+	for _, found := range earlier {
+		order.hear(found.Date)
+		for _, k := range found.Kills {
+			leftOut[k.Cell] = true
+		}
+		if found.Cells != nil {
+			forCells = min(forCells, *found.Cells)
+		}
+	}
+	if forCells == 0 {
+		return nil, sandbox.Conflict("a later call has named this one as abandoned")
 	}
 	// A cell is left out only if it was sent no cancellation, which might otherwise take effect late.
 	failures := make([]error, len(toKeep))
 	missing, err := s.inCells(len(toKeep), req.Partial, func(cell uint32) error {
-		if slices.ContainsFunc(earlier.Kills, func(k *nodev1.KeptKill) bool { return k.Cell == cell }) {
+		if leftOut[cell] {
 			return sandbox.Unavailable("another attempt of this call has left cell %d out, and its caller may be using the run anew; kill it with a new key", cell)
 		}
-		began, err := dateIn(ctx, s, cell, req.Partial, nodev1.LedgerClient.Now, &apiv1.Empty{})
-		if err == nil {
-			_, failures[cell] = tellWorkers(ctx, s.ledgers()[cell], nodev1.LedgerClient.CancelRun, &nodev1.CancelRunRequest{Run: req.Run, Nonce: nonce, Began: began})
+		found, err := dateIn(ctx, s, cell, req.Partial, nodev1.LedgerClient.FindKills, &nodev1.KeptKills{Kills: toKeep[:1]})
+		if err != nil {
+			return err
 		}
-		return err
+		order := order
+		if len(earlier) == 0 {
+			order.hear(found.Date)
+		}
+		if cell >= forCells { // it was added after the call began, and may only have copied the run's pause
+			failures[cell] = order.send(ctx, s.ledgers()[cell], resume, found.Date)
+			return nil
+		}
+		cancel := &nodev1.CancelRunRequest{Run: req.Run, Nonce: resume.Nonce, Began: found.Now, Resume: order.place(resume, found.Date)}
+		_, failures[cell] = tellWorkers(ctx, s.ledgers()[cell], nodev1.LedgerClient.CancelRun, cancel)
+		return nil
 	})
 	if err = cmp.Or(err, cmp.Or(failures...)); err == nil && missing != nil {
-		err = s.keepKill(ctx, toKeep, earlier.Cancelled, missing.Cells)
+		err = s.keepKill(ctx, toKeep[:forCells], missing.Cells)
 	}
 	return &apiv1.KillRunResponse{Missing: missing}, err
 }

@@ -72,12 +72,7 @@ func (s *Scheduler) leaveOut(missing *apiv1.Missing, cell uint32, partial bool, 
 	return missing.With(cell, len(s.ledgers())), nil
 }
 
-// inEachCell calls all cells side by side. One that fails does not stop the others.
-func (s *Scheduler) inEachCell(partial bool, call func(cell uint32) error) (missing *apiv1.Missing, err error) {
-	return s.inCells(len(s.ledgers()), partial, call)
-}
-
-// inCells is inEachCell for a caller that has counted the cells, since one can be added at any moment.
+// inCells calls the cells side by side, and one that fails does not stop the others. The caller counts them, since one can be added at any moment.
 func (s *Scheduler) inCells(count int, partial bool, call func(cell uint32) error) (missing *apiv1.Missing, err error) {
 	errs := make([]error, count)
 	var calls sync.WaitGroup

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
@@ -86,14 +85,17 @@ func (s *Scheduler) setRunPaused(ctx context.Context, req *apiv1.PauseRunRequest
 	if err := sandbox.CheckRun(req.Run); err != nil {
 		return nil, err
 	}
-	nonce, abandoned, err := pauseNonces(req.Key, req.AbandonedKeys, paused)
+	call, err := callOnRun(req.Run, req.Key, req.AbandonedKeys, paused)
 	if err != nil {
 		return nil, err
 	}
-	call := &nodev1.SetRunPausedRequest{Run: req.Run, Paused: paused, Nonce: nonce, Abandoned: abandoned}
 	stillHadAll := s.checkCellsLater(ctx)
 	hadAll := s.checkCells(ctx)
-	calls, missing, err := s.datePause(ctx, call, req.Partial)
+	order, dates := newPauseOrder(), make([]*nodev1.PauseDate, len(s.ledgers()))
+	missing, err := s.inCells(len(dates), req.Partial, func(cell uint32) (err error) {
+		dates[cell], err = dateIn(ctx, s, cell, req.Partial, nodev1.LedgerClient.DatePause, call)
+		return err
+	})
 	if err == nil {
 		err = hadAll()
 	}
@@ -103,11 +105,14 @@ func (s *Scheduler) setRunPaused(ctx context.Context, req *apiv1.PauseRunRequest
 	if err := s.checkCaller(ctx); err != nil {
 		return nil, err
 	}
-	_, err = s.inEachCell(false, func(cell uint32) error {
-		if calls[cell] == nil {
+	for _, date := range dates {
+		order.hear(date)
+	}
+	_, err = s.inCells(len(dates), false, func(cell uint32) error {
+		if dates[cell] == nil {
 			return nil
 		}
-		return setRunPausedIn(ctx, s.ledgers()[cell], calls[cell])
+		return order.send(ctx, s.ledgers()[cell], call, dates[cell])
 	})
 	if err == nil {
 		err = stillHadAll()
@@ -115,27 +120,46 @@ func (s *Scheduler) setRunPaused(ctx context.Context, req *apiv1.PauseRunRequest
 	return &apiv1.PauseRunResponse{Missing: missing}, err
 }
 
-// datePause gives a call its order, and returns a copy of it for each cell that has answered.
-func (s *Scheduler) datePause(ctx context.Context, call *nodev1.SetRunPausedRequest, partial bool) (map[uint32]*nodev1.SetRunPausedRequest, *apiv1.Missing, error) {
-	var mu sync.Mutex
-	calls := map[uint32]*nodev1.SetRunPausedRequest{}
-	// The clock orders a call after those that only a missing cell has had.
-	taken, next := uint64(0), uint64(time.Now().UnixMicro())
-	missing, err := s.inEachCell(partial, func(cell uint32) error {
-		date, err := dateIn(ctx, s, cell, partial, nodev1.LedgerClient.DatePause, call)
-		if err != nil {
-			return err
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		calls[cell] = call.CloneVT()
-		calls[cell].BeganMs, taken, next = date.ClockMs, max(taken, date.Order), max(next, date.LatestOrder+1)
-		return nil
-	})
-	for _, call := range calls {
-		call.Order = cmp.Or(taken, next)
+// callOnRun returns a call that has yet to be dated. Each abandoned key may be that of a kill too.
+func callOnRun(run, key string, abandonedKeys []string, paused bool) (*nodev1.SetRunPausedRequest, error) {
+	nonce, abandoned, err := pauseNonces(key, abandonedKeys, paused)
+	if err != nil {
+		return nil, err
 	}
-	return calls, missing, err
+	call := &nodev1.SetRunPausedRequest{Run: run, Paused: paused, Nonce: nonce, Abandoned: abandoned}
+	for _, key := range abandonedKeys {
+		call.AbandonedKills = append(call.AbandonedKills, sandbox.Nonce(run, key))
+	}
+	return call, nil
+}
+
+// A pauseOrder finds the place of one call among its run's pauses, resumes and kills.
+type pauseOrder struct {
+	taken, next uint64
+	replaced    bool // a later call has undone an earlier attempt
+}
+
+// newPauseOrder begins with the clock, which puts a call after those that only a missing cell has had.
+func newPauseOrder() pauseOrder { return pauseOrder{next: uint64(time.Now().UnixMicro())} }
+
+func (o *pauseOrder) hear(date *nodev1.PauseDate) {
+	o.taken, o.next = max(o.taken, date.GetOrder()), max(o.next, date.GetLatestOrder()+1)
+	o.replaced = o.replaced || date.GetReplaced()
+}
+
+// place returns a copy of the call for the cell that gave a date.
+func (o *pauseOrder) place(call *nodev1.SetRunPausedRequest, date *nodev1.PauseDate) *nodev1.SetRunPausedRequest {
+	call = call.CloneVT()
+	call.Order, call.BeganMs = cmp.Or(o.taken, o.next), date.GetClockMs()
+	return call
+}
+
+// send does nothing for a call that has been replaced. A cell that has had neither would take it for the latest.
+func (o *pauseOrder) send(ctx context.Context, cell *ledgerclient.Cell, call *nodev1.SetRunPausedRequest, date *nodev1.PauseDate) error {
+	if o.replaced {
+		return nil
+	}
+	return setRunPausedIn(ctx, cell, o.place(call, date))
 }
 
 func setRunPausedIn(ctx context.Context, cell *ledgerclient.Cell, call *nodev1.SetRunPausedRequest) error {

@@ -23,6 +23,8 @@ const (
 	// The names in one answer. Those of a renewal fit its first packets, and the memory that every call has.
 	renewalNoticeBytes, bulkNoticeBytes = 2 << 10, 256 << 10
 	noticeOverheadBytes                 = 3
+	// maxOldCancels bounds the nonces that a run keeps of the cancellations that have expired.
+	maxOldCancels = 64
 	// maxKillingRuns bounds what is kept of one worker's list.
 	maxKillingRuns = 1024
 	// A worker that can keep its lease hears of a cancellation within hearWithin, unless it needs a bulk publish for that.
@@ -52,21 +54,49 @@ func (s *State) cancelsAfter(count uint64) []*ledgerv1.Cancel {
 }
 
 func (s *State) cancelRun(req *nodev1.CancelRunRequest) {
-	if s.CancelNumber(req) != 0 || s.head.ClockMs-req.Began.GetClockMs() > cancelWindow.Milliseconds() {
+	if s.CancelNumber(req) != 0 || s.KnowsOfKill(&nodev1.KeptKill{Cell: uint32(s.cfg.Cell), Run: req.Run, Nonce: req.Nonce}) ||
+		s.head.ClockMs-req.Began.GetClockMs() > cancelWindow.Milliseconds() {
 		return
 	}
 	// A cancellation of this run that was logged after this one began has already covered it. Workers are not told again,
 	// since that one's caller may be using the run anew.
 	cancel := &ledgerv1.Cancel{Request: req, AtMs: s.steadyMs(), Overtaken: s.latestCancels[req.Run] > req.Began.GetCancels()}
-	s.head.Cancels = append(s.head.Cancels, cancel)
-	s.indexCancel(cancel, s.Cancels())
-	if !cancel.Overtaken {
-		s.endPause(req.Run)
+	if req.Resume != nil && s.head.Map != nil && !s.AwaitsFirstPanel() { // until then its map may lack cells
+		cancel.Cells = new(uint32(len(s.head.Map.Cells)))
+	}
+	s.abandonKills(req.Resume)
+	s.endPause(cancel)
+	s.addCancel(cancel)
+}
+
+func (s *State) addCancel(c *ledgerv1.Cancel) {
+	s.head.Cancels = append(s.head.Cancels, c)
+	s.indexCancel(c, s.Cancels())
+}
+
+// cancelOf returns nil unless some attempt of a call has been logged.
+func (s *State) cancelOf(run string, nonce uint64) *ledgerv1.Cancel {
+	if number := s.cancelNumbers[cancelKey{run, nonce}]; number != 0 {
+		return s.cancelsAfter(number - 1)[0]
+	}
+	return nil
+}
+
+// abandonKills logs as done the kills that a call names, so that no copy of them does anything more.
+func (s *State) abandonKills(call *nodev1.SetRunPausedRequest) {
+	for _, nonce := range call.GetAbandonedKills() {
+		if s.cancelOf(call.Run, nonce) == nil {
+			s.addCancel(&ledgerv1.Cancel{Request: &nodev1.CancelRunRequest{Run: call.Run, Nonce: nonce}, AtMs: s.steadyMs(), Overtaken: true})
+		}
+		s.cancelOf(call.Run, nonce).Cells = new(uint32(0))
 	}
 }
 
 func (s *State) indexCancel(c *ledgerv1.Cancel, number uint64) {
 	s.cancelNumbers[cancelKeyOf(c.Request)] = number
+	if resume := c.Request.GetResume(); resume != nil {
+		s.killResumes[c.Request.Run] = append(s.killResumes[c.Request.Run], resume)
+	}
 	if !c.Overtaken {
 		s.latestCancels[c.Request.GetRun()] = number
 		s.latestKills[feedindex.Fingerprint(c.Request.GetRun())] = number
@@ -178,8 +208,22 @@ func (s *State) expireCancels(retention time.Duration) {
 		s.head.Cancels[0], s.head.Cancels = nil, s.head.Cancels[1:]
 		s.head.CancelsDropped++
 		delete(s.cancelNumbers, cancelKeyOf(req))
+		s.forgetResume(req)
+		if run := s.runs[req.Run]; run != nil && req.Resume != nil { // another cell may keep a copy of it for this one
+			run.OldCancels = append(run.OldCancels[max(0, len(run.OldCancels)+1-maxOldCancels):], req.Nonce)
+		}
 		if s.latestCancels[req.Run] == s.head.CancelsDropped {
 			delete(s.latestCancels, req.Run)
 		}
+	}
+}
+
+func (s *State) forgetResume(oldest *nodev1.CancelRunRequest) {
+	switch resumes := s.killResumes[oldest.Run]; {
+	case oldest.Resume == nil:
+	case len(resumes) == 1:
+		delete(s.killResumes, oldest.Run)
+	default:
+		s.killResumes[oldest.Run] = resumes[1:]
 	}
 }

@@ -30,7 +30,7 @@ func (s *State) Digest() *nodev1.Digest {
 	d.CpuMillis = column(free, (*apiv1.Resources).GetCpuMillis)
 	d.MemoryMib = column(free, (*apiv1.Resources).GetMemoryMib)
 	d.Wanted, d.LingerMs = s.wanted(), s.lingerMs()
-	d.SteadyMs, d.NextIncarnation = s.steadyMs(), s.head.NextIncarnation
+	d.SteadyMs, d.Entries, d.NextIncarnation = s.steadyMs(), s.head.Entries, s.head.NextIncarnation
 	d.KeepsKillsFor = s.cellsOfKeptKills()
 	d.Uses = s.uses(serving)
 	s.addHealth(d, serving)

@@ -25,7 +25,7 @@ func (s *State) expire(c *ledgerv1.Expire) {
 	s.expireResults(s.keptResults())
 	s.expireSpent()
 	s.expireCancels(s.Retention())
-	s.expirePauses()
+	s.expirePauses(c.KeepsResumes)
 	s.expireRecordsAndRuns()
 }
 

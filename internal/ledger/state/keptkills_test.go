@@ -73,3 +73,31 @@ func TestTheSummaryOfKeysKeptNeverSaysMoreThanIsSo(t *testing.T) {
 		c.pass(c.Retention() / 6)
 	}
 }
+
+func TestAKeptKillIsForExactlyTheSandboxesThatItsDigestFollowed(t *testing.T) {
+	c, w := joinWith()
+	c.pass(time.Second)
+	w.publish(change(1, apiv1.State_running))
+	kill := &nodev1.KeptKill{Run: "run", Life: c.Life(), SteadyMs: c.Digest().SteadyMs, Entries: c.Digest().Entries}
+	w.publish(change(2, apiv1.State_running))
+	c.pass(3 * time.Second)
+	victims := c.List(&nodev1.ListRequest{Run: "run", ForKill: kill}, new(Walk), c.now)
+	require.Len(t, victims, 1)
+	require.Equal(t, w.status(1).Sandbox.Id, victims[0].Id)
+}
+
+func TestACellKnowsWhetherAKeptKillReachedItHoweverLongAgo(t *testing.T) {
+	c, w := joinWith()
+	c.pass(time.Second)
+	c.kill(7)
+	w.next.Cancels = c.Cancels()
+	w.publish(change(1, apiv1.State_running))
+	c.pass(2 * time.Second)
+	kill := &nodev1.KeptKill{Run: "run", Life: c.Life(), SteadyMs: c.Digest().SteadyMs}
+	c.pass(3 * c.Retention())
+	require.Empty(t, c.head.Cancels)
+	for nonce, victims := range map[uint64]int{7: 0, 8: 1} {
+		kill.Nonce = nonce
+		require.Len(t, c.List(&nodev1.ListRequest{Run: "run", ForKill: kill}, new(Walk), c.now), victims)
+	}
+}

@@ -67,7 +67,7 @@ func (s *State) NotesDue() bool {
 			return true
 		}
 	}
-	return s.owesMap() || s.owesPanel() || s.owesRetentions() || s.head.DroppedUnnoted
+	return s.owesMap() || s.owesPauses() || s.owesPanel() || s.owesRetentions() || s.head.DroppedUnnoted
 }
 
 // DueNotes returns as many of the notes that the store lacks as fit in one object. The incarnations that were noted longest ago
@@ -89,6 +89,9 @@ func (s *State) DueNotes() *nodev1.Notes {
 		notes.Incarnations = append(notes.Incarnations, s.noteOf(inc, &room))
 	}
 	slices.SortFunc(notes.Incarnations, func(a, b *nodev1.Notes_Incarnation) int { return cmp.Compare(a.Number, b.Number) })
+	if s.owesPauses() {
+		notes.Pauses = s.pausesToNote()
+	}
 	if s.owesMap() {
 		notes.Map = s.head.Map
 	}
@@ -229,6 +232,9 @@ func (s *State) noted(notes *nodev1.Notes) {
 	if m := notes.GetMap(); m != nil {
 		s.head.NotedMapVersion, s.head.MapNotedMs = m.Version, s.steadyMs()
 	}
+	if list := notes.GetPauses(); list != nil {
+		s.head.NotedPauses, s.head.PausesNotedMs = &nodev1.Notes_Pauses{LatestOrder: list.LatestOrder, Version: list.Version}, s.steadyMs()
+	}
 	s.head.NotedRetentions = cmp.Or(retentionsIn(notes), s.head.NotedRetentions)
 	if notes.GetPanel() != nil {
 		s.head.NotedPanel = notes.Panel
@@ -278,6 +284,7 @@ func (s *State) readNotes(notes *nodev1.Notes) {
 		s.noteDropped(segment)
 	}
 	s.readRetentions(notes)
+	s.readPauses(notes.GetPauses())
 	for _, note := range notes.GetIncarnations() {
 		s.recall(note.GetNumber(), note.GetWorker())
 		inc := s.incarnations[note.GetNumber()]

@@ -13,7 +13,8 @@ import (
 
 // Whether a run is paused is a register that every cell has a copy of. A call takes an order above any that a cell has seen,
 // or the one that an earlier attempt of it took, and the call with the highest order holds. So cells agree however calls race,
-// and no copy of a call undoes a later one. Workers are told the whole list of paused runs. See journal/pausing.md.
+// and no copy of a call undoes a later one. A kill takes an order too, as a resume. Workers are told the whole list of paused runs.
+// pausecopies.go has how a cell gets the calls that it has missed. See journal/pausing.md.
 
 const (
 	// MaxPausedRuns keeps that list small enough for the answer that renews a lease.
@@ -24,6 +25,8 @@ const (
 	TenantPauseShares = 8
 	// A request that is older than pauseWindow is void, since the calls that came after it may soon be forgotten.
 	pauseWindow = cancelMemory / 2
+	// By longestPause, all that a call paused have timed out.
+	longestPause = sandbox.MaxPause + sandbox.MaxTimeout
 )
 
 func (s *State) findPause(run string) (int, *ledgerv1.RunPause) {
@@ -39,10 +42,27 @@ func (s *State) isPaused(run string) bool {
 	return p.GetPaused()
 }
 
+// pauseOf returns a run's calls. If it has none of its own, they are just its latest kills, and are not kept.
+// Most runs that are killed are never paused, and must not take the room of those that are.
+func (s *State) pauseOf(run string) *ledgerv1.RunPause {
+	if _, p := s.findPause(run); p != nil {
+		return p
+	}
+	p := &ledgerv1.RunPause{Run: run}
+	kills := s.killResumes[run]
+	for _, kill := range kills[max(0, len(kills)-keptPauseCalls):] {
+		addCall(p, callOf(kill))
+	}
+	return p
+}
+
+func callOf(req *nodev1.SetRunPausedRequest) *ledgerv1.RunPause_Call {
+	return &ledgerv1.RunPause_Call{Nonce: req.Nonce, Order: req.Order, Paused: req.Paused, Kill: req.Kill}
+}
+
 // PauseOrder returns the order of a call that has been applied, or 0.
 func (s *State) PauseOrder(req *nodev1.SetRunPausedRequest) uint64 {
-	_, p := s.findPause(req.Run)
-	return orderOf(p, req.Nonce)
+	return orderOf(s.pauseOf(req.Run), req.Nonce)
 }
 
 func orderOf(p *ledgerv1.RunPause, nonce uint64) uint64 {
@@ -60,7 +80,12 @@ func (s *State) DatePause(req *nodev1.SetRunPausedRequest, now time.Time) *nodev
 	if order == 0 && !s.hasRoomFor(req) {
 		return nil
 	}
-	return &nodev1.PauseDate{ClockMs: s.ClockMs(now), LatestOrder: s.head.LatestPauseOrder, Order: order}
+	return s.pauseDate(req.Run, req.Paused, order, now)
+}
+
+func (s *State) pauseDate(run string, paused bool, order uint64, now time.Time) *nodev1.PauseDate {
+	replaced := order != 0 && s.isPaused(run) != paused && slices.ContainsFunc(s.pauseOf(run).Calls, func(c *ledgerv1.RunPause_Call) bool { return c.Order > order })
+	return &nodev1.PauseDate{ClockMs: s.ClockMs(now), LatestOrder: s.head.LatestPauseOrder, Order: order, Replaced: replaced}
 }
 
 // hasRoomFor is always true of the resume of a run that is paused.
@@ -84,38 +109,50 @@ func (s *State) hasRoomFor(req *nodev1.SetRunPausedRequest) bool {
 	return fits(own, TenantPauseShares) && fits(s.head.RunPauses, 1)
 }
 
-func (s *State) setRunPaused(req *nodev1.SetRunPausedRequest) {
-	if s.PauseOrder(req) != 0 || !s.hasRoomFor(req) || s.head.ClockMs-req.BeganMs > pauseWindow.Milliseconds() {
-		return
+// TakesPause reports whether a call would add to what the cell has. Two attempts of a call can take different orders in different
+// cells, and the earlier then holds in all.
+func (s *State) TakesPause(req *nodev1.SetRunPausedRequest) bool {
+	if order := s.PauseOrder(req); order != 0 {
+		return req.Inherited && req.Order < order
 	}
-	if req.Inherited && s.cancelledInThisLife(req.Run) {
-		return
-	}
-	i, p := s.findPause(req.Run)
-	if p == nil {
-		p = &ledgerv1.RunPause{Run: req.Run}
-		s.head.RunPauses = slices.Insert(s.head.RunPauses, i, p)
-	}
-	for _, nonce := range req.Abandoned {
-		if orderOf(p, nonce) == 0 {
-			addCall(p, nonce, max(req.Order, 1)-1)
-		}
-	}
-	if addCall(p, req.Nonce, req.Order) {
-		s.listPaused(p, req.Paused)
-	}
-	p.AtMs, s.head.LatestPauseOrder = s.steadyMs(), max(s.head.LatestPauseOrder, req.Order)
+	// Sandboxes that another cell's kill is for stay paused until it reaches this one.
+	run := s.runs[req.Run]
+	wakesTheKilled := req.Inherited && req.Kill && s.isPaused(req.Run) && run != nil && run.Counts.Running > 0 && !s.AwaitsFirstPanel()
+	return s.hasRoomFor(req) && !wakesTheKilled && !(req.Inherited && s.cancelledWithNoOrder(req.Run))
 }
 
-// addCall reports whether the call is the latest.
-func addCall(p *ledgerv1.RunPause, nonce, order uint64) bool {
+func (s *State) setRunPaused(req *nodev1.SetRunPausedRequest) {
+	if !s.TakesPause(req) || s.head.ClockMs-req.BeganMs > pauseWindow.Milliseconds() {
+		return
+	}
+	p := s.pauseOf(req.Run)
+	if i, kept := s.findPause(req.Run); kept == nil {
+		p.AtMs, s.head.RunPauses = s.steadyMs()-req.AgeMs, slices.Insert(s.head.RunPauses, i, p)
+	} else {
+		p.Calls[len(p.Calls)-1].Paused = p.Paused // which an earlier version's checkpoint lacks
+	}
+	s.abandonKills(req)
+	for _, nonce := range req.Abandoned {
+		if orderOf(p, nonce) == 0 {
+			addCall(p, &ledgerv1.RunPause_Call{Nonce: nonce, Order: max(req.Order, 1) - 1, Paused: req.Paused, Kill: req.Kill})
+		}
+	}
+	if addCall(p, callOf(req)) {
+		s.listPaused(p, p.Calls[len(p.Calls)-1].Paused)
+	}
+	p.AtMs, s.head.LatestPauseOrder = max(p.AtMs, s.steadyMs()-req.AgeMs), max(s.head.LatestPauseOrder, req.Order)
+}
+
+// addCall reports whether the call is the latest, or takes another order in place of one that it had.
+func addCall(p *ledgerv1.RunPause, call *ledgerv1.RunPause_Call) bool {
+	moved := orderOf(p, call.Nonce) != 0
+	p.Calls = slices.DeleteFunc(p.Calls, func(other *ledgerv1.RunPause_Call) bool { return other.Nonce == call.Nonce })
 	p.Calls = slices.Delete(p.Calls, 0, max(0, len(p.Calls)+1-keptPauseCalls))
-	call := &ledgerv1.RunPause_Call{Nonce: nonce, Order: order}
 	place, _ := slices.BinarySearchFunc(p.Calls, call, func(a, b *ledgerv1.RunPause_Call) int {
 		return cmp.Or(cmp.Compare(a.Order, b.Order), cmp.Compare(a.Nonce, b.Nonce))
 	})
 	p.Calls = slices.Insert(p.Calls, place, call)
-	return place == len(p.Calls)-1
+	return moved || place == len(p.Calls)-1
 }
 
 // listPaused replaces the list, since answers that are on their way share it.
@@ -133,53 +170,47 @@ func (s *State) listPaused(p *ledgerv1.RunPause, paused bool) {
 }
 
 // endPause is for a run that has been killed, whose name may be used anew.
-func (s *State) endPause(run string) {
-	if _, p := s.findPause(run); p != nil && s.isPaused(run) {
-		s.listPaused(p, false)
-		p.AtMs = s.steadyMs()
+func (s *State) endPause(c *ledgerv1.Cancel) {
+	resume := c.Request.Resume
+	switch _, p := s.findPause(c.Request.Run); {
+	case resume == nil: // in an earlier version's log
+		if p.GetPaused() && !c.Overtaken {
+			s.listPaused(p, false)
+			p.AtMs = s.steadyMs()
+		}
+	case p != nil || len(resume.Abandoned) > 0:
+		s.setRunPaused(resume)
 	}
+	s.head.LatestPauseOrder = max(s.head.LatestPauseOrder, resume.GetOrder())
 }
 
-// resumeLike returns the call that ends a run's pause in a cell which has missed its end here, or nil.
-func (s *State) resumeLike(run string) *nodev1.SetRunPausedRequest {
-	_, p := s.findPause(run)
+// resumeFor returns the call that ends a run's pause in a cell which has missed its kill, or nil.
+func (s *State) resumeFor(k *nodev1.KeptKill) *nodev1.SetRunPausedRequest {
+	if resume := s.cancelOf(k.Run, k.Nonce).GetRequest().GetResume(); resume != nil {
+		return resume
+	}
+	_, p := s.findPause(k.Run)
 	if p == nil || p.Paused {
 		return nil
 	}
-	call := lastCall(p)
-	call.Nonce++ // which puts it just after that one
-	return call
-}
-
-func lastCall(p *ledgerv1.RunPause) *nodev1.SetRunPausedRequest {
 	last := p.Calls[len(p.Calls)-1]
-	return &nodev1.SetRunPausedRequest{Run: p.Run, Paused: p.Paused, Nonce: last.Nonce, Order: last.Order}
+	return &nodev1.SetRunPausedRequest{Run: p.Run, Nonce: last.Nonce + 1, Order: last.Order} // just after that one
 }
 
-// PauseCalls returns the call that holds for each paused run.
-func (s *State) PauseCalls() *nodev1.PauseCalls {
-	all := &nodev1.PauseCalls{}
-	for _, p := range s.head.RunPauses {
-		if p.Paused {
-			all.Calls = append(all.Calls, lastCall(p))
-		}
-	}
-	return all
-}
-
-// cancelledInThisLife is only for a life's first epoch, in which it inherits pauses.
-func (s *State) cancelledInThisLife(run string) bool {
+// cancelledWithNoOrder is for an earlier version's log, in which a life inherited pauses only in its first epoch.
+func (s *State) cancelledWithNoOrder(run string) bool {
 	number := s.latestCancels[run]
-	return number != 0 && s.cancelsAfter(number - 1)[0].AtMs >= s.head.EpochBeganMs
+	return number != 0 && s.killResumes[run] == nil && s.cancelsAfter(number - 1)[0].AtMs >= s.head.EpochBeganMs
 }
 
 // expirePauses keeps a paused run's calls for as long as it is paused. It ends the pause of one that has been forgotten.
-func (s *State) expirePauses() {
+func (s *State) expirePauses(keepsResumes bool) {
 	s.head.RunPauses = slices.DeleteFunc(s.head.RunPauses, func(p *ledgerv1.RunPause) bool {
-		if s.age(p.AtMs) > sandbox.MaxPause+sandbox.MaxTimeout { // by when all that it paused have timed out
+		forgotten := s.age(p.AtMs) > longestPause
+		if forgotten {
 			s.listPaused(p, false)
 		}
-		return s.age(p.AtMs) > max(cancelMemory, s.Retention()) && !p.Paused
+		return s.age(p.AtMs) > max(cancelMemory, s.Retention()) && !p.Paused && (forgotten || !keepsResumes)
 	})
 }
 

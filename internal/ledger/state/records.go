@@ -17,7 +17,8 @@ type record struct {
 	key      sandbox.Key
 	specHash uint64
 	run      uint32
-	// Where its result is. Segment 0 means nowhere yet.
+	// Where its result is. Segment 0 means nowhere yet. While the sandbox lives, offset has the low bits of
+	// the number of the log's entry that recorded it.
 	segment, offset, length uint32
 	size                    uint32 // once decoded
 	// When it was lost, or its result was stored or given up on, in seconds of the cell's clock. Once it has expired, when that was.
@@ -62,7 +63,7 @@ func (s *State) recordFor(inc *incarnation, c *nodev1.Change) *record {
 		inc.keepLabels(c)
 	}
 	if !r.expired && s.head.Upgraded {
-		r.closedS = uint32(s.steadyMs()/1000) + 1
+		r.closedS, r.offset = uint32(s.steadyMs()/1000)+1, uint32(s.head.Entries)
 	}
 	return r
 }
@@ -98,6 +99,9 @@ func (s *State) move(r *record, to apiv1.State) bool {
 		return false
 	}
 	r.stateByte = uint8(to)
+	if to >= apiv1.State_exited && r.segment == 0 {
+		r.offset = 0
+	}
 	if to == apiv1.State_lost {
 		r.closedS = s.clockS()
 	}

@@ -38,6 +38,7 @@ func (s *State) beginRecovery() {
 	s.noteRunLost()
 	last := s.head.Recovery // notes that this log has had are not read again
 	s.head.Recovery = &ledgerv1.Recovery{BeganMs: s.steadyMs(), NotedPanels: last.GetNotedPanels(), NotedRetentionMs: last.GetNotedRetentionMs(), Suspects: last.GetSuspects()}
+	s.head.Recovery.Pauses = s.pausesStamp()
 	s.readPanel(s.panelToNote())
 	for _, number := range s.Incarnations() {
 		inc := s.incarnations[number]

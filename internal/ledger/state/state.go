@@ -46,9 +46,10 @@ type State struct {
 	idleRuns      *btree.BTreeG[idleRun]
 	tail          []item // the end of the feed that is not in an index file
 	cancelNumbers map[cancelKey]uint64
-	latestCancels map[string]uint64 // by run, the latest that workers are told of
-	latestKills   map[uint32]uint64 // the same, by a run's fingerprint
-	killing       map[uint32]int    // by a run's fingerprint, how many live workers are killing it
+	latestCancels map[string]uint64                        // by run, the latest that workers are told of
+	latestKills   map[uint32]uint64                        // the same, by a run's fingerprint
+	killResumes   map[string][]*nodev1.SetRunPausedRequest // by run, those of its cancellations
+	killing       map[uint32]int                           // by a run's fingerprint, how many live workers are killing it
 	logged        map[sandbox.Key]*nodev1.Binding
 	segments      map[segmentName]bool
 	spent         map[segmentName]bool // see Header.Spent
@@ -85,6 +86,7 @@ func New(cfg Config) *State {
 		runsByNumber:  map[uint32]*run{},
 		cancelNumbers: map[cancelKey]uint64{},
 		latestCancels: map[string]uint64{},
+		killResumes:   map[string][]*nodev1.SetRunPausedRequest{},
 		latestKills:   map[uint32]uint64{},
 		idleRuns:      btree.NewBTreeGOptions(idleRun.before, btree.Options{NoLocks: true}),
 		killing:       map[uint32]int{},

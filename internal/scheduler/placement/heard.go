@@ -10,6 +10,7 @@ type Heard struct {
 	At            time.Time // zero if there has been none
 	Life          uint64
 	SteadyMs      int64
+	Entries       uint64
 	KeepsKillsFor []uint32
 }
 
@@ -18,7 +19,7 @@ func (v *View) LastHeard(number uint32) Heard {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	c := v.cells[number]
-	return Heard{c.heardAt, c.life, c.digest.GetSteadyMs(), c.digest.GetKeepsKillsFor()}
+	return Heard{c.heardAt, c.life, c.digest.GetSteadyMs(), c.digest.GetEntries(), c.digest.GetKeepsKillsFor()}
 }
 
 // HearsAny reports whether some cell is not silent.

@@ -1154,7 +1154,9 @@ func (x *Reseat) GetClosing() bool {
 type Expire struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sets Header.upgraded.
-	Upgraded      bool `protobuf:"varint,420,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
+	Upgraded bool `protobuf:"varint,420,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
+	// Another cell may have missed the end of a pause, so that is not forgotten.
+	KeepsResumes  bool `protobuf:"varint,900,opt,name=keeps_resumes,json=keepsResumes,proto3" json:"keeps_resumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1192,6 +1194,13 @@ func (*Expire) Descriptor() ([]byte, []int) {
 func (x *Expire) GetUpgraded() bool {
 	if x != nil {
 		return x.Upgraded
+	}
+	return false
+}
+
+func (x *Expire) GetKeepsResumes() bool {
+	if x != nil {
+		return x.KeepsResumes
 	}
 	return false
 }
@@ -1344,6 +1353,9 @@ type Header struct {
 	RunPauses        []*RunPause    `protobuf:"bytes,780,rep,name=run_pauses,json=runPauses,proto3" json:"run_pauses,omitempty"`
 	PausedRuns       *v1.PausedRuns `protobuf:"bytes,781,opt,name=paused_runs,json=pausedRuns,proto3" json:"paused_runs,omitempty"`
 	LatestPauseOrder uint64         `protobuf:"varint,782,opt,name=latest_pause_order,json=latestPauseOrder,proto3" json:"latest_pause_order,omitempty"`
+	// The latest list that the store's notes have, without its calls, and when they got it.
+	NotedPauses   *v1.Notes_Pauses `protobuf:"bytes,901,opt,name=noted_pauses,json=notedPauses,proto3" json:"noted_pauses,omitempty"`
+	PausesNotedMs int64            `protobuf:"varint,902,opt,name=pauses_noted_ms,json=pausesNotedMs,proto3" json:"pauses_noted_ms,omitempty"`
 	// Committed segments, numbered from segments_dropped + 1.
 	Segments        []*StoredSegment `protobuf:"bytes,13,rep,name=segments,proto3" json:"segments,omitempty"`
 	SegmentsDropped uint32           `protobuf:"varint,14,opt,name=segments_dropped,json=segmentsDropped,proto3" json:"segments_dropped,omitempty"`
@@ -1701,6 +1713,20 @@ func (x *Header) GetLatestPauseOrder() uint64 {
 	return 0
 }
 
+func (x *Header) GetNotedPauses() *v1.Notes_Pauses {
+	if x != nil {
+		return x.NotedPauses
+	}
+	return nil
+}
+
+func (x *Header) GetPausesNotedMs() int64 {
+	if x != nil {
+		return x.PausesNotedMs
+	}
+	return 0
+}
+
 func (x *Header) GetSegments() []*StoredSegment {
 	if x != nil {
 		return x.Segments
@@ -1832,7 +1858,9 @@ type Recovery struct {
 	// The incarnations that are recovering.
 	Recovering []uint32 `protobuf:"varint,6,rep,packed,name=recovering,proto3" json:"recovering,omitempty"`
 	// Nobody is waited for any more, so an incarnation that is named from now on is in doubt.
-	Over          bool `protobuf:"varint,7,opt,name=over,proto3" json:"over,omitempty"`
+	Over bool `protobuf:"varint,7,opt,name=over,proto3" json:"over,omitempty"`
+	// The latest list of an earlier life's pauses that this one has, without its calls.
+	Pauses        *v1.Notes_Pauses `protobuf:"bytes,902,opt,name=pauses,proto3" json:"pauses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1984,6 +2012,13 @@ func (x *Recovery) GetOver() bool {
 		return x.Over
 	}
 	return false
+}
+
+func (x *Recovery) GetPauses() *v1.Notes_Pauses {
+	if x != nil {
+		return x.Pauses
+	}
+	return nil
 }
 
 // Expiry says whose entries of the feed passed their retention at one time.
@@ -2214,7 +2249,9 @@ type Cancel struct {
 	Request *v1.CancelRunRequest   `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	AtMs    int64                  `protobuf:"varint,2,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
 	// Another has done its work since it began, so workers are not told of it.
-	Overtaken     bool `protobuf:"varint,3,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	Overtaken bool `protobuf:"varint,3,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	// How many cells the cluster had. A later one has no sandbox from before the call. It is 0 once the call has been abandoned.
+	Cells         *uint32 `protobuf:"varint,4,opt,name=cells,proto3,oneof" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2270,10 +2307,17 @@ func (x *Cancel) GetOvertaken() bool {
 	return false
 }
 
+func (x *Cancel) GetCells() uint32 {
+	if x != nil && x.Cells != nil {
+		return *x.Cells
+	}
+	return 0
+}
+
 type RunPause struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	// The latest, in order. The last one holds, unless the run has been killed since.
+	// The latest, in order. The last one holds.
 	Calls []*RunPause_Call `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
 	// When it last had a call, or was killed while paused.
 	AtMs int64 `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
@@ -3026,7 +3070,9 @@ type Run struct {
 	// How many of its sandboxes read result_lost because the store has spoiled their results.
 	Damaged uint64 `protobuf:"varint,70,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// Its earlier counts may have been dropped.
-	Reopened      bool `protobuf:"varint,420,opt,name=reopened,proto3" json:"reopened,omitempty"`
+	Reopened bool `protobuf:"varint,420,opt,name=reopened,proto3" json:"reopened,omitempty"`
+	// The nonces of its latest cancellations that have left the header, oldest first.
+	OldCancels    []uint64 `protobuf:"fixed64,900,rep,packed,name=old_cancels,json=oldCancels,proto3" json:"old_cancels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3117,10 +3163,19 @@ func (x *Run) GetReopened() bool {
 	return false
 }
 
+func (x *Run) GetOldCancels() []uint64 {
+	if x != nil {
+		return x.OldCancels
+	}
+	return nil
+}
+
 type RunPause_Call struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Order         uint64                 `protobuf:"varint,2,opt,name=order,proto3" json:"order,omitempty"`
+	Paused        bool                   `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
+	Kill          bool                   `protobuf:"varint,4,opt,name=kill,proto3" json:"kill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3167,6 +3222,20 @@ func (x *RunPause_Call) GetOrder() uint64 {
 		return x.Order
 	}
 	return 0
+}
+
+func (x *RunPause_Call) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *RunPause_Call) GetKill() bool {
+	if x != nil {
+		return x.Kill
+	}
+	return false
 }
 
 var File_ledger_v1_ledger_proto protoreflect.FileDescriptor
@@ -3282,16 +3351,17 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06Reseat\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12,\n" +
 	"\x05seats\x18\x02 \x03(\v2\x16.swarmbox.node.v1.SeatR\x05seats\x12\x18\n" +
-	"\aclosing\x18\x03 \x01(\bR\aclosing\"1\n" +
+	"\aclosing\x18\x03 \x01(\bR\aclosing\"W\n" +
 	"\x06Expire\x12\x1b\n" +
-	"\bupgraded\x18\xa4\x03 \x01(\bR\bupgradedJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x83\x02\n" +
+	"\bupgraded\x18\xa4\x03 \x01(\bR\bupgraded\x12$\n" +
+	"\rkeeps_resumes\x18\x84\a \x01(\bR\fkeepsResumesJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x83\x02\n" +
 	"\n" +
 	"Checkpoint\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.swarmbox.ledger.v1.HeaderR\x06header\x12M\n" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xb3\x13\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xa0\x14\n" +
 	"\x06Header\x12/\n" +
 	"\x03map\x18\xb8\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x1e\n" +
 	"\n" +
@@ -3349,7 +3419,9 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"run_pauses\x18\x8c\x06 \x03(\v2\x1c.swarmbox.ledger.v1.RunPauseR\trunPauses\x12>\n" +
 	"\vpaused_runs\x18\x8d\x06 \x01(\v2\x1c.swarmbox.node.v1.PausedRunsR\n" +
 	"pausedRuns\x12-\n" +
-	"\x12latest_pause_order\x18\x8e\x06 \x01(\x04R\x10latestPauseOrder\x12=\n" +
+	"\x12latest_pause_order\x18\x8e\x06 \x01(\x04R\x10latestPauseOrder\x12B\n" +
+	"\fnoted_pauses\x18\x85\a \x01(\v2\x1e.swarmbox.node.v1.Notes.PausesR\vnotedPauses\x12'\n" +
+	"\x0fpauses_noted_ms\x18\x86\a \x01(\x03R\rpausesNotedMs\x12=\n" +
 	"\bsegments\x18\r \x03(\v2!.swarmbox.ledger.v1.StoredSegmentR\bsegments\x12)\n" +
 	"\x10segments_dropped\x18\x0e \x01(\rR\x0fsegmentsDropped\x12A\n" +
 	"\x0elatest_dropped\x18\xc9\x01 \x03(\v2\x19.swarmbox.node.v1.SegmentR\rlatestDropped\x12(\n" +
@@ -3365,7 +3437,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\brecovery\x18< \x01(\v2\x1c.swarmbox.ledger.v1.RecoveryR\brecovery\x12/\n" +
 	"\x05spent\x18= \x03(\v2\x19.swarmbox.node.v1.SegmentR\x05spent\x12\x19\n" +
 	"\bspent_ms\x18> \x01(\x03R\aspentMsB\x0e\n" +
-	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\xef\x04\n" +
+	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\xa8\x05\n" +
 	"\bRecovery\x12\x1b\n" +
 	"\bsuspects\x18\xb8\x03 \x03(\rR\bsuspects\x12(\n" +
 	"\x0fwitnesses_heard\x18\x80\x05 \x03(\tR\x0ewitnessesHeard\x12(\n" +
@@ -3387,7 +3459,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x06 \x03(\rR\n" +
 	"recovering\x12\x12\n" +
-	"\x04over\x18\a \x01(\bR\x04overJ\x04\b\x02\x10\x03\"1\n" +
+	"\x04over\x18\a \x01(\bR\x04over\x127\n" +
+	"\x06pauses\x18\x86\a \x01(\v2\x1e.swarmbox.node.v1.Notes.PausesR\x06pausesJ\x04\b\x02\x10\x03\"1\n" +
 	"\x06Expiry\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\aR\x04runs\"6\n" +
@@ -3401,20 +3474,24 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x04Mark\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x1b\n" +
 	"\tfeed_head\x18\x02 \x01(\x04R\bfeedHead\x12\x1a\n" +
-	"\bsegments\x18\x03 \x01(\rR\bsegments\"y\n" +
+	"\bsegments\x18\x03 \x01(\rR\bsegments\"\x9e\x01\n" +
 	"\x06Cancel\x12<\n" +
 	"\arequest\x18\x01 \x01(\v2\".swarmbox.node.v1.CancelRunRequestR\arequest\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1c\n" +
-	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"\xd0\x01\n" +
+	"\tovertaken\x18\x03 \x01(\bR\tovertaken\x12\x19\n" +
+	"\x05cells\x18\x04 \x01(\rH\x00R\x05cells\x88\x01\x01B\b\n" +
+	"\x06_cells\"\xfc\x01\n" +
 	"\bRunPause\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x127\n" +
 	"\x05calls\x18\x02 \x03(\v2!.swarmbox.ledger.v1.RunPause.CallR\x05calls\x12\x13\n" +
 	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06paused\x18\x05 \x01(\bR\x06paused\x1a2\n" +
+	"\x06paused\x18\x05 \x01(\bR\x06paused\x1a^\n" +
 	"\x04Call\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
-	"\x05order\x18\x02 \x01(\x04R\x05order\"|\n" +
+	"\x05order\x18\x02 \x01(\x04R\x05order\x12\x16\n" +
+	"\x06paused\x18\x03 \x01(\bR\x06paused\x12\x12\n" +
+	"\x04kill\x18\x04 \x01(\bR\x04kill\"|\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12\x18\n" +
@@ -3486,7 +3563,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\".\n" +
 	"\bAdoption\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\tR\x03run\"\xea\x01\n" +
+	"\x03run\x18\x02 \x01(\tR\x03run\"\x8c\x02\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -3495,7 +3572,9 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bbegan_ms\x18Z \x01(\x03R\abeganMs\x12\x12\n" +
 	"\x04last\x18\a \x01(\x04R\x04last\x12\x18\n" +
 	"\adamaged\x18F \x01(\x04R\adamaged\x12\x1b\n" +
-	"\breopened\x18\xa4\x03 \x01(\bR\breopenedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aB7Z5github.com/swarmbox/swarmbox/proto/ledger/v1;ledgerv1b\x06proto3"
+	"\breopened\x18\xa4\x03 \x01(\bR\breopened\x12 \n" +
+	"\vold_cancels\x18\x84\a \x03(\x06R\n" +
+	"oldCancelsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aB7Z5github.com/swarmbox/swarmbox/proto/ledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_ledger_v1_ledger_proto_rawDescOnce sync.Once
@@ -3562,9 +3641,10 @@ var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*v11.Counts)(nil),             // 48: swarmbox.v1.Counts
 	(*v1.Panel)(nil),               // 49: swarmbox.node.v1.Panel
 	(*v1.PausedRuns)(nil),          // 50: swarmbox.node.v1.PausedRuns
-	(*v1.Segment)(nil),             // 51: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),          // 52: swarmbox.node.v1.WorkerInfo
-	(*v1.SeqSet)(nil),              // 53: swarmbox.node.v1.SeqSet
+	(*v1.Notes_Pauses)(nil),        // 51: swarmbox.node.v1.Notes.Pauses
+	(*v1.Segment)(nil),             // 52: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),          // 53: swarmbox.node.v1.WorkerInfo
+	(*v1.SeqSet)(nil),              // 54: swarmbox.node.v1.SeqSet
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
@@ -3615,41 +3695,43 @@ var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	21, // 45: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
 	22, // 46: swarmbox.ledger.v1.Header.run_pauses:type_name -> swarmbox.ledger.v1.RunPause
 	50, // 47: swarmbox.ledger.v1.Header.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
-	23, // 48: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	51, // 49: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
-	42, // 50: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	20, // 51: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	17, // 52: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
-	16, // 53: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
-	51, // 54: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
-	49, // 55: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
-	39, // 56: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	30, // 57: swarmbox.ledger.v1.RunPause.calls:type_name -> swarmbox.ledger.v1.RunPause.Call
-	51, // 58: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	52, // 59: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	45, // 60: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	25, // 61: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	53, // 62: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
-	53, // 63: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	53, // 64: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
-	53, // 65: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	53, // 66: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
-	53, // 67: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
-	53, // 68: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
-	53, // 69: swarmbox.ledger.v1.Incarnation.unstored:type_name -> swarmbox.node.v1.SeqSet
-	53, // 70: swarmbox.ledger.v1.Incarnation.losses_read:type_name -> swarmbox.node.v1.SeqSet
-	53, // 71: swarmbox.ledger.v1.Incarnation.withheld:type_name -> swarmbox.node.v1.SeqSet
-	49, // 72: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
-	31, // 73: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	24, // 74: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	32, // 75: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	28, // 76: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	48, // 77: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	51, // 48: swarmbox.ledger.v1.Header.noted_pauses:type_name -> swarmbox.node.v1.Notes.Pauses
+	23, // 49: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	52, // 50: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
+	42, // 51: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	20, // 52: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	17, // 53: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
+	16, // 54: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
+	52, // 55: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
+	49, // 56: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
+	51, // 57: swarmbox.ledger.v1.Recovery.pauses:type_name -> swarmbox.node.v1.Notes.Pauses
+	39, // 58: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	30, // 59: swarmbox.ledger.v1.RunPause.calls:type_name -> swarmbox.ledger.v1.RunPause.Call
+	52, // 60: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	53, // 61: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	45, // 62: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	25, // 63: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	54, // 64: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
+	54, // 65: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	54, // 66: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
+	54, // 67: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	54, // 68: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
+	54, // 69: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
+	54, // 70: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
+	54, // 71: swarmbox.ledger.v1.Incarnation.unstored:type_name -> swarmbox.node.v1.SeqSet
+	54, // 72: swarmbox.ledger.v1.Incarnation.losses_read:type_name -> swarmbox.node.v1.SeqSet
+	54, // 73: swarmbox.ledger.v1.Incarnation.withheld:type_name -> swarmbox.node.v1.SeqSet
+	49, // 74: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
+	31, // 75: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	24, // 76: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	32, // 77: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	28, // 78: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	48, // 79: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
@@ -3658,6 +3740,7 @@ func file_ledger_v1_ledger_proto_init() {
 		return
 	}
 	file_ledger_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{}
+	file_ledger_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
 	file_ledger_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -331,6 +331,8 @@ func (x *Segment) GetNotes() bool {
 type Notes struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Incarnations []*Notes_Incarnation   `protobuf:"bytes,1,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// Whenever it has changed, and now and then.
+	Pauses *Notes_Pauses `protobuf:"bytes,6,opt,name=pauses,proto3" json:"pauses,omitempty"`
 	// The cell's witnesses, if it has any. A new life waits for them, whatever its workers say.
 	Panel *Panel `protobuf:"bytes,2,opt,name=panel,proto3" json:"panel,omitempty"`
 	// How long the cell keeps finished sandboxes, and results.
@@ -377,6 +379,13 @@ func (*Notes) Descriptor() ([]byte, []int) {
 func (x *Notes) GetIncarnations() []*Notes_Incarnation {
 	if x != nil {
 		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *Notes) GetPauses() *Notes_Pauses {
+	if x != nil {
+		return x.Pauses
 	}
 	return nil
 }
@@ -908,6 +917,127 @@ func (x *Notes_Incarnation) GetForgottenAfter() uint32 {
 	return 0
 }
 
+// Pauses is every run that is paused. Of two such lists, the later has the higher latest_order, or else the higher version.
+type Notes_Pauses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LatestOrder   uint64                 `protobuf:"varint,1,opt,name=latest_order,json=latestOrder,proto3" json:"latest_order,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Calls         []*Notes_Pauses_Call   `protobuf:"bytes,3,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notes_Pauses) Reset() {
+	*x = Notes_Pauses{}
+	mi := &file_node_v1_collector_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notes_Pauses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notes_Pauses) ProtoMessage() {}
+
+func (x *Notes_Pauses) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_collector_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notes_Pauses.ProtoReflect.Descriptor instead.
+func (*Notes_Pauses) Descriptor() ([]byte, []int) {
+	return file_node_v1_collector_proto_rawDescGZIP(), []int{4, 1}
+}
+
+func (x *Notes_Pauses) GetLatestOrder() uint64 {
+	if x != nil {
+		return x.LatestOrder
+	}
+	return 0
+}
+
+func (x *Notes_Pauses) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Notes_Pauses) GetCalls() []*Notes_Pauses_Call {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type Notes_Pauses_Call struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Order         uint64                 `protobuf:"varint,3,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notes_Pauses_Call) Reset() {
+	*x = Notes_Pauses_Call{}
+	mi := &file_node_v1_collector_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notes_Pauses_Call) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notes_Pauses_Call) ProtoMessage() {}
+
+func (x *Notes_Pauses_Call) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_collector_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notes_Pauses_Call.ProtoReflect.Descriptor instead.
+func (*Notes_Pauses_Call) Descriptor() ([]byte, []int) {
+	return file_node_v1_collector_proto_rawDescGZIP(), []int{4, 1, 0}
+}
+
+func (x *Notes_Pauses_Call) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Notes_Pauses_Call) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Notes_Pauses_Call) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
 var File_node_v1_collector_proto protoreflect.FileDescriptor
 
 const file_node_v1_collector_proto_rawDesc = "" +
@@ -935,9 +1065,10 @@ const file_node_v1_collector_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\bR\x05index\x12\x16\n" +
 	"\x06folder\x18\x04 \x01(\x06R\x06folder\x12\x14\n" +
-	"\x05notes\x18d \x01(\bR\x05notes\"\xcd\x06\n" +
+	"\x05notes\x18d \x01(\bR\x05notes\"\xce\b\n" +
 	"\x05Notes\x12G\n" +
-	"\fincarnations\x18\x01 \x03(\v2#.swarmbox.node.v1.Notes.IncarnationR\fincarnations\x12-\n" +
+	"\fincarnations\x18\x01 \x03(\v2#.swarmbox.node.v1.Notes.IncarnationR\fincarnations\x126\n" +
+	"\x06pauses\x18\x06 \x01(\v2\x1e.swarmbox.node.v1.Notes.PausesR\x06pauses\x12-\n" +
 	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12!\n" +
 	"\fretention_ms\x18\x03 \x01(\x03R\vretentionMs\x12.\n" +
 	"\x13result_retention_ms\x18\x05 \x01(\x03R\x11resultRetentionMs\x12@\n" +
@@ -957,7 +1088,15 @@ const file_node_v1_collector_proto_rawDesc = "" +
 	"\x06exited\x18\t \x01(\v2\x18.swarmbox.node.v1.SeqSetR\x06exited\x12\x19\n" +
 	"\ashipped\x18\xa4\x03 \x01(\bR\ashipped\x12*\n" +
 	"\x10forgotten_before\x18\xa5\x03 \x01(\rR\x0fforgottenBefore\x12(\n" +
-	"\x0fforgotten_after\x18\xa6\x03 \x01(\rR\x0eforgottenAfter\"2\n" +
+	"\x0fforgotten_after\x18\xa6\x03 \x01(\rR\x0eforgottenAfter\x1a\xc6\x01\n" +
+	"\x06Pauses\x12!\n" +
+	"\flatest_order\x18\x01 \x01(\x04R\vlatestOrder\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x129\n" +
+	"\x05calls\x18\x03 \x03(\v2#.swarmbox.node.v1.Notes.Pauses.CallR\x05calls\x1aD\n" +
+	"\x04Call\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
+	"\x05order\x18\x03 \x01(\x04R\x05order\"2\n" +
 	"\x06SeqSet\x12\x14\n" +
 	"\x05words\x18\x01 \x03(\x04R\x05words\x12\x12\n" +
 	"\x04bits\x18\x02 \x03(\x06R\x04bits\"A\n" +
@@ -1015,7 +1154,7 @@ func file_node_v1_collector_proto_rawDescGZIP() []byte {
 	return file_node_v1_collector_proto_rawDescData
 }
 
-var file_node_v1_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_node_v1_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_node_v1_collector_proto_goTypes = []any{
 	(*Shipment)(nil),                // 0: swarmbox.node.v1.Shipment
 	(*ShipRequest)(nil),             // 1: swarmbox.node.v1.ShipRequest
@@ -1029,86 +1168,90 @@ var file_node_v1_collector_proto_goTypes = []any{
 	(*RecallRequest)(nil),           // 9: swarmbox.node.v1.RecallRequest
 	(*RecallResponse)(nil),          // 10: swarmbox.node.v1.RecallResponse
 	(*Notes_Incarnation)(nil),       // 11: swarmbox.node.v1.Notes.Incarnation
-	(*Change)(nil),                  // 12: swarmbox.node.v1.Change
-	(*Panel)(nil),                   // 13: swarmbox.node.v1.Panel
-	(*ClusterMap)(nil),              // 14: swarmbox.node.v1.ClusterMap
-	(*FindSnapshotRequest)(nil),     // 15: swarmbox.node.v1.FindSnapshotRequest
-	(*v1.ListSnapshotsRequest)(nil), // 16: swarmbox.v1.ListSnapshotsRequest
-	(*PrepareImageRequest)(nil),     // 17: swarmbox.node.v1.PrepareImageRequest
-	(*v1.ListImagesRequest)(nil),    // 18: swarmbox.v1.ListImagesRequest
-	(*v1.RemoveImageRequest)(nil),   // 19: swarmbox.v1.RemoveImageRequest
-	(*ConvertLayerRequest)(nil),     // 20: swarmbox.node.v1.ConvertLayerRequest
-	(*FindLayerRequest)(nil),        // 21: swarmbox.node.v1.FindLayerRequest
-	(*ReadLayerRequest)(nil),        // 22: swarmbox.node.v1.ReadLayerRequest
-	(*UseImageRequest)(nil),         // 23: swarmbox.node.v1.UseImageRequest
-	(*StoreLayerRequest)(nil),       // 24: swarmbox.node.v1.StoreLayerRequest
-	(*KeepImageRequest)(nil),        // 25: swarmbox.node.v1.KeepImageRequest
-	(*BuildStepRequest)(nil),        // 26: swarmbox.node.v1.BuildStepRequest
-	(*StorePieceRequest)(nil),       // 27: swarmbox.node.v1.StorePieceRequest
-	(*FoundSnapshot)(nil),           // 28: swarmbox.node.v1.FoundSnapshot
-	(*StoredSnapshots)(nil),         // 29: swarmbox.node.v1.StoredSnapshots
-	(*PrepareImageResponse)(nil),    // 30: swarmbox.node.v1.PrepareImageResponse
-	(*v1.ListImagesResponse)(nil),   // 31: swarmbox.v1.ListImagesResponse
-	(*v1.Empty)(nil),                // 32: swarmbox.v1.Empty
-	(*ConvertLayerProgress)(nil),    // 33: swarmbox.node.v1.ConvertLayerProgress
-	(*FindLayerResponse)(nil),       // 34: swarmbox.node.v1.FindLayerResponse
-	(*ReadLayerResponse)(nil),       // 35: swarmbox.node.v1.ReadLayerResponse
-	(*UseImageResponse)(nil),        // 36: swarmbox.node.v1.UseImageResponse
-	(*KeepImageResponse)(nil),       // 37: swarmbox.node.v1.KeepImageResponse
-	(*BuildStepResponse)(nil),       // 38: swarmbox.node.v1.BuildStepResponse
+	(*Notes_Pauses)(nil),            // 12: swarmbox.node.v1.Notes.Pauses
+	(*Notes_Pauses_Call)(nil),       // 13: swarmbox.node.v1.Notes.Pauses.Call
+	(*Change)(nil),                  // 14: swarmbox.node.v1.Change
+	(*Panel)(nil),                   // 15: swarmbox.node.v1.Panel
+	(*ClusterMap)(nil),              // 16: swarmbox.node.v1.ClusterMap
+	(*FindSnapshotRequest)(nil),     // 17: swarmbox.node.v1.FindSnapshotRequest
+	(*v1.ListSnapshotsRequest)(nil), // 18: swarmbox.v1.ListSnapshotsRequest
+	(*PrepareImageRequest)(nil),     // 19: swarmbox.node.v1.PrepareImageRequest
+	(*v1.ListImagesRequest)(nil),    // 20: swarmbox.v1.ListImagesRequest
+	(*v1.RemoveImageRequest)(nil),   // 21: swarmbox.v1.RemoveImageRequest
+	(*ConvertLayerRequest)(nil),     // 22: swarmbox.node.v1.ConvertLayerRequest
+	(*FindLayerRequest)(nil),        // 23: swarmbox.node.v1.FindLayerRequest
+	(*ReadLayerRequest)(nil),        // 24: swarmbox.node.v1.ReadLayerRequest
+	(*UseImageRequest)(nil),         // 25: swarmbox.node.v1.UseImageRequest
+	(*StoreLayerRequest)(nil),       // 26: swarmbox.node.v1.StoreLayerRequest
+	(*KeepImageRequest)(nil),        // 27: swarmbox.node.v1.KeepImageRequest
+	(*BuildStepRequest)(nil),        // 28: swarmbox.node.v1.BuildStepRequest
+	(*StorePieceRequest)(nil),       // 29: swarmbox.node.v1.StorePieceRequest
+	(*FoundSnapshot)(nil),           // 30: swarmbox.node.v1.FoundSnapshot
+	(*StoredSnapshots)(nil),         // 31: swarmbox.node.v1.StoredSnapshots
+	(*PrepareImageResponse)(nil),    // 32: swarmbox.node.v1.PrepareImageResponse
+	(*v1.ListImagesResponse)(nil),   // 33: swarmbox.v1.ListImagesResponse
+	(*v1.Empty)(nil),                // 34: swarmbox.v1.Empty
+	(*ConvertLayerProgress)(nil),    // 35: swarmbox.node.v1.ConvertLayerProgress
+	(*FindLayerResponse)(nil),       // 36: swarmbox.node.v1.FindLayerResponse
+	(*ReadLayerResponse)(nil),       // 37: swarmbox.node.v1.ReadLayerResponse
+	(*UseImageResponse)(nil),        // 38: swarmbox.node.v1.UseImageResponse
+	(*KeepImageResponse)(nil),       // 39: swarmbox.node.v1.KeepImageResponse
+	(*BuildStepResponse)(nil),       // 40: swarmbox.node.v1.BuildStepResponse
 }
 var file_node_v1_collector_proto_depIdxs = []int32{
-	12, // 0: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
+	14, // 0: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
 	0,  // 1: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
 	11, // 2: swarmbox.node.v1.Notes.incarnations:type_name -> swarmbox.node.v1.Notes.Incarnation
-	13, // 3: swarmbox.node.v1.Notes.panel:type_name -> swarmbox.node.v1.Panel
-	3,  // 4: swarmbox.node.v1.Notes.latest_dropped:type_name -> swarmbox.node.v1.Segment
-	14, // 5: swarmbox.node.v1.Notes.map:type_name -> swarmbox.node.v1.ClusterMap
-	3,  // 6: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	3,  // 7: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	7,  // 8: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
-	12, // 9: swarmbox.node.v1.Notes.Incarnation.losses:type_name -> swarmbox.node.v1.Change
-	5,  // 10: swarmbox.node.v1.Notes.Incarnation.guessed:type_name -> swarmbox.node.v1.SeqSet
-	5,  // 11: swarmbox.node.v1.Notes.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	5,  // 12: swarmbox.node.v1.Notes.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
-	5,  // 13: swarmbox.node.v1.Notes.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	1,  // 14: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	7,  // 15: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	15, // 16: swarmbox.node.v1.Collector.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
-	16, // 17: swarmbox.node.v1.Collector.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
-	9,  // 18: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
-	17, // 19: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
-	18, // 20: swarmbox.node.v1.Collector.ListImages:input_type -> swarmbox.v1.ListImagesRequest
-	19, // 21: swarmbox.node.v1.Collector.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
-	20, // 22: swarmbox.node.v1.Collector.ConvertLayer:input_type -> swarmbox.node.v1.ConvertLayerRequest
-	21, // 23: swarmbox.node.v1.Collector.FindLayer:input_type -> swarmbox.node.v1.FindLayerRequest
-	22, // 24: swarmbox.node.v1.Collector.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
-	23, // 25: swarmbox.node.v1.Collector.UseImage:input_type -> swarmbox.node.v1.UseImageRequest
-	24, // 26: swarmbox.node.v1.Collector.StoreLayer:input_type -> swarmbox.node.v1.StoreLayerRequest
-	25, // 27: swarmbox.node.v1.Collector.KeepImage:input_type -> swarmbox.node.v1.KeepImageRequest
-	26, // 28: swarmbox.node.v1.Collector.BuildStep:input_type -> swarmbox.node.v1.BuildStepRequest
-	27, // 29: swarmbox.node.v1.Collector.StorePiece:input_type -> swarmbox.node.v1.StorePieceRequest
-	2,  // 30: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	8,  // 31: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	28, // 32: swarmbox.node.v1.Collector.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
-	29, // 33: swarmbox.node.v1.Collector.ListSnapshots:output_type -> swarmbox.node.v1.StoredSnapshots
-	10, // 34: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	30, // 35: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	31, // 36: swarmbox.node.v1.Collector.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	32, // 37: swarmbox.node.v1.Collector.RemoveImage:output_type -> swarmbox.v1.Empty
-	33, // 38: swarmbox.node.v1.Collector.ConvertLayer:output_type -> swarmbox.node.v1.ConvertLayerProgress
-	34, // 39: swarmbox.node.v1.Collector.FindLayer:output_type -> swarmbox.node.v1.FindLayerResponse
-	35, // 40: swarmbox.node.v1.Collector.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
-	36, // 41: swarmbox.node.v1.Collector.UseImage:output_type -> swarmbox.node.v1.UseImageResponse
-	32, // 42: swarmbox.node.v1.Collector.StoreLayer:output_type -> swarmbox.v1.Empty
-	37, // 43: swarmbox.node.v1.Collector.KeepImage:output_type -> swarmbox.node.v1.KeepImageResponse
-	38, // 44: swarmbox.node.v1.Collector.BuildStep:output_type -> swarmbox.node.v1.BuildStepResponse
-	32, // 45: swarmbox.node.v1.Collector.StorePiece:output_type -> swarmbox.v1.Empty
-	30, // [30:46] is the sub-list for method output_type
-	14, // [14:30] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 3: swarmbox.node.v1.Notes.pauses:type_name -> swarmbox.node.v1.Notes.Pauses
+	15, // 4: swarmbox.node.v1.Notes.panel:type_name -> swarmbox.node.v1.Panel
+	3,  // 5: swarmbox.node.v1.Notes.latest_dropped:type_name -> swarmbox.node.v1.Segment
+	16, // 6: swarmbox.node.v1.Notes.map:type_name -> swarmbox.node.v1.ClusterMap
+	3,  // 7: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	3,  // 8: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	7,  // 9: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
+	14, // 10: swarmbox.node.v1.Notes.Incarnation.losses:type_name -> swarmbox.node.v1.Change
+	5,  // 11: swarmbox.node.v1.Notes.Incarnation.guessed:type_name -> swarmbox.node.v1.SeqSet
+	5,  // 12: swarmbox.node.v1.Notes.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	5,  // 13: swarmbox.node.v1.Notes.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
+	5,  // 14: swarmbox.node.v1.Notes.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	13, // 15: swarmbox.node.v1.Notes.Pauses.calls:type_name -> swarmbox.node.v1.Notes.Pauses.Call
+	1,  // 16: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	7,  // 17: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	17, // 18: swarmbox.node.v1.Collector.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
+	18, // 19: swarmbox.node.v1.Collector.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
+	9,  // 20: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	19, // 21: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
+	20, // 22: swarmbox.node.v1.Collector.ListImages:input_type -> swarmbox.v1.ListImagesRequest
+	21, // 23: swarmbox.node.v1.Collector.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
+	22, // 24: swarmbox.node.v1.Collector.ConvertLayer:input_type -> swarmbox.node.v1.ConvertLayerRequest
+	23, // 25: swarmbox.node.v1.Collector.FindLayer:input_type -> swarmbox.node.v1.FindLayerRequest
+	24, // 26: swarmbox.node.v1.Collector.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
+	25, // 27: swarmbox.node.v1.Collector.UseImage:input_type -> swarmbox.node.v1.UseImageRequest
+	26, // 28: swarmbox.node.v1.Collector.StoreLayer:input_type -> swarmbox.node.v1.StoreLayerRequest
+	27, // 29: swarmbox.node.v1.Collector.KeepImage:input_type -> swarmbox.node.v1.KeepImageRequest
+	28, // 30: swarmbox.node.v1.Collector.BuildStep:input_type -> swarmbox.node.v1.BuildStepRequest
+	29, // 31: swarmbox.node.v1.Collector.StorePiece:input_type -> swarmbox.node.v1.StorePieceRequest
+	2,  // 32: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	8,  // 33: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	30, // 34: swarmbox.node.v1.Collector.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	31, // 35: swarmbox.node.v1.Collector.ListSnapshots:output_type -> swarmbox.node.v1.StoredSnapshots
+	10, // 36: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	32, // 37: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	33, // 38: swarmbox.node.v1.Collector.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	34, // 39: swarmbox.node.v1.Collector.RemoveImage:output_type -> swarmbox.v1.Empty
+	35, // 40: swarmbox.node.v1.Collector.ConvertLayer:output_type -> swarmbox.node.v1.ConvertLayerProgress
+	36, // 41: swarmbox.node.v1.Collector.FindLayer:output_type -> swarmbox.node.v1.FindLayerResponse
+	37, // 42: swarmbox.node.v1.Collector.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
+	38, // 43: swarmbox.node.v1.Collector.UseImage:output_type -> swarmbox.node.v1.UseImageResponse
+	34, // 44: swarmbox.node.v1.Collector.StoreLayer:output_type -> swarmbox.v1.Empty
+	39, // 45: swarmbox.node.v1.Collector.KeepImage:output_type -> swarmbox.node.v1.KeepImageResponse
+	40, // 46: swarmbox.node.v1.Collector.BuildStep:output_type -> swarmbox.node.v1.BuildStepResponse
+	34, // 47: swarmbox.node.v1.Collector.StorePiece:output_type -> swarmbox.v1.Empty
+	32, // [32:48] is the sub-list for method output_type
+	16, // [16:32] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_collector_proto_init() }
@@ -1128,7 +1271,7 @@ func file_node_v1_collector_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_collector_proto_rawDesc), len(file_node_v1_collector_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

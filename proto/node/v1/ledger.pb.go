@@ -80,7 +80,7 @@ func (x AuditResponse_Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditResponse_Fate.Descriptor instead.
 func (AuditResponse_Fate) EnumDescriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type WorkerInfo struct {
@@ -1402,6 +1402,8 @@ type Digest struct {
 	KeyTrouble string `protobuf:"bytes,80,opt,name=key_trouble,json=keyTrouble,proto3" json:"key_trouble,omitempty"`
 	// The clock by which the cell expires keys. It stops while the ledger is down.
 	SteadyMs int64 `protobuf:"varint,180,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
+	// How many entries of its log it has applied.
+	Entries uint64 `protobuf:"varint,900,opt,name=entries,proto3" json:"entries,omitempty"`
 	// The number that the next worker to join will get.
 	NextIncarnation uint32 `protobuf:"varint,181,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
 	// As in Fleet.Cell.
@@ -1567,6 +1569,13 @@ func (x *Digest) GetKeyTrouble() string {
 func (x *Digest) GetSteadyMs() int64 {
 	if x != nil {
 		return x.SteadyMs
+	}
+	return 0
+}
+
+func (x *Digest) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
 	}
 	return 0
 }
@@ -1816,12 +1825,18 @@ type KeptKill struct {
 	SteadyMs int64                  `protobuf:"varint,4,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
 	// As in CancelRunRequest. If another attempt of the call has reached the cell, this one is for nothing.
 	Nonce uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// Another attempt of the call came first, and may have been complete.
-	Repeat bool `protobuf:"varint,6,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// It has been carried out, and is kept only to hold back other attempts of its call.
 	Done bool `protobuf:"varint,7,opt,name=done,proto3" json:"done,omitempty"`
 	// Ends the run's pause, if that has ended in the keeper. Any later call holds against it.
-	Resume        *SetRunPausedRequest `protobuf:"bytes,8,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume *SetRunPausedRequest `protobuf:"bytes,8,opt,name=resume,proto3" json:"resume,omitempty"`
+	// Digest.entries at steady_ms, which tells apart the sandboxes of that second.
+	Entries uint64 `protobuf:"varint,9,opt,name=entries,proto3" json:"entries,omitempty"`
+	// When the attempt came, by its scheduler's wall clock, and when it was kept, by its keeper's clock. They date a kill that has no
+	// life, since its scheduler had never heard from the cell.
+	UnixMs int64 `protobuf:"varint,10,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	KeptMs int64 `protobuf:"varint,11,opt,name=kept_ms,json=keptMs,proto3" json:"kept_ms,omitempty"`
+	// From FindKills: how long ago kept_ms was.
+	AgeMs         int64 `protobuf:"varint,12,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1891,13 +1906,6 @@ func (x *KeptKill) GetNonce() uint64 {
 	return 0
 }
 
-func (x *KeptKill) GetRepeat() bool {
-	if x != nil {
-		return x.Repeat
-	}
-	return false
-}
-
 func (x *KeptKill) GetDone() bool {
 	if x != nil {
 		return x.Done
@@ -1912,11 +1920,41 @@ func (x *KeptKill) GetResume() *SetRunPausedRequest {
 	return nil
 }
 
+func (x *KeptKill) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *KeptKill) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *KeptKill) GetKeptMs() int64 {
+	if x != nil {
+		return x.KeptMs
+	}
+	return 0
+}
+
+func (x *KeptKill) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type FoundKills struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kills []*KeptKill            `protobuf:"bytes,1,rep,name=kills,proto3" json:"kills,omitempty"`
-	// One of the calls has cancelled its run in this cell.
-	Cancelled     bool `protobuf:"varint,2,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// The rest is for the first of the calls. If it is logged here, it is only for the first so many cells.
+	Cells         *uint32    `protobuf:"varint,3,opt,name=cells,proto3,oneof" json:"cells,omitempty"`
+	Now           *Moment    `protobuf:"bytes,4,opt,name=now,proto3" json:"now,omitempty"`
+	Date          *PauseDate `protobuf:"bytes,5,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1958,11 +1996,25 @@ func (x *FoundKills) GetKills() []*KeptKill {
 	return nil
 }
 
-func (x *FoundKills) GetCancelled() bool {
-	if x != nil {
-		return x.Cancelled
+func (x *FoundKills) GetCells() uint32 {
+	if x != nil && x.Cells != nil {
+		return *x.Cells
 	}
-	return false
+	return 0
+}
+
+func (x *FoundKills) GetNow() *Moment {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
+func (x *FoundKills) GetDate() *PauseDate {
+	if x != nil {
+		return x.Date
+	}
+	return nil
 }
 
 type KeptKills struct {
@@ -2313,7 +2365,9 @@ type CancelRunRequest struct {
 	// The same in every attempt of one KillRun, so that only the first takes effect.
 	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// When this attempt began.
-	Began         *Moment `protobuf:"bytes,3,opt,name=began,proto3" json:"began,omitempty"`
+	Began *Moment `protobuf:"bytes,3,opt,name=began,proto3" json:"began,omitempty"`
+	// The call's place among the run's pauses and resumes. It has the same run and nonce.
+	Resume        *SetRunPausedRequest `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2369,6 +2423,13 @@ func (x *CancelRunRequest) GetBegan() *Moment {
 	return nil
 }
 
+func (x *CancelRunRequest) GetResume() *SetRunPausedRequest {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
 type SetRunPausedRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Run    string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -2382,9 +2443,15 @@ type SetRunPausedRequest struct {
 	// The nonces of calls that are to count as earlier ones, should they still come.
 	Abandoned []uint64 `protobuf:"fixed64,6,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// It was copied from another cell, and so may be older than a kill of its run.
-	Inherited     bool `protobuf:"varint,7,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Inherited bool `protobuf:"varint,7,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// With inherited: how long ago that cell last had a call on the run.
+	AgeMs int64 `protobuf:"varint,8,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// It is the resume that a kill implies.
+	Kill bool `protobuf:"varint,9,opt,name=kill,proto3" json:"kill,omitempty"`
+	// As abandoned, for CancelRunRequest.nonce. Those kills are then for nothing.
+	AbandonedKills []uint64 `protobuf:"fixed64,10,rep,packed,name=abandoned_kills,json=abandonedKills,proto3" json:"abandoned_kills,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetRunPausedRequest) Reset() {
@@ -2466,16 +2533,101 @@ func (x *SetRunPausedRequest) GetInherited() bool {
 	return false
 }
 
+func (x *SetRunPausedRequest) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *SetRunPausedRequest) GetKill() bool {
+	if x != nil {
+		return x.Kill
+	}
+	return false
+}
+
+func (x *SetRunPausedRequest) GetAbandonedKills() []uint64 {
+	if x != nil {
+		return x.AbandonedKills
+	}
+	return nil
+}
+
+type ReadPausesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The call that holds for each run that the caller has paused.
+	Paused []*SetRunPausedRequest `protobuf:"bytes,2,rep,name=paused,proto3" json:"paused,omitempty"`
+	// The caller has been repaired, so those may have ended long ago.
+	Repaired      bool `protobuf:"varint,3,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadPausesRequest) Reset() {
+	*x = ReadPausesRequest{}
+	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadPausesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadPausesRequest) ProtoMessage() {}
+
+func (x *ReadPausesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadPausesRequest.ProtoReflect.Descriptor instead.
+func (*ReadPausesRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ReadPausesRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *ReadPausesRequest) GetPaused() []*SetRunPausedRequest {
+	if x != nil {
+		return x.Paused
+	}
+	return nil
+}
+
+func (x *ReadPausesRequest) GetRepaired() bool {
+	if x != nil {
+		return x.Repaired
+	}
+	return false
+}
+
 type PauseCalls struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Calls         []*SetRunPausedRequest `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Calls []*SetRunPausedRequest `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// The kills that have lately gone on without the caller.
+	LeftOut       []*KeptKill `protobuf:"bytes,2,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PauseCalls) Reset() {
 	*x = PauseCalls{}
-	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	mi := &file_node_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2639,7 @@ func (x *PauseCalls) String() string {
 func (*PauseCalls) ProtoMessage() {}
 
 func (x *PauseCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	mi := &file_node_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,12 +2652,19 @@ func (x *PauseCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseCalls.ProtoReflect.Descriptor instead.
 func (*PauseCalls) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PauseCalls) GetCalls() []*SetRunPausedRequest {
 	if x != nil {
 		return x.Calls
+	}
+	return nil
+}
+
+func (x *PauseCalls) GetLeftOut() []*KeptKill {
+	if x != nil {
+		return x.LeftOut
 	}
 	return nil
 }
@@ -2516,14 +2675,16 @@ type PauseDate struct {
 	// The highest of any call on any run.
 	LatestOrder uint64 `protobuf:"varint,2,opt,name=latest_order,json=latestOrder,proto3" json:"latest_order,omitempty"`
 	// The call's own, if an earlier attempt has reached this cell.
-	Order         uint64 `protobuf:"varint,3,opt,name=order,proto3" json:"order,omitempty"`
+	Order uint64 `protobuf:"varint,3,opt,name=order,proto3" json:"order,omitempty"`
+	// With that: a later call has undone it.
+	Replaced      bool `protobuf:"varint,4,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PauseDate) Reset() {
 	*x = PauseDate{}
-	mi := &file_node_v1_ledger_proto_msgTypes[26]
+	mi := &file_node_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2696,7 @@ func (x *PauseDate) String() string {
 func (*PauseDate) ProtoMessage() {}
 
 func (x *PauseDate) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[26]
+	mi := &file_node_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2709,7 @@ func (x *PauseDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseDate.ProtoReflect.Descriptor instead.
 func (*PauseDate) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PauseDate) GetClockMs() int64 {
@@ -2572,6 +2733,13 @@ func (x *PauseDate) GetOrder() uint64 {
 	return 0
 }
 
+func (x *PauseDate) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
+	}
+	return false
+}
+
 type SetRunPausedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Some sandbox would not freeze, or waits for CPU. Its worker goes on trying.
@@ -2582,7 +2750,7 @@ type SetRunPausedResponse struct {
 
 func (x *SetRunPausedResponse) Reset() {
 	*x = SetRunPausedResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[27]
+	mi := &file_node_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2762,7 @@ func (x *SetRunPausedResponse) String() string {
 func (*SetRunPausedResponse) ProtoMessage() {}
 
 func (x *SetRunPausedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[27]
+	mi := &file_node_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2775,7 @@ func (x *SetRunPausedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRunPausedResponse.ProtoReflect.Descriptor instead.
 func (*SetRunPausedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetRunPausedResponse) GetHeldUp() bool {
@@ -2629,7 +2797,7 @@ type PausedRuns struct {
 
 func (x *PausedRuns) Reset() {
 	*x = PausedRuns{}
-	mi := &file_node_v1_ledger_proto_msgTypes[28]
+	mi := &file_node_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2809,7 @@ func (x *PausedRuns) String() string {
 func (*PausedRuns) ProtoMessage() {}
 
 func (x *PausedRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[28]
+	mi := &file_node_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2822,7 @@ func (x *PausedRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PausedRuns.ProtoReflect.Descriptor instead.
 func (*PausedRuns) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PausedRuns) GetVersion() uint64 {
@@ -2684,7 +2852,7 @@ type PauseProgress struct {
 
 func (x *PauseProgress) Reset() {
 	*x = PauseProgress{}
-	mi := &file_node_v1_ledger_proto_msgTypes[29]
+	mi := &file_node_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2864,7 @@ func (x *PauseProgress) String() string {
 func (*PauseProgress) ProtoMessage() {}
 
 func (x *PauseProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[29]
+	mi := &file_node_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2877,7 @@ func (x *PauseProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseProgress.ProtoReflect.Descriptor instead.
 func (*PauseProgress) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PauseProgress) GetVersion() uint64 {
@@ -2750,7 +2918,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[30]
+	mi := &file_node_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2930,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[30]
+	mi := &file_node_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2943,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DecideRequest) GetEpoch() uint32 {
@@ -2824,7 +2992,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[31]
+	mi := &file_node_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +3004,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[31]
+	mi := &file_node_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +3017,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DecideResponse) GetWinners() []*Binding {
@@ -2880,7 +3048,7 @@ type BindingsRequest struct {
 
 func (x *BindingsRequest) Reset() {
 	*x = BindingsRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[32]
+	mi := &file_node_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3060,7 @@ func (x *BindingsRequest) String() string {
 func (*BindingsRequest) ProtoMessage() {}
 
 func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[32]
+	mi := &file_node_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3073,7 @@ func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindingsRequest.ProtoReflect.Descriptor instead.
 func (*BindingsRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BindingsRequest) GetPublished() bool {
@@ -2947,7 +3115,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[33]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3127,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[33]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3140,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AuditRequest) GetIds() []*ID {
@@ -3005,7 +3173,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3185,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3198,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AuditResponse) GetFates() []AuditResponse_Fate {
@@ -3072,7 +3240,7 @@ type AdoptRequest struct {
 
 func (x *AdoptRequest) Reset() {
 	*x = AdoptRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[35]
+	mi := &file_node_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3252,7 @@ func (x *AdoptRequest) String() string {
 func (*AdoptRequest) ProtoMessage() {}
 
 func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[35]
+	mi := &file_node_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3265,7 @@ func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptRequest.ProtoReflect.Descriptor instead.
 func (*AdoptRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AdoptRequest) GetWinners() []*Binding {
@@ -3133,7 +3301,7 @@ type ReindexRequest struct {
 
 func (x *ReindexRequest) Reset() {
 	*x = ReindexRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[36]
+	mi := &file_node_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3313,7 @@ func (x *ReindexRequest) String() string {
 func (*ReindexRequest) ProtoMessage() {}
 
 func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[36]
+	mi := &file_node_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3326,7 @@ func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReindexRequest.ProtoReflect.Descriptor instead.
 func (*ReindexRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReindexRequest) GetLife() uint64 {
@@ -3214,7 +3382,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_v1_ledger_proto_msgTypes[37]
+	mi := &file_node_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3394,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[37]
+	mi := &file_node_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3407,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Damage) GetIds() []*ID {
@@ -3281,7 +3449,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[38]
+	mi := &file_node_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3461,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[38]
+	mi := &file_node_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3474,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AnnounceRequest) GetZone() string {
@@ -3421,7 +3589,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[39]
+	mi := &file_node_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3601,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[39]
+	mi := &file_node_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3614,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AnnounceResponse) GetDrawCellId() bool {
@@ -3572,7 +3740,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[40]
+	mi := &file_node_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3584,7 +3752,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[40]
+	mi := &file_node_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3597,7 +3765,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CommitRequest) GetSegment() *Segment {
@@ -3658,7 +3826,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[41]
+	mi := &file_node_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3670,7 +3838,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[41]
+	mi := &file_node_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3683,7 +3851,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CommitResponse) GetTooOld() bool {
@@ -3737,7 +3905,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[42]
+	mi := &file_node_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3749,7 +3917,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[42]
+	mi := &file_node_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3762,7 +3930,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FeedRequest) GetRun() string {
@@ -3838,7 +4006,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[43]
+	mi := &file_node_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +4018,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[43]
+	mi := &file_node_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +4031,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TailRequest) GetAfter() uint64 {
@@ -3916,7 +4084,7 @@ type FeedEntry struct {
 
 func (x *FeedEntry) Reset() {
 	*x = FeedEntry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[44]
+	mi := &file_node_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4096,7 @@ func (x *FeedEntry) String() string {
 func (*FeedEntry) ProtoMessage() {}
 
 func (x *FeedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[44]
+	mi := &file_node_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4109,7 @@ func (x *FeedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEntry.ProtoReflect.Descriptor instead.
 func (*FeedEntry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FeedEntry) GetPosition() uint64 {
@@ -4007,7 +4175,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[45]
+	mi := &file_node_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +4187,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[45]
+	mi := &file_node_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +4200,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FeedResponse) GetEnds() []uint64 {
@@ -4123,7 +4291,7 @@ type IndexFile struct {
 
 func (x *IndexFile) Reset() {
 	*x = IndexFile{}
-	mi := &file_node_v1_ledger_proto_msgTypes[46]
+	mi := &file_node_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4135,7 +4303,7 @@ func (x *IndexFile) String() string {
 func (*IndexFile) ProtoMessage() {}
 
 func (x *IndexFile) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[46]
+	mi := &file_node_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4148,7 +4316,7 @@ func (x *IndexFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexFile.ProtoReflect.Descriptor instead.
 func (*IndexFile) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *IndexFile) GetAfter() uint64 {
@@ -4211,7 +4379,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_ledger_proto_msgTypes[47]
+	mi := &file_node_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4223,7 +4391,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[47]
+	mi := &file_node_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4264,7 +4432,7 @@ type Digest_Want struct {
 
 func (x *Digest_Want) Reset() {
 	*x = Digest_Want{}
-	mi := &file_node_v1_ledger_proto_msgTypes[48]
+	mi := &file_node_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4276,7 +4444,7 @@ func (x *Digest_Want) String() string {
 func (*Digest_Want) ProtoMessage() {}
 
 func (x *Digest_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[48]
+	mi := &file_node_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4324,7 +4492,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[50]
+	mi := &file_node_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4336,7 +4504,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[50]
+	mi := &file_node_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4517,7 @@ func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Entry.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{40, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *CommitRequest_Entry) GetIncarnation() uint32 {
@@ -4413,7 +4581,7 @@ type FeedResponse_Chunk struct {
 
 func (x *FeedResponse_Chunk) Reset() {
 	*x = FeedResponse_Chunk{}
-	mi := &file_node_v1_ledger_proto_msgTypes[51]
+	mi := &file_node_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4425,7 +4593,7 @@ func (x *FeedResponse_Chunk) String() string {
 func (*FeedResponse_Chunk) ProtoMessage() {}
 
 func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[51]
+	mi := &file_node_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4438,7 +4606,7 @@ func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse_Chunk.ProtoReflect.Descriptor instead.
 func (*FeedResponse_Chunk) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{45, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *FeedResponse_Chunk) GetCopies() []*Extent {
@@ -4590,7 +4758,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\",\n" +
 	"\fMeetResponse\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x1a\n" +
-	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xd5\t\n" +
+	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xf0\t\n" +
 	"\x06Digest\x124\n" +
 	"\x06joined\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06joined\x12\x12\n" +
 	"\x04left\x18\x02 \x03(\rR\x04left\x125\n" +
@@ -4615,7 +4783,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x06absent\x18\r \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06absent\x12\x1f\n" +
 	"\vkey_trouble\x18P \x01(\tR\n" +
 	"keyTrouble\x12\x1c\n" +
-	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\x12*\n" +
+	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\x12\x19\n" +
+	"\aentries\x18\x84\a \x01(\x04R\aentries\x12*\n" +
 	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\x12\x1c\n" +
 	"\tzone_risk\x18\x80\x05 \x01(\tR\bzoneRisk\x12%\n" +
 	"\x0eleast_lease_ms\x18\x81\x05 \x01(\x03R\fleastLeaseMs\x12#\n" +
@@ -4643,20 +4812,27 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\bstatuses\x18\x01 \x03(\v2\x18.swarmbox.node.v1.StatusR\bstatuses\x12!\n" +
 	"\fverdict_near\x18\x02 \x01(\bR\vverdictNear\x12\x13\n" +
 	"\x04life\x18\xb4\x01 \x01(\x06R\x04life\x12*\n" +
-	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\"\xe2\x01\n" +
+	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\"\xb3\x02\n" +
 	"\bKeptKill\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x12\n" +
 	"\x04life\x18\x03 \x01(\x06R\x04life\x12\x1b\n" +
 	"\tsteady_ms\x18\x04 \x01(\x03R\bsteadyMs\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x12\x16\n" +
-	"\x06repeat\x18\x06 \x01(\bR\x06repeat\x12\x12\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04done\x18\a \x01(\bR\x04done\x12=\n" +
-	"\x06resume\x18\b \x01(\v2%.swarmbox.node.v1.SetRunPausedRequestR\x06resume\"\\\n" +
+	"\x06resume\x18\b \x01(\v2%.swarmbox.node.v1.SetRunPausedRequestR\x06resume\x12\x18\n" +
+	"\aentries\x18\t \x01(\x04R\aentries\x12\x17\n" +
+	"\aunix_ms\x18\n" +
+	" \x01(\x03R\x06unixMs\x12\x17\n" +
+	"\akept_ms\x18\v \x01(\x03R\x06keptMs\x12\x15\n" +
+	"\x06age_ms\x18\f \x01(\x03R\x05ageMsJ\x04\b\x06\x10\a\"\xc6\x01\n" +
 	"\n" +
 	"FoundKills\x120\n" +
-	"\x05kills\x18\x01 \x03(\v2\x1a.swarmbox.node.v1.KeptKillR\x05kills\x12\x1c\n" +
-	"\tcancelled\x18\x02 \x01(\bR\tcancelled\"=\n" +
+	"\x05kills\x18\x01 \x03(\v2\x1a.swarmbox.node.v1.KeptKillR\x05kills\x12\x19\n" +
+	"\x05cells\x18\x03 \x01(\rH\x00R\x05cells\x88\x01\x01\x12*\n" +
+	"\x03now\x18\x04 \x01(\v2\x18.swarmbox.node.v1.MomentR\x03now\x12/\n" +
+	"\x04date\x18\x05 \x01(\v2\x1b.swarmbox.node.v1.PauseDateR\x04dateB\b\n" +
+	"\x06_cellsJ\x04\b\x02\x10\x03\"=\n" +
 	"\tKeptKills\x120\n" +
 	"\x05kills\x18\x01 \x03(\v2\x1a.swarmbox.node.v1.KeptKillR\x05kills\"&\n" +
 	"\x10TakeKillsRequest\x12\x12\n" +
@@ -4678,11 +4854,12 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x05lag_s\x18x \x01(\x01R\x04lagS\"=\n" +
 	"\x06Moment\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x18\n" +
-	"\acancels\x18\x02 \x01(\x04R\acancels\"j\n" +
+	"\acancels\x18\x02 \x01(\x04R\acancels\"\xa9\x01\n" +
 	"\x10CancelRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12.\n" +
-	"\x05began\x18\x03 \x01(\v2\x18.swarmbox.node.v1.MomentR\x05began\"\xc2\x01\n" +
+	"\x05began\x18\x03 \x01(\v2\x18.swarmbox.node.v1.MomentR\x05began\x12=\n" +
+	"\x06resume\x18\x04 \x01(\v2%.swarmbox.node.v1.SetRunPausedRequestR\x06resume\"\x96\x02\n" +
 	"\x13SetRunPausedRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x14\n" +
@@ -4690,14 +4867,24 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x05order\x18\x04 \x01(\x04R\x05order\x12\x19\n" +
 	"\bbegan_ms\x18\x05 \x01(\x03R\abeganMs\x12\x1c\n" +
 	"\tabandoned\x18\x06 \x03(\x06R\tabandoned\x12\x1c\n" +
-	"\tinherited\x18\a \x01(\bR\tinherited\"I\n" +
+	"\tinherited\x18\a \x01(\bR\tinherited\x12\x15\n" +
+	"\x06age_ms\x18\b \x01(\x03R\x05ageMs\x12\x12\n" +
+	"\x04kill\x18\t \x01(\bR\x04kill\x12'\n" +
+	"\x0fabandoned_kills\x18\n" +
+	" \x03(\x06R\x0eabandonedKills\"\x82\x01\n" +
+	"\x11ReadPausesRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12=\n" +
+	"\x06paused\x18\x02 \x03(\v2%.swarmbox.node.v1.SetRunPausedRequestR\x06paused\x12\x1a\n" +
+	"\brepaired\x18\x03 \x01(\bR\brepaired\"\x80\x01\n" +
 	"\n" +
 	"PauseCalls\x12;\n" +
-	"\x05calls\x18\x01 \x03(\v2%.swarmbox.node.v1.SetRunPausedRequestR\x05calls\"_\n" +
+	"\x05calls\x18\x01 \x03(\v2%.swarmbox.node.v1.SetRunPausedRequestR\x05calls\x125\n" +
+	"\bleft_out\x18\x02 \x03(\v2\x1a.swarmbox.node.v1.KeptKillR\aleftOut\"{\n" +
 	"\tPauseDate\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12!\n" +
 	"\flatest_order\x18\x02 \x01(\x04R\vlatestOrder\x12\x14\n" +
-	"\x05order\x18\x03 \x01(\x04R\x05order\"/\n" +
+	"\x05order\x18\x03 \x01(\x04R\x05order\x12\x1a\n" +
+	"\breplaced\x18\x04 \x01(\bR\breplaced\"/\n" +
 	"\x14SetRunPausedResponse\x12\x17\n" +
 	"\aheld_up\x18\x01 \x01(\bR\x06heldUp\":\n" +
 	"\n" +
@@ -4851,7 +5038,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
 	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
 	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
-	"\x04ends\x18\a \x03(\rR\x04ends2\x94\x16\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends2\xa5\x16\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12>\n" +
@@ -4866,9 +5053,9 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x03Now\x12\x12.swarmbox.v1.Empty\x1a\x18.swarmbox.node.v1.Moment\x12C\n" +
 	"\tCancelRun\x12\".swarmbox.node.v1.CancelRunRequest\x1a\x12.swarmbox.v1.Empty\x12O\n" +
 	"\tDatePause\x12%.swarmbox.node.v1.SetRunPausedRequest\x1a\x1b.swarmbox.node.v1.PauseDate\x12]\n" +
-	"\fSetRunPaused\x12%.swarmbox.node.v1.SetRunPausedRequest\x1a&.swarmbox.node.v1.SetRunPausedResponse\x12>\n" +
+	"\fSetRunPaused\x12%.swarmbox.node.v1.SetRunPausedRequest\x1a&.swarmbox.node.v1.SetRunPausedResponse\x12O\n" +
 	"\n" +
-	"ReadPauses\x12\x12.swarmbox.v1.Empty\x1a\x1c.swarmbox.node.v1.PauseCalls\x12<\n" +
+	"ReadPauses\x12#.swarmbox.node.v1.ReadPausesRequest\x1a\x1c.swarmbox.node.v1.PauseCalls\x12<\n" +
 	"\tKeepKills\x12\x1b.swarmbox.node.v1.KeptKills\x1a\x12.swarmbox.v1.Empty\x12L\n" +
 	"\tTakeKills\x12\".swarmbox.node.v1.TakeKillsRequest\x1a\x1b.swarmbox.node.v1.KeptKills\x12<\n" +
 	"\tDropKills\x12\x1b.swarmbox.node.v1.KeptKills\x1a\x12.swarmbox.v1.Empty\x12F\n" +
@@ -4910,7 +5097,7 @@ func file_node_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_node_v1_ledger_proto_goTypes = []any{
 	(AuditResponse_Fate)(0),      // 0: swarmbox.node.v1.AuditResponse.Fate
 	(*WorkerInfo)(nil),           // 1: swarmbox.node.v1.WorkerInfo
@@ -4938,214 +5125,220 @@ var file_node_v1_ledger_proto_goTypes = []any{
 	(*Moment)(nil),               // 23: swarmbox.node.v1.Moment
 	(*CancelRunRequest)(nil),     // 24: swarmbox.node.v1.CancelRunRequest
 	(*SetRunPausedRequest)(nil),  // 25: swarmbox.node.v1.SetRunPausedRequest
-	(*PauseCalls)(nil),           // 26: swarmbox.node.v1.PauseCalls
-	(*PauseDate)(nil),            // 27: swarmbox.node.v1.PauseDate
-	(*SetRunPausedResponse)(nil), // 28: swarmbox.node.v1.SetRunPausedResponse
-	(*PausedRuns)(nil),           // 29: swarmbox.node.v1.PausedRuns
-	(*PauseProgress)(nil),        // 30: swarmbox.node.v1.PauseProgress
-	(*DecideRequest)(nil),        // 31: swarmbox.node.v1.DecideRequest
-	(*DecideResponse)(nil),       // 32: swarmbox.node.v1.DecideResponse
-	(*BindingsRequest)(nil),      // 33: swarmbox.node.v1.BindingsRequest
-	(*AuditRequest)(nil),         // 34: swarmbox.node.v1.AuditRequest
-	(*AuditResponse)(nil),        // 35: swarmbox.node.v1.AuditResponse
-	(*AdoptRequest)(nil),         // 36: swarmbox.node.v1.AdoptRequest
-	(*ReindexRequest)(nil),       // 37: swarmbox.node.v1.ReindexRequest
-	(*Damage)(nil),               // 38: swarmbox.node.v1.Damage
-	(*AnnounceRequest)(nil),      // 39: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),     // 40: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),        // 41: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),       // 42: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),          // 43: swarmbox.node.v1.FeedRequest
-	(*TailRequest)(nil),          // 44: swarmbox.node.v1.TailRequest
-	(*FeedEntry)(nil),            // 45: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),         // 46: swarmbox.node.v1.FeedResponse
-	(*IndexFile)(nil),            // 47: swarmbox.node.v1.IndexFile
-	(*Digest_Column)(nil),        // 48: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),          // 49: swarmbox.node.v1.Digest.Want
-	nil,                          // 50: swarmbox.node.v1.Digest.ShortOfEntry
-	(*CommitRequest_Entry)(nil),  // 51: swarmbox.node.v1.CommitRequest.Entry
-	(*FeedResponse_Chunk)(nil),   // 52: swarmbox.node.v1.FeedResponse.Chunk
-	(*v1.Resources)(nil),         // 53: swarmbox.v1.Resources
-	(*Panel)(nil),                // 54: swarmbox.node.v1.Panel
-	(*ClusterMap)(nil),           // 55: swarmbox.node.v1.ClusterMap
-	(*Change)(nil),               // 56: swarmbox.node.v1.Change
-	(*SeqSet)(nil),               // 57: swarmbox.node.v1.SeqSet
-	(v1.Supply)(0),               // 58: swarmbox.v1.Supply
-	(*v1.Counts)(nil),            // 59: swarmbox.v1.Counts
-	(*ID)(nil),                   // 60: swarmbox.node.v1.ID
-	(*v1.Sandbox)(nil),           // 61: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),             // 62: swarmbox.v1.Error
-	(*Extent)(nil),               // 63: swarmbox.node.v1.Extent
-	(v1.State)(0),                // 64: swarmbox.v1.State
-	(*Binding)(nil),              // 65: swarmbox.node.v1.Binding
-	(*Segment)(nil),              // 66: swarmbox.node.v1.Segment
-	(*Notes)(nil),                // 67: swarmbox.node.v1.Notes
-	(*v1.Empty)(nil),             // 68: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),   // 69: swarmbox.v1.ListRunsRequest
-	(*FoundRequest)(nil),         // 70: swarmbox.node.v1.FoundRequest
-	(*MapNews)(nil),              // 71: swarmbox.node.v1.MapNews
-	(*ClusterMap_Move)(nil),      // 72: swarmbox.node.v1.ClusterMap.Move
-	(*Segments)(nil),             // 73: swarmbox.node.v1.Segments
-	(*v1.ListRunsResponse)(nil),  // 74: swarmbox.v1.ListRunsResponse
-	(*CopyChunk)(nil),            // 75: swarmbox.node.v1.CopyChunk
-	(*CellDescription)(nil),      // 76: swarmbox.node.v1.CellDescription
-	(*ReplicaDescription)(nil),   // 77: swarmbox.node.v1.ReplicaDescription
+	(*ReadPausesRequest)(nil),    // 26: swarmbox.node.v1.ReadPausesRequest
+	(*PauseCalls)(nil),           // 27: swarmbox.node.v1.PauseCalls
+	(*PauseDate)(nil),            // 28: swarmbox.node.v1.PauseDate
+	(*SetRunPausedResponse)(nil), // 29: swarmbox.node.v1.SetRunPausedResponse
+	(*PausedRuns)(nil),           // 30: swarmbox.node.v1.PausedRuns
+	(*PauseProgress)(nil),        // 31: swarmbox.node.v1.PauseProgress
+	(*DecideRequest)(nil),        // 32: swarmbox.node.v1.DecideRequest
+	(*DecideResponse)(nil),       // 33: swarmbox.node.v1.DecideResponse
+	(*BindingsRequest)(nil),      // 34: swarmbox.node.v1.BindingsRequest
+	(*AuditRequest)(nil),         // 35: swarmbox.node.v1.AuditRequest
+	(*AuditResponse)(nil),        // 36: swarmbox.node.v1.AuditResponse
+	(*AdoptRequest)(nil),         // 37: swarmbox.node.v1.AdoptRequest
+	(*ReindexRequest)(nil),       // 38: swarmbox.node.v1.ReindexRequest
+	(*Damage)(nil),               // 39: swarmbox.node.v1.Damage
+	(*AnnounceRequest)(nil),      // 40: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),     // 41: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),        // 42: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),       // 43: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),          // 44: swarmbox.node.v1.FeedRequest
+	(*TailRequest)(nil),          // 45: swarmbox.node.v1.TailRequest
+	(*FeedEntry)(nil),            // 46: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),         // 47: swarmbox.node.v1.FeedResponse
+	(*IndexFile)(nil),            // 48: swarmbox.node.v1.IndexFile
+	(*Digest_Column)(nil),        // 49: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),          // 50: swarmbox.node.v1.Digest.Want
+	nil,                          // 51: swarmbox.node.v1.Digest.ShortOfEntry
+	(*CommitRequest_Entry)(nil),  // 52: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),   // 53: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.Resources)(nil),         // 54: swarmbox.v1.Resources
+	(*Panel)(nil),                // 55: swarmbox.node.v1.Panel
+	(*ClusterMap)(nil),           // 56: swarmbox.node.v1.ClusterMap
+	(*Change)(nil),               // 57: swarmbox.node.v1.Change
+	(*SeqSet)(nil),               // 58: swarmbox.node.v1.SeqSet
+	(v1.Supply)(0),               // 59: swarmbox.v1.Supply
+	(*v1.Counts)(nil),            // 60: swarmbox.v1.Counts
+	(*ID)(nil),                   // 61: swarmbox.node.v1.ID
+	(*v1.Sandbox)(nil),           // 62: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),             // 63: swarmbox.v1.Error
+	(*Extent)(nil),               // 64: swarmbox.node.v1.Extent
+	(v1.State)(0),                // 65: swarmbox.v1.State
+	(*Binding)(nil),              // 66: swarmbox.node.v1.Binding
+	(*Segment)(nil),              // 67: swarmbox.node.v1.Segment
+	(*Notes)(nil),                // 68: swarmbox.node.v1.Notes
+	(*v1.Empty)(nil),             // 69: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),   // 70: swarmbox.v1.ListRunsRequest
+	(*FoundRequest)(nil),         // 71: swarmbox.node.v1.FoundRequest
+	(*MapNews)(nil),              // 72: swarmbox.node.v1.MapNews
+	(*ClusterMap_Move)(nil),      // 73: swarmbox.node.v1.ClusterMap.Move
+	(*Segments)(nil),             // 74: swarmbox.node.v1.Segments
+	(*v1.ListRunsResponse)(nil),  // 75: swarmbox.v1.ListRunsResponse
+	(*CopyChunk)(nil),            // 76: swarmbox.node.v1.CopyChunk
+	(*CellDescription)(nil),      // 77: swarmbox.node.v1.CellDescription
+	(*ReplicaDescription)(nil),   // 78: swarmbox.node.v1.ReplicaDescription
 }
 var file_node_v1_ledger_proto_depIdxs = []int32{
-	53,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	54,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	1,   // 1: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	54,  // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
-	55,  // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
-	54,  // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
-	56,  // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	57,  // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
-	53,  // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	53,  // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	58,  // 9: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
-	30,  // 10: swarmbox.node.v1.PublishRequest.pauses:type_name -> swarmbox.node.v1.PauseProgress
+	55,  // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
+	56,  // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
+	55,  // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
+	57,  // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	58,  // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
+	54,  // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	54,  // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	59,  // 9: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
+	31,  // 10: swarmbox.node.v1.PublishRequest.pauses:type_name -> swarmbox.node.v1.PauseProgress
 	6,   // 11: swarmbox.node.v1.PublishRequest.uses:type_name -> swarmbox.node.v1.Use
-	54,  // 12: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	29,  // 13: swarmbox.node.v1.PublishResponse.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
-	53,  // 14: swarmbox.node.v1.Use.held:type_name -> swarmbox.v1.Resources
-	53,  // 15: swarmbox.node.v1.Use.freed_per_ks:type_name -> swarmbox.v1.Resources
-	53,  // 16: swarmbox.node.v1.Use.asked_per_ks:type_name -> swarmbox.v1.Resources
+	55,  // 12: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	30,  // 13: swarmbox.node.v1.PublishResponse.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
+	54,  // 14: swarmbox.node.v1.Use.held:type_name -> swarmbox.v1.Resources
+	54,  // 15: swarmbox.node.v1.Use.freed_per_ks:type_name -> swarmbox.v1.Resources
+	54,  // 16: swarmbox.node.v1.Use.asked_per_ks:type_name -> swarmbox.v1.Resources
 	6,   // 17: swarmbox.node.v1.DemandRequest.uses:type_name -> swarmbox.node.v1.Use
 	6,   // 18: swarmbox.node.v1.DemandResponse.uses:type_name -> swarmbox.node.v1.Use
 	6,   // 19: swarmbox.node.v1.DemandResponse.own:type_name -> swarmbox.node.v1.Use
 	1,   // 20: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	48,  // 21: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	48,  // 22: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	48,  // 23: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	54,  // 24: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	55,  // 25: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
-	59,  // 26: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	49,  // 27: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	49,  // 21: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	49,  // 22: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	49,  // 23: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	55,  // 24: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	56,  // 25: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
+	60,  // 26: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	50,  // 27: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
 	6,   // 28: swarmbox.node.v1.Digest.uses:type_name -> swarmbox.node.v1.Use
-	50,  // 29: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
+	51,  // 29: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
 	1,   // 30: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	60,  // 31: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	61,  // 32: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	62,  // 33: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	63,  // 34: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	61,  // 31: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	62,  // 32: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	63,  // 33: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	64,  // 34: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
 	14,  // 35: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
 	25,  // 36: swarmbox.node.v1.KeptKill.resume:type_name -> swarmbox.node.v1.SetRunPausedRequest
 	16,  // 37: swarmbox.node.v1.FoundKills.kills:type_name -> swarmbox.node.v1.KeptKill
-	16,  // 38: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
-	16,  // 39: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
-	64,  // 40: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	60,  // 41: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	61,  // 42: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	23,  // 43: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
-	25,  // 44: swarmbox.node.v1.PauseCalls.calls:type_name -> swarmbox.node.v1.SetRunPausedRequest
-	65,  // 45: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	65,  // 46: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	54,  // 47: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	60,  // 48: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	0,   // 49: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	65,  // 50: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	66,  // 51: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	60,  // 52: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	60,  // 53: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	66,  // 54: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	51,  // 55: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	67,  // 56: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	63,  // 57: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	60,  // 58: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	60,  // 59: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	45,  // 60: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	52,  // 61: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	66,  // 62: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	53,  // 63: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	58,  // 64: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
-	56,  // 65: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	63,  // 66: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	2,   // 67: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	4,   // 68: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	4,   // 69: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
-	68,  // 70: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	11,  // 71: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	9,   // 72: swarmbox.node.v1.Ledger.Meet:input_type -> swarmbox.node.v1.MeetRequest
-	7,   // 73: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
-	13,  // 74: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	21,  // 75: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	69,  // 76: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	68,  // 77: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	24,  // 78: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	25,  // 79: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	25,  // 80: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	68,  // 81: swarmbox.node.v1.Ledger.ReadPauses:input_type -> swarmbox.v1.Empty
-	18,  // 82: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
-	19,  // 83: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
-	18,  // 84: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
-	18,  // 85: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
-	68,  // 86: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
-	31,  // 87: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	33,  // 88: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	34,  // 89: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	36,  // 90: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	68,  // 91: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	68,  // 92: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	68,  // 93: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
-	70,  // 94: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	71,  // 95: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
-	55,  // 96: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
-	55,  // 97: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
-	72,  // 98: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
-	39,  // 99: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	41,  // 100: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	43,  // 101: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	44,  // 102: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	47,  // 103: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	38,  // 104: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	73,  // 105: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	37,  // 106: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	68,  // 107: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	3,   // 108: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	5,   // 109: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	68,  // 110: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
-	23,  // 111: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	12,  // 112: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	10,  // 113: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
-	8,   // 114: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
-	15,  // 115: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	22,  // 116: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	74,  // 117: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	23,  // 118: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	68,  // 119: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	27,  // 120: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
-	28,  // 121: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
-	26,  // 122: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
-	68,  // 123: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
-	18,  // 124: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
-	68,  // 125: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
-	17,  // 126: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
-	20,  // 127: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
-	32,  // 128: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	75,  // 129: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	35,  // 130: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	68,  // 131: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	68,  // 132: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	76,  // 133: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	77,  // 134: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
-	68,  // 135: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	71,  // 136: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
-	68,  // 137: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
-	68,  // 138: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
-	68,  // 139: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
-	40,  // 140: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	42,  // 141: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	46,  // 142: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	46,  // 143: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	68,  // 144: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	68,  // 145: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	73,  // 146: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	73,  // 147: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	67,  // 148: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	108, // [108:149] is the sub-list for method output_type
-	67,  // [67:108] is the sub-list for method input_type
-	67,  // [67:67] is the sub-list for extension type_name
-	67,  // [67:67] is the sub-list for extension extendee
-	0,   // [0:67] is the sub-list for field type_name
+	23,  // 38: swarmbox.node.v1.FoundKills.now:type_name -> swarmbox.node.v1.Moment
+	28,  // 39: swarmbox.node.v1.FoundKills.date:type_name -> swarmbox.node.v1.PauseDate
+	16,  // 40: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
+	16,  // 41: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
+	65,  // 42: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	61,  // 43: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	62,  // 44: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	23,  // 45: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
+	25,  // 46: swarmbox.node.v1.CancelRunRequest.resume:type_name -> swarmbox.node.v1.SetRunPausedRequest
+	25,  // 47: swarmbox.node.v1.ReadPausesRequest.paused:type_name -> swarmbox.node.v1.SetRunPausedRequest
+	25,  // 48: swarmbox.node.v1.PauseCalls.calls:type_name -> swarmbox.node.v1.SetRunPausedRequest
+	16,  // 49: swarmbox.node.v1.PauseCalls.left_out:type_name -> swarmbox.node.v1.KeptKill
+	66,  // 50: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	66,  // 51: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	55,  // 52: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	61,  // 53: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	0,   // 54: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	66,  // 55: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	67,  // 56: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	61,  // 57: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	61,  // 58: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	67,  // 59: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	52,  // 60: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	68,  // 61: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	64,  // 62: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	61,  // 63: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	61,  // 64: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	46,  // 65: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	53,  // 66: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	67,  // 67: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	54,  // 68: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	59,  // 69: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
+	57,  // 70: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	64,  // 71: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	2,   // 72: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	4,   // 73: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	4,   // 74: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
+	69,  // 75: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	11,  // 76: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	9,   // 77: swarmbox.node.v1.Ledger.Meet:input_type -> swarmbox.node.v1.MeetRequest
+	7,   // 78: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
+	13,  // 79: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	21,  // 80: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	70,  // 81: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	69,  // 82: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	24,  // 83: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	25,  // 84: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	25,  // 85: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	26,  // 86: swarmbox.node.v1.Ledger.ReadPauses:input_type -> swarmbox.node.v1.ReadPausesRequest
+	18,  // 87: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
+	19,  // 88: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
+	18,  // 89: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
+	18,  // 90: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
+	69,  // 91: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
+	32,  // 92: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	34,  // 93: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	35,  // 94: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	37,  // 95: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	69,  // 96: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	69,  // 97: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	69,  // 98: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
+	71,  // 99: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	72,  // 100: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
+	56,  // 101: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
+	56,  // 102: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
+	73,  // 103: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
+	40,  // 104: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	42,  // 105: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	44,  // 106: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	45,  // 107: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	48,  // 108: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	39,  // 109: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	74,  // 110: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	38,  // 111: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	69,  // 112: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	3,   // 113: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	5,   // 114: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	69,  // 115: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
+	23,  // 116: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	12,  // 117: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	10,  // 118: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
+	8,   // 119: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
+	15,  // 120: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	22,  // 121: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	75,  // 122: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	23,  // 123: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	69,  // 124: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	28,  // 125: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
+	29,  // 126: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
+	27,  // 127: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
+	69,  // 128: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	18,  // 129: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	69,  // 130: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	17,  // 131: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
+	20,  // 132: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	33,  // 133: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	76,  // 134: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	36,  // 135: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	69,  // 136: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	69,  // 137: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	77,  // 138: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	78,  // 139: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
+	69,  // 140: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	72,  // 141: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	69,  // 142: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
+	69,  // 143: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
+	69,  // 144: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
+	41,  // 145: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	43,  // 146: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	47,  // 147: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	47,  // 148: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	69,  // 149: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	69,  // 150: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	74,  // 151: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	74,  // 152: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	68,  // 153: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	113, // [113:154] is the sub-list for method output_type
+	72,  // [72:113] is the sub-list for method input_type
+	72,  // [72:72] is the sub-list for extension type_name
+	72,  // [72:72] is the sub-list for extension extendee
+	0,   // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_ledger_proto_init() }
@@ -5158,13 +5351,14 @@ func file_node_v1_ledger_proto_init() {
 	file_node_v1_map_proto_init()
 	file_node_v1_witness_proto_init()
 	file_node_v1_ledger_proto_msgTypes[0].OneofWrappers = []any{}
+	file_node_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_ledger_proto_rawDesc), len(file_node_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -87,7 +87,7 @@ type LedgerClient interface {
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	ListRuns(ctx context.Context, in *v1.ListRunsRequest, opts ...grpc.CallOption) (*v1.ListRunsResponse, error)
-	// Now is read before a CancelRun, to date it.
+	// Now dates a CancelRun. So does FindKills.
 	Now(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*Moment, error)
 	// CancelRun returns once every worker has killed the run's sandboxes, or been given up. It gives
 	// conflict if the request came too late, and will never take effect.
@@ -97,8 +97,8 @@ type LedgerClient interface {
 	// SetRunPaused returns once every worker has done as it says, or been given up, or a later call has replaced it. It gives
 	// conflict if the request came too late.
 	SetRunPaused(ctx context.Context, in *SetRunPausedRequest, opts ...grpc.CallOption) (*SetRunPausedResponse, error)
-	// ReadPauses gives a cell that is added or repaired the calls by which runs are paused now.
-	ReadPauses(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*PauseCalls, error)
+	// ReadPauses gives another cell the latest calls on each run that only one of the two has paused.
+	ReadPauses(ctx context.Context, in *ReadPausesRequest, opts ...grpc.CallOption) (*PauseCalls, error)
 	// KeepKills logs cancellations for cells that are out of reach. TakeKills lends some of those to a scheduler to carry
 	// out, and DropKills says that it has.
 	KeepKills(ctx context.Context, in *KeptKills, opts ...grpc.CallOption) (*v1.Empty, error)
@@ -308,7 +308,7 @@ func (c *ledgerClient) SetRunPaused(ctx context.Context, in *SetRunPausedRequest
 	return out, nil
 }
 
-func (c *ledgerClient) ReadPauses(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*PauseCalls, error) {
+func (c *ledgerClient) ReadPauses(ctx context.Context, in *ReadPausesRequest, opts ...grpc.CallOption) (*PauseCalls, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PauseCalls)
 	err := c.cc.Invoke(ctx, Ledger_ReadPauses_FullMethodName, in, out, cOpts...)
@@ -609,7 +609,7 @@ type LedgerServer interface {
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	ListRuns(context.Context, *v1.ListRunsRequest) (*v1.ListRunsResponse, error)
-	// Now is read before a CancelRun, to date it.
+	// Now dates a CancelRun. So does FindKills.
 	Now(context.Context, *v1.Empty) (*Moment, error)
 	// CancelRun returns once every worker has killed the run's sandboxes, or been given up. It gives
 	// conflict if the request came too late, and will never take effect.
@@ -619,8 +619,8 @@ type LedgerServer interface {
 	// SetRunPaused returns once every worker has done as it says, or been given up, or a later call has replaced it. It gives
 	// conflict if the request came too late.
 	SetRunPaused(context.Context, *SetRunPausedRequest) (*SetRunPausedResponse, error)
-	// ReadPauses gives a cell that is added or repaired the calls by which runs are paused now.
-	ReadPauses(context.Context, *v1.Empty) (*PauseCalls, error)
+	// ReadPauses gives another cell the latest calls on each run that only one of the two has paused.
+	ReadPauses(context.Context, *ReadPausesRequest) (*PauseCalls, error)
 	// KeepKills logs cancellations for cells that are out of reach. TakeKills lends some of those to a scheduler to carry
 	// out, and DropKills says that it has.
 	KeepKills(context.Context, *KeptKills) (*v1.Empty, error)
@@ -723,7 +723,7 @@ func (UnimplementedLedgerServer) DatePause(context.Context, *SetRunPausedRequest
 func (UnimplementedLedgerServer) SetRunPaused(context.Context, *SetRunPausedRequest) (*SetRunPausedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRunPaused not implemented")
 }
-func (UnimplementedLedgerServer) ReadPauses(context.Context, *v1.Empty) (*PauseCalls, error) {
+func (UnimplementedLedgerServer) ReadPauses(context.Context, *ReadPausesRequest) (*PauseCalls, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadPauses not implemented")
 }
 func (UnimplementedLedgerServer) KeepKills(context.Context, *KeptKills) (*v1.Empty, error) {
@@ -1071,7 +1071,7 @@ func _Ledger_SetRunPaused_Handler(srv interface{}, ctx context.Context, dec func
 }
 
 func _Ledger_ReadPauses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(v1.Empty)
+	in := new(ReadPausesRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -1083,7 +1083,7 @@ func _Ledger_ReadPauses_Handler(srv interface{}, ctx context.Context, dec func(i
 		FullMethod: Ledger_ReadPauses_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(LedgerServer).ReadPauses(ctx, req.(*v1.Empty))
+		return srv.(LedgerServer).ReadPauses(ctx, req.(*ReadPausesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -1,10 +1,10 @@
 """Kills a run, and waits for a cell that is out of reach only if the trainer has jobs there."""
 
 import logging
-import secrets
 import time
 
 from ._errors import Unavailable
+from ._pause import call_keys
 from ._proto import api_pb2 as pb
 from ._scheduler import Manner
 from ._transport import Transport
@@ -16,8 +16,9 @@ _MAX_IDS = 10_000  # the platform's limit
 async def kill_run(transport: Transport, run: str, live_ids: list[str]) -> None:
     give_up_at, tries = time.monotonic() + transport.patience_s, 0
     while True:
-        request = pb.KillRunRequest(run=run, key=secrets.token_hex(16), partial=True)
-        reply = await transport.call("KillRun", request, pb.KillRunResponse, _KILLING)
+        with call_keys(transport, ("run", run)) as (key, abandoned):
+            request = pb.KillRunRequest(run=run, key=key, abandoned_keys=abandoned, partial=True)
+            reply = await transport.call("KillRun", request, pb.KillRunResponse, _KILLING)
         if not reply.missing.cells:
             return
         tries += 1

@@ -17,7 +17,7 @@ _MAX_ABANDONED = 8  # the platform's limit
 
 
 @contextlib.contextmanager
-def _keys(transport: Transport, subject: tuple[str, str]) -> Iterator[tuple[str, list[str]]]:
+def call_keys(transport: Transport, subject: tuple[str, str]) -> Iterator[tuple[str, list[str]]]:
     key, abandoned = secrets.token_hex(16), transport.abandoned_pauses.get(subject, [])
     try:
         yield key, abandoned
@@ -31,7 +31,7 @@ def _keys(transport: Transport, subject: tuple[str, str]) -> Iterator[tuple[str,
 async def set_paused(
     transport: Transport, method: Literal["Pause", "Resume"], sandbox_id: str
 ) -> None:
-    with _keys(transport, ("sandbox", sandbox_id)) as (key, abandoned):
+    with call_keys(transport, ("sandbox", sandbox_id)) as (key, abandoned):
         request = pb.PauseRequest(id=sandbox_id, key=key, abandoned_keys=abandoned)
         await transport.call(method, request, pb.Sandbox, _OF_A_SANDBOX)
 
@@ -39,7 +39,7 @@ async def set_paused(
 async def set_run_paused(
     transport: Transport, method: Literal["PauseRun", "ResumeRun"], run: str, partial: bool
 ) -> list[int]:
-    with _keys(transport, ("run", run)) as (key, abandoned):
+    with call_keys(transport, ("run", run)) as (key, abandoned):
         request = pb.PauseRunRequest(run=run, key=key, abandoned_keys=abandoned, partial=partial)
         reply = await transport.call(method, request, pb.PauseRunResponse, _OF_A_RUN)
     return list(reply.missing.cells)
