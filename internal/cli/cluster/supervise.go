@@ -62,12 +62,21 @@ func (f Fleet) Run(ctx context.Context, logger *slog.Logger) error {
 	switch f.Role {
 	case Worker:
 		logger.Info("draining; SIGINT stops at once, and loses the live sandboxes")
-		return Terminate(ctx, nodes...)
+		return drainWorkers(ctx, nodes)
 	case Scheduler:
 		logger.Info("draining; SIGINT stops at once, and kills the commands that have no key")
 		_ = Terminate(ctx, nodes...) // one that had failed has lost nothing
 	}
 	return nil
+}
+
+// drainWorkers returns nil only if all have drained, so that their disks are not needed.
+func drainWorkers(ctx context.Context, workers []*Node) error {
+	err := Terminate(ctx, workers...)
+	if err == nil && ctx.Err() != nil {
+		return errors.New("the drain was interrupted, so the workers' disks may still have results")
+	}
+	return err
 }
 
 // Terminate sends SIGTERM to nodes, which drains workers and schedulers, and waits until they have exited or ctx ends.
