@@ -82,7 +82,7 @@ func (l *ledger) compareMaps(ctx context.Context, cell uint32) error {
 	own, other := peek(l, (*state.State).Map), l.cells.Cell(cell)
 	known := &nodev1.MapNews{Version: own.Version}
 	if int(cell) < len(own.Cells) {
-		known.CellId = own.Cells[cell].Id
+		known.CellId, known.From = own.Cells[cell].Id, uint32(l.cfg.Cell)
 	}
 	theirs, err := ledgerclient.Call(ctx, other, nodev1.LedgerClient.ReadMap, known)
 	switch {
@@ -139,11 +139,17 @@ func (l *ledger) changeMap(ctx context.Context, next *nodev1.ClusterMap) error {
 	if err := l.whyMayBeRolledBack(); err != nil { // the latest disks may have another map of that version
 		return err
 	}
-	command := &ledgerv1.Command{ChangeMap: next}
 	if peek(l, (*state.State).MayHaveLostMaps) {
 		if err := l.recoverMaps(ctx); err != nil {
 			return err
 		}
+	}
+	return l.logChange(ctx, next)
+}
+
+func (l *ledger) logChange(ctx context.Context, next *nodev1.ClusterMap) error {
+	command := &ledgerv1.Command{ChangeMap: next}
+	if peek(l, (*state.State).MayHaveLostMaps) {
 		// Running nodes may hold versions that no ledger has any more, even ones that followed another repair from the same disks.
 		command.MapVersion = max(next.Version+topology.SkippedVersions, uint64(max(0, l.env.Now().UnixMilli())))
 	}
@@ -188,6 +194,9 @@ func (l *ledger) whyMapMayBeOld() error {
 	if l.isRecoveringMaps() {
 		return sandbox.Unavailable("cell %d has been repaired, and has yet to get the cluster's map from its notes and from every other cell", l.cfg.Cell)
 	}
+	if peek(l, (*state.State).RolledBack) {
+		return errRolledBack
+	}
 	return cmp.Or(l.checkGeneration(), l.whyMayBeRolledBack())
 }
 
@@ -206,7 +215,7 @@ func (l *ledger) recoverMaps(ctx context.Context) error {
 			}
 		}
 		if peek(l, (*state.State).AwaitsFirstPanel) {
-			if err := l.inheritPauses(ctx, due.cells); err != nil {
+			if err := cmp.Or(l.reclaimAddresses(ctx), l.inheritPauses(ctx, due.cells)); err != nil {
 				return err
 			}
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -86,15 +87,22 @@ func (l *ledger) whyNotNew() string {
 	if i.stranger != "" && l.env.Now().Sub(i.strangerAt) < strangerSilence {
 		return fmt.Sprintf("a worker belongs to the cell %s, so its ledger's disks and its store may both be missing", i.stranger)
 	}
-	if i.listedAs != "" && l.env.Now().Sub(i.listedAt) < strangerSilence {
-		return fmt.Sprintf("another cell has been in use, and has this one in its map. Its cell ID was %s", i.listedAs)
-	}
 	for _, address := range slices.Sorted(maps.Keys(i.offers)) {
 		if id := i.offers[address].formerID; id != "" {
 			return fmt.Sprintf("a collector has served the cell %.64s, so its ledger's disks and its store may both be missing", id)
 		}
 	}
 	return ""
+}
+
+// whyListed is for an empty ledger that another cell calls. That one may have been added, and `swarmbox init` would not ask it.
+func (i *identity) whyListed(now time.Time) string {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if i.listing == nil || now.Sub(i.listedAt) >= strangerSilence {
+		return ""
+	}
+	return fmt.Sprintf("cell %d has been in use, and has this one in its map. Its cell ID was %s", i.listing.From, i.listing.CellId)
 }
 
 func (i *identity) hasHeardStore() bool {
@@ -110,7 +118,7 @@ func (l *ledger) mayFound() bool {
 }
 
 func (l *ledger) Describe(ctx context.Context, _ *apiv1.Empty) (*nodev1.CellDescription, error) {
-	whyNotNew, heardStore := l.whyNotNew(), l.identity.hasHeardStore() // first, since the cell's own founding looks the same
+	whyNotNew, heardStore := cmp.Or(l.whyNotNew(), l.identity.whyListed(l.env.Now())), l.identity.hasHeardStore() // first, since the cell's own founding looks the same
 	d, err := read(ctx, l, func(s *state.State) *nodev1.CellDescription {
 		return &nodev1.CellDescription{CellId: s.CellID(), Map: s.Map(), InUse: s.Life() != 0 && !s.AwaitsMap()}
 	})

@@ -43,8 +43,8 @@ type identity struct {
 	otherStore   string
 	otherStoreAt time.Time
 
-	// The ID that another cell's map has for this one, and when its ledger last said so.
-	listedAs string
+	// The last call from another cell whose map has this one, and when it came.
+	listing  *nodev1.MapNews
 	listedAt time.Time
 
 	// joinAskedAt is when a worker that could join last asked to.
@@ -171,18 +171,18 @@ func (i *identity) forgetStrangers(now time.Time) {
 	}
 }
 
-func (i *identity) hearListing(cellID string, now time.Time) {
-	if _, ok := nodev1.FoundingOf(cellID); ok {
+func (i *identity) hearListing(news *nodev1.MapNews, now time.Time) {
+	if _, ok := nodev1.FoundingOf(news.CellId); ok {
 		i.mu.Lock()
 		defer i.mu.Unlock()
-		i.listedAs, i.listedAt = cellID, now
+		i.listing, i.listedAt = &nodev1.MapNews{From: news.From, CellId: news.CellId}, now
 	}
 }
 
 // noticeStranger remembers a call that shows that some cell was here before this log.
 func (l *ledger) noticeStranger(ctx context.Context, request any) {
 	if news, ok := request.(*nodev1.MapNews); ok {
-		l.identity.hearListing(news.CellId, l.env.Now())
+		l.identity.hearListing(news, l.env.Now())
 	}
 	join, isJoin := request.(*nodev1.JoinRequest)
 	if !isJoin {

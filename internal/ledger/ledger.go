@@ -93,6 +93,8 @@ type ledger struct {
 	cells *ledgerclient.Directory
 	// heardPresentMap is set once cells has had a map from a replica that is up to date.
 	heardPresentMap atomic.Bool
+	// dialled has the replicas' addresses as the log has them.
+	dialled atomic.Pointer[[]string]
 	// comparedWithAll is set by recoverMaps.
 	comparedWithAll atomic.Pointer[comparison]
 	pausesAgreedAt  sync.Map // by cell
@@ -131,13 +133,16 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	var log *raftlog.Log
 	l := newLedger(ctx, cfg, func(m raftlog.Machine) Log {
 		log = raftlog.New(logConfig, m)
+		log.SetMoved(movedPeers(cfg.Ledgers[cfg.Cell], cfg.Network.MovedLedgers))
 		return log
 	})
+	l.dialled.Store(new(cfg.members()))
 	server := cfg.Network.NewServer(cfg.Cell)
 	server.Intercept, server.Urgent = l.admit(server.Intercept), renewals
 	nodev1.RegisterLedgerServer(server, l)
 	metrics.SetReadiness(l.ready)
 
+	outer := ctx
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return log.Run(ctx) })
 	group.Go(func() error { return rpc.Serve(ctx, server, cfg.Listener) })
@@ -146,8 +151,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	}
 	group.Go(func() error { l.askWherePeersAre(ctx); return nil })
 	group.Go(func() error { return l.followMoves(ctx, log) })
-	// Its successor can take its tenure before it has looked at the map.
-	if err = group.Wait(); errors.Is(err, errMovedAway) || errors.Is(err, core.ErrReplaced) && l.hasMovedAway() {
+	if err = group.Wait(); errors.Is(err, errMovedAway) || errors.Is(err, core.ErrReplaced) && l.wasReplacedByAMove(outer) {
 		cfg.Logger.Info("this replica has been moved, and its directory is no longer needed", "to", l.addressOf(cfg.Replica))
 		return os.WriteFile(movedAway, []byte(l.addressOf(cfg.Replica)), 0o600)
 	}
@@ -199,15 +203,19 @@ func (cfg Config) stateConfig() state.Config {
 	}
 }
 
+// members returns where the flags say that the cell's replicas are.
+func (cfg Config) members() (members []string) {
+	for _, listed := range cfg.Ledgers[cfg.Cell] {
+		members = append(members, topology.Moved(cfg.Network.MovedLedgers).Of(listed))
+	}
+	return members
+}
+
 func (cfg Config) logConfig() (c raftlog.Config, err error) {
 	// The first map follows from the first number of cells, so the name keeps that number from changing.
 	c = raftlog.Config{Dir: cfg.Dir, Self: cfg.Replica, Logger: cfg.Logger, Name: fmt.Sprintf("cell-%d-of-%d", cfg.Cell, len(cfg.firstLedgers()))}
 	c.Cell, c.Network = cfg.Cell, cfg.Network
-	var members []string
-	for _, listed := range cfg.Ledgers[cfg.Cell] {
-		members = append(members, topology.Moved(cfg.Network.MovedLedgers).Of(listed))
-	}
-	if c.Peers, err = peerAddresses(members); err != nil {
+	if c.Peers, err = peerAddresses(cfg.members()); err != nil {
 		return c, err
 	}
 	c.Listen, err = topology.PeerAddress(cfg.Listener.Addr().String())

@@ -102,6 +102,8 @@ func TestAnEmptyLedgerThatAnotherCellListsCannotBeFounded(t *testing.T) {
 		require.Error(t, err)
 		_, err = l.Found(t.Context(), &nodev1.FoundRequest{Founding: testFounding})
 		require.Error(t, err)
-		l.requireServes(earlierID)
+		d, err := l.Describe(t.Context(), nil)
+		require.NoError(t, err)
+		require.Contains(t, d.WhyNotNew, earlierID)
 	})
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/ledger/raftlog"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/topology"
@@ -26,7 +28,7 @@ import (
 // Those that later ones have replaced come first, so that an old flag can be told from a new one.
 const movedFile = "moved-ledgers"
 
-// movedAwayFile keeps a replica that has been moved from starting again. Two such would dial each other, and take their tenures back.
+// movedAwayFile keeps a replica that has been moved from starting again.
 const movedAwayFile = "moved-away"
 
 var errMovedAway = errors.New("this replica has been moved to another address")
@@ -72,8 +74,42 @@ func (l *ledger) ownAddress() string {
 	return topology.Moved(l.cfg.Network.MovedLedgers).Of(l.cfg.Ledgers[l.cfg.Cell][l.cfg.Replica])
 }
 
-func (l *ledger) hasMovedAway() bool {
-	return l.cells.Members(l.cfg.Cell)[l.cfg.Replica] != l.ownAddress() && peek(l, (*state.State).HasCaughtUp)
+// isListedElsewhere reports whether the newest map that it has heard gives its place another address.
+func (l *ledger) isListedElsewhere() bool { return l.addressOf(l.cfg.Replica) != l.ownAddress() }
+
+// wasReplacedByAMove asks the others, since a successor can take a replica's tenure before that one has the map.
+func (l *ledger) wasReplacedByAMove(ctx context.Context) bool {
+	if !l.isListedElsewhere() {
+		cells := ledgerclient.NewDirectory(l.cfg.Network, l.cells.Newest)
+		defer cells.Close()
+		l.askForPresentMap(ctx, cells)
+	}
+	return l.isListedElsewhere()
+}
+
+// reclaimAddresses puts in the map the addresses at which a life began. The map of an old disk has those from before later
+// moves, and that of the notes may have those of machines that are gone.
+func (l *ledger) reclaimAddresses(ctx context.Context) error {
+	members := l.dialled.Load()
+	if members == nil || slices.Equal(*members, l.cells.Members(l.cfg.Cell)) || !peek(l, (*state.State).SawLifeBegin) {
+		return nil
+	}
+	next := topology.Next(peek(l, (*state.State).Map), l.env.Uint64())
+	if next.Moved == nil {
+		next.Moved = topology.Moved{}
+	}
+	for replica, listed := range l.cfg.Ledgers[l.cfg.Cell] {
+		if address := (*members)[replica]; address != l.addressOf(replica) {
+			next.Moved[listed] = address
+		}
+	}
+	if l.cfg.Cell == topology.MapCell {
+		return l.logChange(ctx, next)
+	}
+	changing, cancel := l.env.WithTimeout(ctx, compareTimeout)
+	defer cancel()
+	_, err := ledgerclient.Call(changing, l.cells.Cell(topology.MapCell), nodev1.LedgerClient.ChangeMap, next)
+	return cmp.Or(err, l.compareMaps(ctx, topology.MapCell))
 }
 
 // followMoves keeps the log dialling its peers where they are, until ctx ends or this replica's own place has moved.
@@ -81,17 +117,20 @@ func (l *ledger) followMoves(ctx context.Context, log *raftlog.Log) error {
 	var saved topology.Moved
 	var remindAt time.Time
 	for range l.env.Ticks(ctx, choresEvery) {
-		if !peek(l, (*state.State).HasCaughtUp) && !l.heardPresentMap.Load() { // its log's maps may be old ones
+		reclaiming := l.isRecoveringMaps() && peek(l, (*state.State).SawLifeBegin)
+		if reclaiming || l.whyMapMayBeOld() != nil && !l.heardPresentMap.Load() {
 			continue
 		}
-		members := l.cells.Members(l.cfg.Cell)
-		if l.hasMovedAway() {
+		if l.isListedElsewhere() && peek(l, (*state.State).HasCaughtUp) {
 			return errMovedAway
 		}
+		members := l.cells.Members(l.cfg.Cell)
 		if peers, err := peerAddresses(members); err == nil {
 			log.SetPeers(peers)
+			l.dialled.Store(&members)
 		}
-		if moved := topology.MovedIn(l.cells.Map()); !maps.Equal(moved, saved) && members[l.cfg.Replica] == l.ownAddress() {
+		if moved := topology.MovedIn(l.cells.Map()); !maps.Equal(moved, saved) && !l.isListedElsewhere() {
+			log.SetMoved(movedPeers(l.cfg.Ledgers[l.cfg.Cell], moved))
 			err := saveMoved(l.cfg.Dir, moved)
 			if l.remindOf(err, &remindAt, "the ledger cannot save its peers' addresses"); err == nil {
 				saved = moved
@@ -104,13 +143,26 @@ func (l *ledger) followMoves(ctx context.Context, log *raftlog.Log) error {
 // askWherePeersAre is for a replica that has no leader, perhaps because that one has moved.
 func (l *ledger) askWherePeersAre(ctx context.Context) {
 	for l.env.Sleep(ctx, seekMapEvery) {
-		if _, ok := l.log.Leader(); ok {
-			continue
-		}
-		if news, err := l.cells.Cell(uint32(l.cfg.Cell)).ReadMap(ctx, l.cells.Map().GetVersion()); err == nil && l.cells.Hear(news.Map) == nil {
-			l.heardPresentMap.Store(true)
+		if _, ok := l.log.Leader(); !ok {
+			l.askForPresentMap(ctx, l.cells)
 		}
 	}
+}
+
+func (l *ledger) askForPresentMap(ctx context.Context, cells *ledgerclient.Directory) {
+	if news, err := cells.Cell(uint32(l.cfg.Cell)).ReadCurrentMap(ctx, cells.Map().GetVersion()); err == nil && cells.Hear(news.Map) == nil {
+		l.heardPresentMap.Store(true)
+	}
+}
+
+func movedPeers(listed []string, moved topology.Moved) map[int]string {
+	peers := map[int]string{}
+	for replica, address := range listed {
+		if peer, err := topology.PeerAddress(moved[address]); err == nil {
+			peers[replica] = peer
+		}
+	}
+	return peers
 }
 
 func peerAddresses(members []string) (peers []string, _ error) {
@@ -125,7 +177,7 @@ func peerAddresses(members []string) (peers []string, _ error) {
 }
 
 func (l *ledger) Identify(context.Context, *apiv1.Empty) (*nodev1.ReplicaDescription, error) {
-	d := &nodev1.ReplicaDescription{Replica: uint32(l.cfg.Replica), Members: l.cells.Members(l.cfg.Cell)}
+	d := &nodev1.ReplicaDescription{Replica: uint32(l.cfg.Replica), Members: l.cells.Members(l.cfg.Cell), Address: l.ownAddress(), Listed: l.cfg.Ledgers[l.cfg.Cell]}
 	if err := l.log.Ready(); err != nil {
 		d.WhyNotReady = err.Error()
 	}

@@ -64,6 +64,14 @@ func (s *Scheduler) hearMap(m *nodev1.ClusterMap) error {
 	return nil
 }
 
+// seekMapIn asks a cell that the flags say was added, until the scheduler has a map. The first cells may all be down.
+func (s *Scheduler) seekMapIn(ctx context.Context, cell uint32) {
+	for s.Map() == nil && ctxtime.Sleep(ctx, rewatchWait) {
+		news, _ := s.directory.Cell(cell).ReadCurrentMap(ctx, 0)
+		_ = s.hearMap(news.GetMap()) // an error stops the scheduler
+	}
+}
+
 // confirmCells returns once the scheduler knows of every cell that had a sandbox when it was called.
 func (s *Scheduler) confirmCells(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

@@ -63,21 +63,23 @@ func (s *Scheduler) setPaused(ctx context.Context, req *apiv1.PauseRequest, paus
 	call := &nodev1.SetPausedRequest{Id: req.Id, Paused: paused, Nonce: nonce, Abandoned: abandoned, CallsBefore: details.PauseCalls}
 	sb, err := ask(ctx, s, timing.FreezeWithin+callTimeout, nodev1.WorkerClient.SetPaused, call)
 	if err == nil {
-		s.awaitStatus(ctx, sb)
+		sb.State = min(sb.State, s.awaitStatus(ctx, sb)) // no later read may give an earlier state
 	}
 	return sb, err
 }
 
-// awaitStatus lets a caller read what it has just done, unless the ledger is slow.
-func (s *Scheduler) awaitStatus(ctx context.Context, sb *apiv1.Sandbox) {
+// awaitStatus lets a caller read what it has just done, unless the ledger is slow. It returns the state that the ledger has, if it answers.
+func (s *Scheduler) awaitStatus(ctx context.Context, sb *apiv1.Sandbox) (state apiv1.State) {
 	ctx, cancel := context.WithTimeout(ctx, statusWait)
 	defer cancel()
 	for began := time.Now(); ctxtime.Sleep(ctx, max(minPoll/2, time.Since(began)/4)); {
 		status := s.statuses(ctx, []string{sb.Id}, readPatience)[0].Sandbox
-		if status.GetState() > apiv1.State_running || status.GetPaused() == sb.Paused {
-			return
+		state = max(state, status.GetState())
+		if state > apiv1.State_running || status.GetState() >= sb.State && status.GetPaused() == sb.Paused {
+			break
 		}
 	}
+	return state
 }
 
 // setRunPaused changes no cell unless all have answered, or the caller can do without some. ledger/state/pause.go says why it is safe.

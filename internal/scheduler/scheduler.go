@@ -136,6 +136,9 @@ func (s *Scheduler) Run(ctx context.Context) error {
 			return nil
 		}
 	})
+	for cell := s.directory.FirstCells(); cell < s.directory.GivenCells(); cell++ {
+		group.Go(func() error { s.seekMapIn(ctx, uint32(cell)); return nil })
+	}
 	for followed := 0; ; {
 		for ; followed < len(s.ledgers()); followed++ {
 			s.follow(ctx, group, uint32(followed))

@@ -31,6 +31,9 @@ func (n *Newest) Homes() *nodev1.ClusterMap {
 // FirstCells is how many cells the cluster was founded with.
 func (n *Newest) FirstCells() int { return len(n.first) }
 
+// GivenCells is how many the node's own list has. The last of them may have yet to be added.
+func (n *Newest) GivenCells() int { return len(n.given) }
+
 // CellCount is how many it is known to have now.
 func (n *Newest) CellCount() int { return max(len(n.first), len(n.Map().GetCells())) }
 

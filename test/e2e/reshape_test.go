@@ -50,6 +50,7 @@ func TestKeysAndCursorsOutlastAnAddedAndADrainedCell(t *testing.T) {
 	cell("add", added, "--if-version=7").failsWith(1, "which is at version 1; nothing was changed")
 	cell("add", added, "--wait=1s").failsWith(1, "can be run again")
 	require.NoError(t, cluster.StartAll(t.Context(), c.Nodes))
+	cell("add", c.SpareLedgers[0][0]).failsWith(1, "were started with the list")
 	require.Regexp(t, `cell 2: ID \S+ 136[56] ranges`, cell("add", added, "--if-version=1").succeeds())
 	require.NotContains(t, cell("add", added).succeeds(), "cell 3")
 	allIsKept()
@@ -83,7 +84,6 @@ func TestEveryReplicaMovesUnderALiveSandbox(t *testing.T) {
 		command.Env = append(os.Environ(), "SWARMBOX_MOVED_LEDGERS="+moved.String())
 		return command
 	}
-	refused := 0
 	for _, i := range []int{0, 1, 2, 0} {
 		next, err := c.Successor(replicas[i])
 		require.NoError(t, err)
@@ -92,18 +92,17 @@ func TestEveryReplicaMovesUnderALiveSandbox(t *testing.T) {
 		next.Command = append(next.Command, "--moved-ledgers", after.String())
 		require.NoError(t, next.Start())
 		move(replicas[(i+1)%3], next).failsWith(1, "was started as replica")
+		_, port, _ := strings.Cut(next.Address, ":")
+		misspelt := &cluster.Node{Address: strings.TrimSuffix(next.Address, port) + "0" + port}
+		move(replicas[i], misspelt).failsWith(1, "the same spelling")
 		require.Contains(t, move(replicas[i], next).succeeds(), after.String())
 		within(t, patience, "the old replica to exit", func() bool { return !replicas[i].Running() })
-		if _, err := os.Stat(replicas[i].Dir + "/moved-away"); err == nil { // it may have been replaced before it heard why
-			require.NoError(t, replicas[i].Start())
-			within(t, patience, "the old replica to refuse to start", func() bool {
-				return !replicas[i].Running() && strings.Contains(replicas[i].LogTail(), "so it does not start")
-			})
-			refused++
-		}
+		require.NoError(t, replicas[i].Start())
+		within(t, patience, "the old replica to refuse to start", func() bool {
+			return !replicas[i].Running() && strings.Contains(replicas[i].LogTail(), "so it does not start")
+		})
 		replicas[i], moved = next, after
 	}
-	require.Positive(t, refused)
 	require.Equal(t, id, a.create(s.request("r", 0)).ID)
 	a.result(a.create(echo("r", 1)).ID)
 	require.Equal(t, "running", a.get(id).State)

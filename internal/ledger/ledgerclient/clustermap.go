@@ -20,6 +20,13 @@ func (c *Cell) ReadMap(ctx context.Context, known uint64) (*nodev1.MapNews, erro
 	return Call(ctx, c, nodev1.LedgerClient.ReadMap, &nodev1.MapNews{Version: known})
 }
 
+// ReadCurrentMap is ReadMap, but takes no answer from a replica whose map may be old, as after a restore.
+func (c *Cell) ReadCurrentMap(ctx context.Context, known uint64) (*nodev1.MapNews, error) {
+	ctx, cancel := c.env.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	return Call(ctx, c, nodev1.LedgerClient.ReadMap, &nodev1.MapNews{Version: known, OnlyIfCurrent: true})
+}
+
 // ChangeMap replaces one version of the map, or the present one if that is 0, by an edited copy, which it returns.
 // If another change comes first, the error is a conflict. Only after a retryable error may the change have been made all the same.
 func (cells Cells) ChangeMap(ctx context.Context, version uint64, edit func(next *nodev1.ClusterMap) error) (*nodev1.ClusterMap, error) {
@@ -89,7 +96,7 @@ func (f *MapFollower) Run(ctx context.Context, from *Cell) error {
 		if _, err := env.Receive(ctx, from.env, f.isOld); err != nil {
 			return nil
 		}
-		news, _ := from.ReadMap(ctx, f.Map().GetVersion()) // the next version that is heard asks again
+		news, _ := from.ReadCurrentMap(ctx, f.Map().GetVersion()) // the next version that is heard asks again
 		if err := f.Hear(news.GetMap()); err != nil {
 			return err
 		}

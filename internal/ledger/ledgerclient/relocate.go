@@ -66,6 +66,9 @@ func (o Operator) checkMove(ctx context.Context, cell, replica int, to string) e
 	if int(newcomer.Replica) != replica {
 		return sandbox.BadRequest("the ledger at %s was started as replica %d, and must be replica %d; nothing was changed", to, newcomer.Replica, replica)
 	}
+	if newcomer.Address != to {
+		return sandbox.BadRequest("the flags of the ledger at %s give it the address %s: its --moved-ledgers must have the same spelling; nothing was changed", to, newcomer.Address)
+	}
 	for i, address := range members {
 		if i == replica {
 			continue
@@ -88,8 +91,9 @@ func (o Operator) checkReady(ctx context.Context, cell int, address string) erro
 	return err
 }
 
-func (o Operator) identify(ctx context.Context, cell int, address string) (*nodev1.ReplicaDescription, error) {
-	process := newCell(o.network, cell, []string{address})
+// identify asks whichever of some processes answers.
+func (o Operator) identify(ctx context.Context, cell int, addresses ...string) (*nodev1.ReplicaDescription, error) {
+	process := newCell(o.network, cell, addresses)
 	defer Cells{process}.Close()
 	ctx, cancel := process.env.WithTimeout(ctx, describeTimeout)
 	defer cancel()

@@ -50,6 +50,12 @@ func (o Operator) AddCell(ctx context.Context, members []string) (number int, er
 func (o Operator) found(ctx context.Context, number int, members []string) (id string, _ error) {
 	cell := newCell(o.network, number, members)
 	defer Cells{cell}.Close()
+	switch replica, err := o.identify(ctx, number, members...); {
+	case err != nil:
+		return "", err
+	case !slices.Equal(replica.Listed, members):
+		return "", sandbox.BadRequest("the replicas of cell %d were started with the list %s; nothing was changed", number, topology.Ledgers{replica.Listed})
+	}
 	switch d, err := cell.Describe(ctx); {
 	case err != nil:
 		return "", err

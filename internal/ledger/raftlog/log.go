@@ -58,6 +58,7 @@ type Log struct {
 	stop       context.CancelCauseFunc
 	jobs       sync.WaitGroup
 	routes     []atomic.Pointer[route] // by replica
+	moved      atomic.Pointer[map[int]string]
 
 	mu      sync.Mutex
 	replica *core.Replica // nil unless Run is running it

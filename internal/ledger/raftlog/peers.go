@@ -116,7 +116,7 @@ func (l *Log) sendTo(ctx context.Context, peer int, on core.Connection) (bool, e
 	ended, connected := make(chan error, 1), time.Now()
 	go func() { ended <- stream.RecvMsg(new(apiv1.Empty)) }()
 	compress := newCompressor()
-	err = stream.Send(&ledgerv1.Delivery{From: uint32(l.cfg.Self), To: l.replicaCfg.Identity(peer) + core.FormatSuffix})
+	err = stream.Send(&ledgerv1.Delivery{From: uint32(l.cfg.Self), FromAddress: l.cfg.Peers[l.cfg.Self], To: l.replicaCfg.Identity(peer) + core.FormatSuffix})
 	for outbox := l.outboxes[peer][on]; err == nil; {
 		var next queued
 		select {
@@ -153,7 +153,25 @@ func (r receiver) Deliver(stream grpc.ClientStreamingServer[ledgerv1.Delivery, a
 	if err != nil {
 		return err
 	}
-	return decompress(stream.Recv, func(e *ledgerv1.Envelope) {
+	receive := func() (*ledgerv1.Delivery, error) {
+		delivery, err := stream.Recv()
+		if to := r.log.movedTo(int(first.From)); to != "" && to != first.FromAddress {
+			return nil, apiv1.Errorf(apiv1.Error_conflict, "replica %d has been moved, and its peer port is now %s", first.From, to)
+		}
+		return delivery, err
+	}
+	return decompress(receive, func(e *ledgerv1.Envelope) {
 		r.log.with(func(r *core.Replica) { r.Receive(int(first.From), e) })
 	})
+}
+
+// SetMoved gives the peer addresses of the replicas that have been moved. A process that is left at an earlier one is not heard.
+// Two such could dial each other, which each would take as proof of its address, and so take their successors' tenures.
+func (l *Log) SetMoved(to map[int]string) { l.moved.Store(&to) }
+
+func (l *Log) movedTo(replica int) string {
+	if moved := l.moved.Load(); moved != nil {
+		return (*moved)[replica]
+	}
+	return ""
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -51,6 +52,21 @@ func (s *State) adopt(req *nodev1.AdoptRequest) {
 		case !inc.Recovering: // or else its result may yet come
 			s.lose(inc, r)
 		}
+	}
+}
+
+// orphansComeWithin covers a witness's wait for its next audit, and that audit.
+const orphansComeWithin = timing.StatusLag
+
+func (s *State) awaitOrphans() { s.orphansDueMs = s.steadyMs() + orphansComeWithin.Milliseconds() }
+
+// mayLackOrphans reports whether sandboxes of an incarnation that has just been given up may have yet to be adopted.
+func (s *State) mayLackOrphans() bool { return s.steadyMs() < s.orphansDueMs }
+
+// followOrphans comes after each entry. Witnesses audit nothing while they are catching up.
+func (s *State) followOrphans() {
+	if s.mayLackOrphans() && !s.head.Panel.Fast && len(s.live) > 0 {
+		s.awaitOrphans()
 	}
 }
 

@@ -363,7 +363,8 @@ func (s *State) startsLate(inc *incarnation, now time.Time) bool {
 
 // AnyStale reports whether counts may be further behind than is promised. Any worker may have sandboxes of any run.
 func (s *State) AnyStale(now time.Time) bool {
-	return s.NeedsReindex() || s.Recovering() || slices.ContainsFunc(s.live, func(inc *incarnation) bool { return s.stale(inc, now) })
+	return s.NeedsReindex() || s.Recovering() || s.mayLackOrphans() ||
+		slices.ContainsFunc(s.live, func(inc *incarnation) bool { return s.stale(inc, now) })
 }
 
 // ListIsStale reports whether a list may lack sandboxes that it should have. Each that it has says whether it is stale.
@@ -371,7 +372,7 @@ func (s *State) ListIsStale(req *nodev1.ListRequest, now time.Time) bool {
 	if req.State == apiv1.State_exited {
 		return s.AnyStale(now)
 	}
-	return slices.ContainsFunc(s.live, func(inc *incarnation) bool { return s.startsLate(inc, now) })
+	return s.mayLackOrphans() || slices.ContainsFunc(s.live, func(inc *incarnation) bool { return s.startsLate(inc, now) })
 }
 
 // Lag bounds how far lists are behind, unless they are stale.

@@ -70,6 +70,7 @@ type State struct {
 	pausedAtMs, resumedAtMs int64
 	// The latest renewal of any worker, and the end of the last silence that they all shared.
 	lastRenewedAt, heardAgainAt time.Time
+	orphansDueMs                int64 // see mayLackOrphans
 	renewalGaps                 renewalGaps
 }
 
@@ -203,6 +204,7 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 	}
 	s.advanceRecovery()
 	s.giveUpSpools()
+	s.followOrphans()
 }
 
 // CaughtUp says that the replica has finished replaying the log. Only the first call counts.

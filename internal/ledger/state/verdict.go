@@ -107,6 +107,7 @@ func (inc *incarnation) extensionsAreOver(now time.Time) bool {
 func (s *State) verdict(v *ledgerv1.Verdict) {
 	if inc := s.liveIncarnation(v.Incarnation); inc != nil && inc.Renewed == v.Renewed {
 		s.end(inc)
+		s.awaitOrphans()
 	}
 }
 

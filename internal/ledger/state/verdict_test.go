@@ -251,3 +251,15 @@ func TestAnEntryThatEndsExtensionsShowsThatBeforeItIsApplied(t *testing.T) {
 		require.Equal(t, !c.Extends(&other.next), SuspicionsIn(entry).Include(other.next.Incarnation), name)
 	}
 }
+
+func TestListsAreStaleUntilWitnessesCanHaveReportedWhatALostWorkerNeverPublished(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	w.silent = true
+	for w.status(1).Sandbox.GetState() != apiv1.State_lost {
+		c.pass(time.Second)
+	}
+	require.True(t, c.ListIsStale(&nodev1.ListRequest{}, c.now) && c.AnyStale(c.now))
+	c.pass(orphansComeWithin + time.Second)
+	require.False(t, c.ListIsStale(&nodev1.ListRequest{}, c.now) || c.AnyStale(c.now))
+}

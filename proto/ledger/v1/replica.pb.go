@@ -26,9 +26,10 @@ const (
 
 type Delivery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only the first of a call has these: who sends, and whom it expects at this address.
-	From uint32 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To   string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// Only the first of a call has these: who sends, where that one takes itself to be, and whom it expects at this address.
+	From        uint32 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	FromAddress string `protobuf:"bytes,900,opt,name=from_address,json=fromAddress,proto3" json:"from_address,omitempty"`
+	To          string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// The next part of one zstd stream of envelopes, each after its length.
 	Envelopes     []byte `protobuf:"bytes,3,opt,name=envelopes,proto3" json:"envelopes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -70,6 +71,13 @@ func (x *Delivery) GetFrom() uint32 {
 		return x.From
 	}
 	return 0
+}
+
+func (x *Delivery) GetFromAddress() string {
+	if x != nil {
+		return x.FromAddress
+	}
+	return ""
 }
 
 func (x *Delivery) GetTo() string {
@@ -1101,9 +1109,10 @@ var File_ledger_v1_replica_proto protoreflect.FileDescriptor
 
 const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x17ledger/v1/replica.proto\x12\x12swarmbox.ledger.v1\x1a\x10api/v1/api.proto\"L\n" +
+	"\x17ledger/v1/replica.proto\x12\x12swarmbox.ledger.v1\x1a\x10api/v1/api.proto\"p\n" +
 	"\bDelivery\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
+	"\x04from\x18\x01 \x01(\rR\x04from\x12\"\n" +
+	"\ffrom_address\x18\x84\a \x01(\tR\vfromAddress\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1c\n" +
 	"\tenvelopes\x18\x03 \x01(\fR\tenvelopes\"\xc6\x02\n" +
 	"\bEnvelope\x12/\n" +

@@ -229,6 +229,8 @@ type MapNews struct {
 	Map *ClusterMap `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
 	// From a ledger: the ID that its map has for the cell that it asks. It shows an empty ledger that it is not new.
 	CellId string `protobuf:"bytes,3,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	// With that: its own cell.
+	From uint32 `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
 	// From a scheduler: a ledger whose map may be old, as after a restore, is to refuse.
 	OnlyIfCurrent bool `protobuf:"varint,4,opt,name=only_if_current,json=onlyIfCurrent,proto3" json:"only_if_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -284,6 +286,13 @@ func (x *MapNews) GetCellId() string {
 		return x.CellId
 	}
 	return ""
+}
+
+func (x *MapNews) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
 }
 
 func (x *MapNews) GetOnlyIfCurrent() bool {
@@ -827,11 +836,12 @@ const file_node_v1_map_proto_rawDesc = "" +
 	"\x06ranges\x18\x02 \x01(\rR\x06ranges\x12\x1f\n" +
 	"\vfirst_cells\x18\x03 \x01(\rR\n" +
 	"firstCells\x12\x16\n" +
-	"\x06bounds\x18\x04 \x03(\rR\x06bounds\"\x94\x01\n" +
+	"\x06bounds\x18\x04 \x03(\rR\x06bounds\"\xa8\x01\n" +
 	"\aMapNews\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x03map\x18\x02 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x17\n" +
-	"\acell_id\x18\x03 \x01(\tR\x06cellId\x12&\n" +
+	"\acell_id\x18\x03 \x01(\tR\x06cellId\x12\x12\n" +
+	"\x04from\x18\x05 \x01(\rR\x04from\x12&\n" +
 	"\x0fonly_if_current\x18\x04 \x01(\bR\ronlyIfCurrent\"\xcd\x02\n" +
 	"\aTenancy\x12:\n" +
 	"\atenants\x18\x01 \x03(\v2 .swarmbox.node.v1.Tenancy.TenantR\atenants\x12\x1d\n" +
