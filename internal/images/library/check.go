@@ -3,9 +3,11 @@ package library
 import (
 	"bytes"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/images/registry"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -18,6 +20,8 @@ const (
 	// recordAgainAfter paces the writes of a record while they fail.
 	recordAgainAfter = time.Second
 )
+
+var errRegistryWent = errors.New("its registry stopped answering during the download")
 
 // check finds out what a name stands for now, and has that converted.
 func (l *Library) check(n *name, after time.Duration) {
@@ -52,15 +56,16 @@ func (l *Library) resolve(n *name) (movedTo string, rest time.Duration, err erro
 	if l.isUsable(last) && n.source.Fixed() {
 		return "", 0, nil
 	}
-	ctx, cancel := context.WithTimeout(l.ctx, checkTimeout)
-	defer cancel()
 	// The next word must come after the last, whatever the collectors' clocks say.
 	askedMs := max(time.Now().UnixMilli(), last.GetConfirmedMs()+1)
-	digest, withdrawn, err := n.source.Digest(ctx)
+	said, withdrawn, err := l.askRegistry(n, last)
 	if err != nil && !withdrawn {
-		return "", 0, l.doWithoutRegistry(n, awaitStore, err)
+		if err = l.doWithoutRegistry(n, awaitStore, err); isFinal(err) && n.movedTo != "" { // so the name is not a mistake
+			return n.movedTo, 0, n.source.AsUnavailable(errRegistryWent)
+		}
+		return "", 0, err
 	}
-	image := last
+	image, digest := last, said.Digest
 	switch {
 	case withdrawn && last == nil:
 		return "", 0, err
@@ -70,15 +75,28 @@ func (l *Library) resolve(n *name) (movedTo string, rest time.Duration, err erro
 		return digest, time.Until(n.restUntil), n.err
 	case !l.isUsable(last) || digest != last.Digest:
 		image, rest, err = l.obtain(n, digest)
+		if isFinal(err) { // a proxy's page looks like a missing or damaged layer
+			if _, withdrawn, outage := l.askRegistry(n, last); outage != nil && !withdrawn {
+				err = n.source.AsUnavailable(errRegistryWent)
+			}
+		}
 		if err != nil {
 			return digest, rest, err
 		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	n.learn(&nodev1.Image{Digest: image.Digest, Config: image.Config, File: image.File, HighNames: image.HighNames, Point: image.Point, ConfirmedMs: askedMs})
+	n.learn(&nodev1.Image{Digest: image.Digest, Config: image.Config, File: image.File, HighNames: image.HighNames, Point: image.Point, ConfirmedMs: askedMs, ConfirmedBy: said.From})
 	return "", 0, err
 }
+
+func (l *Library) askRegistry(n *name, last *nodev1.Image) (_ registry.Answer, withdrawn bool, err error) {
+	ctx, cancel := context.WithTimeout(l.ctx, checkTimeout)
+	defer cancel()
+	return n.source.Resolve(ctx, registry.Answer{Digest: last.GetDigest(), From: last.GetConfirmedBy()})
+}
+
+func isFinal(err error) bool { return err != nil && !apiv1.ErrorOf(err).Retryable }
 
 // doWithoutRegistry returns nil if n.latest can be used, so that runs go on while the registry is down.
 func (l *Library) doWithoutRegistry(n *name, awaitStore func() error, outage error) error {

@@ -117,7 +117,8 @@ func (l *Library) findStep(ctx context.Context, req *nodev1.BuildStepRequest) (*
 }
 
 func (l *Library) makeStep(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev1.BuildStepResponse, error) {
-	if found, err := l.findStep(ctx, req); err != nil || found.Image != nil && (!req.Replace || isSameImage(found.Image, req.Parent)) {
+	// A tag is written even if it seems to have moved already, since the last try may have written only one of its copies.
+	if found, err := l.findStep(ctx, req); err != nil || found.Image != nil && !req.Replace {
 		return found, err
 	}
 	if missing, err := l.shelf.missingPieces(ctx, req); err != nil || len(missing) > 0 {

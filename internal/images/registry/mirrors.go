@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"context"
 	"errors"
 	"net/url"
 	"path"
@@ -72,4 +73,35 @@ func (c *Client) mirrorsOf(ref name.Reference) (sources []*Source) {
 		sources = append(sources, c.source(mirrored, nil))
 	}
 	return sources
+}
+
+// An Answer is what a name stands for, and the repository that said so, in the registry or in a mirror.
+type Answer struct{ Digest, From string }
+
+// Resolve is Digest, but asks the mirrors first. last is the answer before, if there was one.
+// A mirror that differs from that may be ahead or behind, so the registry decides. If it cannot, only the mirror that gave
+// the last answer is known not to be behind.
+func (s *Source) Resolve(ctx context.Context, last Answer) (_ Answer, withdrawn bool, err error) {
+	var moved Answer
+	for _, mirror := range s.mirrors {
+		ctx, cancel := context.WithTimeout(ctx, mirrorsPatience/time.Duration(len(s.mirrors)))
+		digest, _, err := mirror.Digest(ctx)
+		cancel()
+		if err != nil {
+			continue
+		}
+		said := Answer{digest, mirror.Repository()}
+		if last.Digest == "" || digest == last.Digest {
+			return said, false, nil
+		}
+		if last.From == "" || last.From == said.From {
+			moved = said
+			break
+		}
+	}
+	digest, withdrawn, err := s.Digest(ctx)
+	if err != nil && moved.Digest != "" {
+		return moved, false, nil
+	}
+	return Answer{digest, s.Repository()}, withdrawn, err
 }

@@ -16,7 +16,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/google/go-containerregistry/pkg/authn"
 	"github.com/google/go-containerregistry/pkg/name"
@@ -131,14 +130,6 @@ func (s *Source) newPuller() *remote.Puller {
 // An error says that the name is withdrawn only if the registry itself refused it. Any other may come from
 // a proxy, from DNS or from an expired certificate, and says nothing about the name.
 func (s *Source) Digest(ctx context.Context) (digest string, withdrawn bool, err error) {
-	for _, mirror := range s.mirrors {
-		ctx, cancel := context.WithTimeout(ctx, mirrorsPatience/time.Duration(len(s.mirrors)))
-		digest, _, err := mirror.Digest(ctx)
-		cancel()
-		if err == nil {
-			return digest, false, nil
-		}
-	}
 	if s.puller == nil {
 		s.puller = s.newPuller()
 	}
@@ -302,6 +293,11 @@ func configOf(image v1.Image) (*apiv1.ImageConfig, error) {
 	return config, nil
 }
 
+// AsUnavailable tells a client that an error may pass.
+func (s *Source) AsUnavailable(err error) *apiv1.Error {
+	return sandbox.Unavailable("image %s cannot be fetched now: %s", s.ref, s.censor(err))
+}
+
 // Explain turns any error in reading or converting the image into one for a client.
 func (s *Source) Explain(err error) *apiv1.Error {
 	switch status := statusOf(err); {
@@ -310,7 +306,7 @@ func (s *Source) Explain(err error) *apiv1.Error {
 	case status == http.StatusUnauthorized || status == http.StatusForbidden:
 		return sandbox.BadRequest("image %s does not exist, or needs other credentials: see registry_auth", s.ref)
 	case isOutage(err):
-		return sandbox.Unavailable("image %s cannot be fetched now: %s", s.ref, s.censor(err))
+		return s.AsUnavailable(err)
 	}
 	return sandbox.BadRequest("image %s cannot be used: %s", s.ref, s.censor(err))
 }

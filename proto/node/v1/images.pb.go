@@ -36,6 +36,8 @@ type Image struct {
 	Collectors []string `protobuf:"bytes,5,rep,name=collectors,proto3" json:"collectors,omitempty"`
 	// When the registry last said that the name stands for this, in milliseconds since 1970. Of two, the later is kept.
 	ConfirmedMs int64 `protobuf:"varint,6,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
+	// The repository that said so, in the registry or in a mirror.
+	ConfirmedBy string `protobuf:"bytes,30,opt,name=confirmed_by,json=confirmedBy,proto3" json:"confirmed_by,omitempty"`
 	// The store has had the name's record of this.
 	Recorded bool `protobuf:"varint,7,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	// If it is a snapshot, when that expires, in microseconds since 1970.
@@ -124,6 +126,13 @@ func (x *Image) GetConfirmedMs() int64 {
 		return x.ConfirmedMs
 	}
 	return 0
+}
+
+func (x *Image) GetConfirmedBy() string {
+	if x != nil {
+		return x.ConfirmedBy
+	}
+	return ""
 }
 
 func (x *Image) GetRecorded() bool {
@@ -1491,7 +1500,7 @@ var File_node_v1_images_proto protoreflect.FileDescriptor
 
 const file_node_v1_images_proto_rawDesc = "" +
 	"\n" +
-	"\x14node/v1/images.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x16node/v1/manifest.proto\"\xc8\x03\n" +
+	"\x14node/v1/images.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x16node/v1/manifest.proto\"\xeb\x03\n" +
 	"\x05Image\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.swarmbox.v1.ImageConfigR\x06config\x12/\n" +
@@ -1500,7 +1509,8 @@ const file_node_v1_images_proto_rawDesc = "" +
 	"\n" +
 	"collectors\x18\x05 \x03(\tR\n" +
 	"collectors\x12!\n" +
-	"\fconfirmed_ms\x18\x06 \x01(\x03R\vconfirmedMs\x12\x1a\n" +
+	"\fconfirmed_ms\x18\x06 \x01(\x03R\vconfirmedMs\x12!\n" +
+	"\fconfirmed_by\x18\x1e \x01(\tR\vconfirmedBy\x12\x1a\n" +
 	"\brecorded\x18\a \x01(\bR\brecorded\x12\x1e\n" +
 	"\n" +
 	"expires_us\x18\xc4\x04 \x01(\x03R\texpiresUs\x12\x17\n" +

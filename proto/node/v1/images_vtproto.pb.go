@@ -31,6 +31,7 @@ func (m *Image) CloneVT() *Image {
 	r.File = m.File.CloneVT()
 	r.Cell = m.Cell
 	r.ConfirmedMs = m.ConfirmedMs
+	r.ConfirmedBy = m.ConfirmedBy
 	r.Recorded = m.Recorded
 	r.ExpiresUs = m.ExpiresUs
 	r.Tenant = m.Tenant
@@ -638,6 +639,15 @@ func (m *Image) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x23
 		i--
 		dAtA[i] = 0x82
+	}
+	if len(m.ConfirmedBy) > 0 {
+		i -= len(m.ConfirmedBy)
+		copy(dAtA[i:], m.ConfirmedBy)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConfirmedBy)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.Point != 0 {
 		i -= 8
@@ -2131,6 +2141,10 @@ func (m *Image) SizeVT() (n int) {
 	if m.Point != 0 {
 		n += 9
 	}
+	l = len(m.ConfirmedBy)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Puller != nil {
 		l = m.Puller.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2961,6 +2975,38 @@ func (m *Image) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Point = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfirmedBy = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 560:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Puller", wireType)
@@ -6530,6 +6576,42 @@ func (m *Image) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Point = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ConfirmedBy = stringValue
+			iNdEx = postIndex
 		case 560:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Puller", wireType)
