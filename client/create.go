@@ -64,7 +64,7 @@ func (c *Client) CreateEach(ctx context.Context, requests []*apiv1.CreateRequest
 			batches.Go(func() error { full.settle(ctx); return nil })
 			b = &batch{client: c, answered: answered}
 		}
-		b.creations, b.bytes = append(b.creations, &creation{index: i, request: withKey(req)}), b.bytes+size
+		b.creations, b.bytes = append(b.creations, &creation{index: i, request: c.withPull(withKey(req))}), b.bytes+size
 	}
 	b.settle(ctx)
 	_ = batches.Wait() // the errors are in the answers

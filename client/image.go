@@ -16,16 +16,28 @@ const progressEvery = 500 * time.Millisecond
 const storeWait = 30 * time.Second
 
 // PrepareImage returns once sandboxes can be created in an image. A create waits for its image by itself,
-// so this is for getting ahead, or for seeing a tag that has just been pushed. auth may be nil.
+// so this is for getting ahead, or for seeing a tag that has just been pushed: this client's later creates get no earlier image. auth may be nil.
 func (c *Client) PrepareImage(ctx context.Context, name string, auth *apiv1.RegistryAuth) (*apiv1.Image, error) {
 	for began := time.Now(); ; {
 		req := &apiv1.PrepareImageRequest{Image: name, RegistryAuth: auth, WaitS: progressEvery.Seconds(), WaitedS: new(time.Since(began).Seconds())}
 		image, err := call(ctx, c, (*scheduler).PrepareImage, req, manner{wait: progressEvery})
+		if pull := image.GetPull(); pull != nil {
+			c.pulls.Store(name, pull.CloneVT())
+		}
 		if err != nil || image.Ready {
 			return image, err
 		}
 		c.showImage(image)
 	}
+}
+
+// withPull tells a create's scheduler of this client's last pull of its image, which may have gone to another.
+func (c *Client) withPull(req *apiv1.CreateRequest) *apiv1.CreateRequest {
+	if pull, ok := c.pulls.Load(req.GetImage()); ok && req.AfterPull == nil {
+		req = req.CloneVT()
+		req.AfterPull = pull.(*apiv1.Pull)
+	}
+	return req
 }
 
 // ListImages returns the names that have been pulled, in order. A pull of a tag also adds its repository with its digest.

@@ -37,6 +37,7 @@ type pool struct {
 	open        context.Context
 	close       func()
 	changes     changes
+	pulls       sync.Map // by tag, its last *apiv1.Pull
 	pauses      abandonedPauses
 
 	mu           sync.Mutex   // guards the schedulers too

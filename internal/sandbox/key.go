@@ -36,7 +36,7 @@ func (k Key) Home(m *nodev1.ClusterMap) uint32 {
 func SpecHash(spec *Spec) uint64 {
 	if len(spec.Tag) > 0 || spec.Image != "" || len(spec.AllowNetwork) > 0 || spec.Priority != 0 { // these fields are not part of what is asked for
 		spec = spec.CloneVT()
-		spec.Tag, spec.RegistryAuth, spec.PinnedImage, spec.Priority = nil, nil, nil, 0
+		spec.Tag, spec.RegistryAuth, spec.AfterPull, spec.PinnedImage, spec.Priority = nil, nil, nil, nil, 0
 		for i, rule := range spec.AllowNetwork { // the operator's policy adds this, and can change between two tries
 			spec.AllowNetwork[i] = strings.TrimSuffix(rule, publicOnly)
 		}

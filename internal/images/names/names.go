@@ -26,6 +26,8 @@ const (
 	renewFixedAfter = 15 * time.Minute
 	// goodInOutage is how long an image is used again after no collector could say whether its name has moved.
 	goodInOutage = 3 * renewAfter
+	// A tag that nobody has asked about for so long is not used again until a collector has answered.
+	unusedAfter = 30 * time.Second
 	// askTimeout is for one collector, which answers within half a second if it is well. One that may be converting
 	// the image gets longer, since the next would convert it too.
 	askTimeout, askUnreadyTimeout = 2 * time.Second, 8 * time.Second
@@ -94,6 +96,8 @@ func canonical(image string) string {
 	return ref.Name()
 }
 
+func isDigest(image string) bool { return strings.Contains(image, "@") }
+
 // New returns an empty cache.
 func New(fleet Fleet) *Cache { return &Cache{fleet: fleet, names: map[sandbox.ImageKey]*name{}} }
 
@@ -102,14 +106,18 @@ func New(fleet Fleet) *Cache { return &Cache{fleet: fleet, names: map[sandbox.Im
 func (c *Cache) Pin(ctx context.Context, specs []*sandbox.Spec) []*apiv1.Error {
 	names, asking := make([]*name, len(specs)), make([]<-chan struct{}, len(specs))
 	for i, spec := range specs {
-		names[i], asking[i] = c.look(spec.Image, spec.RegistryAuth)
+		names[i], asking[i] = c.look(spec.Image, spec.RegistryAuth, spec.AfterPull)
 		spec.RegistryAuth = nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, createPatience)
 	defer cancel()
 	errs := make([]*apiv1.Error, len(specs))
 	for i, spec := range specs {
-		errs[i] = c.await(ctx, names[i], asking[i]).pin(spec)
+		a := c.await(ctx, names[i], asking[i])
+		if a.isBefore(spec.AfterPull) {
+			a = unanswered()
+		}
+		errs[i], spec.AfterPull = a.pin(spec), nil
 	}
 	return errs
 }
@@ -151,7 +159,11 @@ func (c *Cache) Prepare(ctx context.Context, req *apiv1.PrepareImageRequest) (*a
 			wait = max(wait, registryPatience)
 		}
 		if a.status.Ready || time.Since(called) >= wait {
-			return a.statusOf(req.Image), nil
+			status := a.statusOf(req.Image)
+			if status.Ready && !isDigest(req.Image) {
+				status.Pull = &apiv1.Pull{Digest: a.image.Digest, ConfirmedMs: a.image.ConfirmedMs}
+			}
+			return status, nil
 		}
 		select {
 		case <-time.After(renewUnreadyAfter):
@@ -161,7 +173,7 @@ func (c *Cache) Prepare(ctx context.Context, req *apiv1.PrepareImageRequest) (*a
 	}
 }
 
-// recheck gives the collector's own answer, and what the scheduler had only if the collector can give none.
+// recheck gives the collector's own answer. Only for a digest, which cannot move, will what the scheduler had do in an outage.
 func (c *Cache) recheck(ctx context.Context, image string, auth *apiv1.RegistryAuth, began time.Time) answer {
 	full := canonical(image)
 	c.mu.Lock()
@@ -172,7 +184,7 @@ func (c *Cache) recheck(ctx context.Context, image string, auth *apiv1.RegistryA
 	go func() { renewed <- c.renew(n, req) }()
 	select {
 	case next := <-renewed:
-		if next.err == nil && !next.status.Ready {
+		if next.image == nil && (next.err == nil || !isDigest(full)) {
 			return next
 		}
 		return c.await(ctx, n, nil)
@@ -199,7 +211,7 @@ func (c *Cache) find(full string, auth *apiv1.RegistryAuth) (*name, *nodev1.Prep
 }
 
 // look begins to renew a name's answer if that is due. The channel is nil unless the caller should wait for it.
-func (c *Cache) look(image string, auth *apiv1.RegistryAuth) (*name, <-chan struct{}) {
+func (c *Cache) look(image string, auth *apiv1.RegistryAuth, pull *apiv1.Pull) (*name, <-chan struct{}) {
 	full := canonical(image)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -208,28 +220,37 @@ func (c *Cache) look(image string, auth *apiv1.RegistryAuth) (*name, <-chan stru
 	if n.isGood() {
 		life = min(renewAfter, max(n.goodUntil.Sub(n.answeredAt)/2, renewUnreadyAfter))
 	}
-	isFixed := n.isGood() && !sandbox.HasCredentials(auth) && strings.Contains(full, "@")
+	isFixed := n.isGood() && !sandbox.HasCredentials(auth) && isDigest(full)
 	if isFixed && (age < life || slices.Contains(c.fleet.Collectors(n.image.Cell), n.image.Collectors[0])) {
 		life = renewFixedAfter
 	}
-	if n.asking == nil && age >= life {
+	outdated := n.isBefore(pull) || pull != nil && n.err != nil && !n.err.Retryable
+	if n.asking == nil && (age >= life || outdated) {
 		asking := make(chan struct{})
 		n.asking = asking
 		go func() {
-			c.renew(n, req)
+			if c.renew(n, req).isBefore(pull) { // another collector answered the pull, and this one has yet to look
+				req.Recheck = true
+				c.renew(n, req)
+			}
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			n.asking = nil
 			close(asking)
 		}()
 	}
-	if age >= 2*life && !isFixed {
+	if age >= 2*life && !isFixed || outdated {
 		return n, n.asking
 	}
 	return n, nil
 }
 
 func (a answer) isGood() bool { return a.image != nil && time.Now().Before(a.goodUntil) }
+
+// isBefore reports whether a pull, which may be nil, has found a later image.
+func (a answer) isBefore(pull *apiv1.Pull) bool {
+	return a.image != nil && a.image.ConfirmedMs < pull.GetConfirmedMs() && a.image.Digest != pull.GetDigest()
+}
 
 func (c *Cache) await(ctx context.Context, n *name, asking <-chan struct{}) answer {
 	if asking != nil {
@@ -247,15 +268,17 @@ func (c *Cache) await(ctx context.Context, n *name, asking <-chan struct{}) answ
 }
 
 // renew asks a collector, and returns its answer. An image that was ready is kept unless the name stands for a later one,
-// or for none. So creates go on while collectors, the store or the registry are down.
+// or for none. So creates go on while the store or the registry is down. While collectors are down nobody asks the registry,
+// so a tag is kept only for as long as it stays in use.
 func (c *Cache) renew(n *name, req *nodev1.PrepareImageRequest) answer {
 	timeout := askTimeout
 	c.mu.Lock()
 	if n.image == nil {
 		timeout = askUnreadyTimeout
 	}
+	inUse := time.Since(n.answeredAt) < unusedAfter && n.goodUntil.After(n.answeredAt)
 	c.mu.Unlock()
-	next := c.ask(req, timeout)
+	next, answered := c.ask(req, timeout)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n.answeredAt, next.waitingSince = time.Now(), time.Now()
@@ -271,7 +294,7 @@ func (c *Cache) renew(n *name, req *nodev1.PrepareImageRequest) answer {
 		n.goodUntil = next.goodUntil
 	case next.image != nil || moved || next.err != nil && !next.err.Retryable:
 		n.answer = next
-	case next.err != nil && time.Until(n.goodUntil) < goodInOutage:
+	case next.err != nil && (answered || inUse || isDigest(req.Image)) && time.Until(n.goodUntil) < goodInOutage:
 		n.goodUntil = time.Now().Add(goodInOutage)
 	}
 	withdrawn := n.err != nil && !n.err.Retryable && n.status.GetDigest() == ""
@@ -281,7 +304,7 @@ func (c *Cache) renew(n *name, req *nodev1.PrepareImageRequest) answer {
 	return next
 }
 
-func (c *Cache) ask(req *nodev1.PrepareImageRequest, timeout time.Duration) answer {
+func (c *Cache) ask(req *nodev1.PrepareImageRequest, timeout time.Duration) (_ answer, answered bool) {
 	all, known := c.collectors(), req.Known
 	if known == nil || req.Recheck { // it may have layers to share out
 		req.Collectors = all
@@ -302,19 +325,19 @@ func (c *Cache) ask(req *nodev1.PrepareImageRequest, timeout time.Duration) answ
 			c.failures.Note(address, avoidFor)
 			continue
 		case resp.Error != nil:
-			return answer{err: resp.Error, status: resp.Status}
+			return answer{err: resp.Error, status: resp.Status}, true
 		case resp.Image == nil:
 			status := cmp.Or(resp.Status, &apiv1.Image{})
 			status.Ready = false
-			return answer{status: status}
+			return answer{status: status}, true
 		}
 		others := slices.DeleteFunc(slices.Clone(c.fleet.Collectors(cell)), func(other string) bool { return other == address })
 		resp.Image.Cell, resp.Image.Collectors = cell, append([]string{address}, others...)
 		found := answerWith(resp.Image)
 		found.goodUntil = asked.Add(time.Duration(resp.GoodForMs) * time.Millisecond)
-		return found
+		return found, true
 	}
-	return answer{err: sandbox.Unavailable("image %s cannot be prepared now: %s", req.Image, why)}
+	return answer{err: sandbox.Unavailable("image %s cannot be prepared now: %s", req.Image, why)}, false
 }
 
 // choose returns the collectors to ask about a name, in order.

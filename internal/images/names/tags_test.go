@@ -191,3 +191,41 @@ func TestAPullThatDoesNotSayWhenItBeganWaitsForTheRegistry(t *testing.T) {
 		require.Equal(t, "new", status.Digest)
 	})
 }
+
+func TestACreateGetsNoEarlierImageThanAPullThroughAnotherScheduler(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &script{answer: ready("old", 1)}
+		c := s.cache()
+		require.Equal(t, "old", pinned(c, "task"))
+		pulled, err := (&script{answer: ready("new", 2)}).cache().Prepare(t.Context(), glance)
+		require.NoError(t, err)
+		afterPull := func() string {
+			spec := &sandbox.Spec{Image: "task", Idle: true, AfterPull: pulled.Pull}
+			c.Pin(t.Context(), []*sandbox.Spec{spec})
+			return sandbox.PinnedImage(spec).GetDigest()
+		}
+		require.Empty(t, afterPull(), "its collector is behind too")
+		require.Equal(t, "old", pinned(c, "task"), "other creates do not wait")
+		s.say(ready("new", 2))
+		require.Equal(t, "new", afterPull())
+	})
+}
+
+func TestWithoutCollectorsOnlyATagInUseIsAnsweredFromMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &script{answer: ready("old", 1)}
+		c := s.cache()
+		require.Equal(t, "old", pinned(c, "task"))
+		s.say(nil)
+		_, err := c.Prepare(t.Context(), glance)
+		require.Equal(t, apiv1.Error_unavailable, apiv1.ErrorOf(err).GetCode(), "a pull")
+		require.Equal(t, "old", pinned(c, "task"))
+		time.Sleep(35 * time.Second)
+		for range 3 {
+			require.Empty(t, pinned(c, "task"))
+			time.Sleep(time.Second)
+		}
+		s.say(ready("new", 2))
+		require.Equal(t, "new", pinned(c, "task"))
+	})
+}

@@ -50,3 +50,16 @@ def test_credentials_are_sent_but_not_shown_or_put_in_the_tag() -> None:
     assert old.tag == fresh.tag
     assert b"fresh" in b"".join(fresh.pieces())
     assert "fresh" not in repr(jobs[1])
+
+
+def test_a_pull_is_sent_with_later_jobs_but_is_not_put_in_the_tag(
+    client: swarmbox.Client, registry: str
+) -> None:
+    job = Job([], key="key", image=f"{registry}/busybox:test")
+    with client.run("pulled") as run:
+        maker = run._twin._maker
+        before = maker.make(job)
+        digest = client.pull(job.image)
+        after = maker.make(job)
+    assert before.tag == after.tag
+    assert pb.CreateRequest.FromString(b"".join(after.pieces())).after_pull.digest == digest

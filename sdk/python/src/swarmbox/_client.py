@@ -118,6 +118,9 @@ class AsyncClient:
                 request.waited_s = time.monotonic() - began
                 how = reading(_PULL_WAIT_S)
                 status = await self._transport.call("PrepareImage", request, pb.Image, how)
+                if status.HasField("pull"):
+                    after = pb.CreateRequest(after_pull=status.pull)
+                    self._transport.pulls[image] = after.SerializeToString()
                 if status.ready:
                     return status.digest
                 line.show(describe_progress(status))

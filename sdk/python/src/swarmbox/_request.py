@@ -108,6 +108,11 @@ class Request:
         """It is no part of the fingerprint, so a job can be resumed at another."""
         self._untagged += (pb.CreateRequest(priority=priority).SerializeToString(),)
 
+    def follow_pull(self, pull: bytes | None) -> None:
+        """Tell its scheduler of the last pull of its image, which may have gone to another."""
+        if pull:
+            self._untagged += (pull,)
+
     @property
     def labels(self) -> Mapping[str, str]:
         return pb.CreateRequest.FromString(self._pieces[0]).labels
@@ -199,12 +204,19 @@ class RequestMaker:
     """Makes the requests of one opening of a run. Any thread may use it."""
 
     def __init__(
-        self, run: str, *, named: bool, sealer: Sealer = NO_SECRET, priority: int = 0
+        self,
+        run: str,
+        *,
+        named: bool,
+        sealer: Sealer = NO_SECRET,
+        priority: int = 0,
+        pulls: Mapping[str, bytes] | None = None,
     ) -> None:
         """`sealer` is for the jobs that can be resumed, so the next trainer must have it too."""
         self._run = run
         self._named = named
         self._priority = priority
+        self._pulls = pulls
         self._life = secrets.token_bytes(_LIFE_BYTES)
         self._sealer = sealer
         self._own_sealer = Sealer(secrets.token_bytes())
@@ -219,6 +231,8 @@ class RequestMaker:
         )
         if self._priority and not job.priority:
             request.set_priority(self._priority)
+        if self._pulls:
+            request.follow_pull(self._pulls.get(job.image))
         if job.key and self._named:
             request.take_fingerprint()
             text = request.fingerprint + self._life

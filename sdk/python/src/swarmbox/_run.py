@@ -43,7 +43,11 @@ class AsyncRun(Block):
         self._needs_secret = seals and self._named
         self._fetching_secret = asyncio.Lock()
         self._maker = RequestMaker(
-            self.name, named=self._named, sealer=self._sealer, priority=limits.priority
+            self.name,
+            named=self._named,
+            sealer=self._sealer,
+            priority=limits.priority,
+            pulls=transport.pulls,
         )
         self._state = RunState(cursor, limits, Shelf(), self._sealer)
         self._driver = Driver(transport, self._state, self.name)

@@ -79,6 +79,7 @@ class Starts:
     ) -> AsyncSandbox:
         transport = self._transport
         request = Request(job, run, job.key or await self._make_key(run), inherited)
+        request.follow_pull(self._transport.pulls.get(job.image))
         name = run, request.key
         if run in transport.unnamed_runs:
             transport.unnamed_runs[run] = True

@@ -45,6 +45,8 @@ class Transport:
         """Those that are open, and whether a start or a fork has used each one's name."""
         self.undo_at_close: dict[object, Callable[[], Coroutine[None, None, None]]] = {}
         self._starts: set[asyncio.Future[None]] = set()
+        self.pulls: dict[str, bytes] = {}
+        """By tag, an encoded request that has only `after_pull`."""
         self.budget = Budget()
         self.abandoned_pauses: dict[tuple[str, str], list[str]] = {}
         """See `_pause.py`."""
