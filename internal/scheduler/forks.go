@@ -160,18 +160,26 @@ func (s *Scheduler) pinSnapshots(ctx context.Context, creates []*dispatch.Create
 				case <-ctx.Done():
 				}
 			}
-			f.Blocked = s.pinSnapshot(f.known, f.Spec, arrivedAt)
+			f.Blocked = s.pinSnapshot(ctx, f.known, f.Spec, arrivedAt)
 		}
 	}
 }
 
-func (s *Scheduler) pinSnapshot(k *knownSnapshot, spec *sandbox.Spec, arrivedAt time.Time) *apiv1.Error {
+func (s *Scheduler) pinSnapshot(ctx context.Context, k *knownSnapshot, spec *sandbox.Spec, arrivedAt time.Time) *apiv1.Error {
 	s.snapshots.mu.Lock()
 	found, err := k.found, k.err
 	if k.isTag && arrivedAt.Sub(k.asOf) > sandbox.TagMovesWithin {
 		found, err = nil, cmp.Or(err, sandbox.Unavailable("the store has yet to say what %s stands for now", spec.Image))
 	}
 	s.snapshots.mu.Unlock()
+	if found != nil && sandbox.IsSnapshot(spec.Image) { // first, so that a stranger learns nothing of its state
+		switch why := s.checkSnapshotsTenant(ctx, spec.Image, found); {
+		case why.GetRetryable():
+			found, err = nil, why
+		case why != nil:
+			return why
+		}
+	}
 	switch err := cmp.Or(whyUnusable(spec.Image, found), err); {
 	case err.GetCode() == apiv1.Error_expired || err.GetCode() == apiv1.Error_not_found: // as for any missing image, since expired would be about the key
 		return sandbox.BadRequest("%s", err.Message)

@@ -23,5 +23,5 @@ func TestACreateDoesNotGoByWhatATagOnceStoodFor(t *testing.T) {
 	require.Equal(t, "newer", known.found.Image.Digest)
 
 	known.isTag = true
-	require.Equal(t, apiv1.Error_refused, s.pinSnapshot(known, spec, began.Add(sandbox.TagMovesWithin+1)).GetCode())
+	require.Equal(t, apiv1.Error_refused, s.pinSnapshot(t.Context(), known, spec, began.Add(sandbox.TagMovesWithin+1)).GetCode())
 }

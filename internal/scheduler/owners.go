@@ -149,24 +149,35 @@ func errNoSnapshot(name string) *apiv1.Error {
 	return sandbox.NotFound("there is no snapshot %s", name)
 }
 
-// findOwnSnapshot is findSnapshot for a caller. Until a snapshot has an image, which names its tenant, it goes by its sandbox.
+// findOwnSnapshot is findSnapshot for a caller.
 func (s *Scheduler) findOwnSnapshot(ctx context.Context, name string) (*nodev1.FoundSnapshot, error) {
 	found, err := s.findSnapshot(ctx, name)
-	caller := tenants.CallerOf(ctx)
-	if err != nil || caller == nil {
+	if err != nil {
 		return found, err
+	}
+	if err := s.checkSnapshotsTenant(ctx, name, found); err != nil {
+		return nil, err
+	}
+	return found, nil
+}
+
+// checkSnapshotsTenant is checkTenant for a snapshot. Until that has an image, which names its tenant, it goes by its sandbox.
+func (s *Scheduler) checkSnapshotsTenant(ctx context.Context, name string, found *nodev1.FoundSnapshot) *apiv1.Error {
+	caller := tenants.CallerOf(ctx)
+	if caller == nil {
+		return nil
 	}
 	isOthers := found.Image.GetTenant() != caller.Tenant
 	if found.Image.GetFile() == nil {
 		id, _ := sandbox.ParseSnapshot(name) // it has been found
 		why := apiv1.ErrorOf(s.checkTenant(ctx, id))
 		if why.GetRetryable() {
-			return nil, why
+			return why
 		}
 		isOthers = why.GetCode() == apiv1.Error_not_found
 	}
 	if isOthers {
-		return nil, errNoSnapshot(name)
+		return errNoSnapshot(name)
 	}
-	return found, nil
+	return nil
 }

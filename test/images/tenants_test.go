@@ -194,6 +194,13 @@ func TestTenants(t *testing.T) {
 			_, body := m.request(t, "GET", "/v1/snapshots?sandbox="+live.id)
 			require.Equal(t, sees, strings.Contains(body, snapshot.Image), body)
 		}
+
+		deleted := live.snapshot("deleted").Image
+		_, err = ours.WaitSnapshot(t.Context(), deleted)
+		require.NoError(t, err)
+		require.NoError(t, ours.RemoveImage(t.Context(), deleted, nil))
+		_, err = theirs.Create(t.Context(), shell(deleted, "true"))
+		require.ErrorIs(t, err, client.ErrNotFound)
 	})
 
 	t.Run("a run's kill stays within its tenant", func(t *testing.T) {
