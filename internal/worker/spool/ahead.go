@@ -18,7 +18,7 @@ import (
 
 // One tenant's large results must not hold up another's small ones. So a copy of each small result that is late is sent ahead,
 // with tenants taking turns. The result is still shipped in its order, and the ledger counts whichever comes first.
-// Nothing here can lose one, so a copy that fails is not sent again.
+// A copy that fails goes back into its line, since an outage is what makes a backlog.
 
 const (
 	// A result is late after so long, beyond the time that it may wait for company.
@@ -30,59 +30,85 @@ const (
 	frameBytes = 64
 )
 
-// A backlog is what one tenant has of what this process has recorded and not yet shipped.
+// A backlog is what one tenant has of what has not been shipped.
 type backlog struct {
 	bytes int64
-	small []exit // that have yet to be sent ahead
+	small []entry // that have yet to be sent ahead, in the order of the log
 }
 
-// addToBacklog and takeFromBacklog are called with mu held, for each exit in the order of the log.
-func (s *Spool) addToBacklog(e exit) {
-	tenant := sandbox.TenantOf(e.change.GetRun())
-	b := s.backlogs[tenant]
-	if b.bytes += int64(e.bytes); s.sendsAhead && e.bytes <= smallBytes && len(b.small) < maxInLine {
-		b.small = append(b.small, e)
-		env.Wake(s.inLine)
+// An entry is a result's place in the log.
+type entry struct {
+	at         wal.Pos
+	bytes      int
+	tenant     string
+	recordedAt time.Time
+}
+
+func (e exit) entry() entry {
+	return entry{e.at, e.bytes, sandbox.TenantOf(e.change.GetRun()), e.recordedAt}
+}
+
+// addToBacklog, putInLine and takeFromBacklog are called with mu held.
+func (s *Spool) addToBacklog(e entry) {
+	b := s.backlogs[e.tenant]
+	b.bytes += int64(e.bytes)
+	s.backlogs[e.tenant] = b
+	if s.sendsAhead && e.bytes <= smallBytes && len(b.small) < maxInLine {
+		s.putInLine(e)
 	}
-	s.backlogs[tenant] = b
 }
 
-func (s *Spool) takeFromBacklog(e exit) {
-	tenant := sandbox.TenantOf(e.change.GetRun())
-	b := s.backlogs[tenant]
+func (s *Spool) putInLine(e entry) {
+	b := s.backlogs[e.tenant]
+	i, _ := slices.BinarySearchFunc(b.small, e, func(a, b entry) int { return cmp.Compare(a.at, b.at) })
+	b.small = slices.Insert(b.small, i, e)
+	s.backlogs[e.tenant] = b
+	env.Wake(s.inLine)
+}
+
+// takeFromBacklog is called in the order of the log.
+func (s *Spool) takeFromBacklog(e entry) {
+	b := s.backlogs[e.tenant]
 	if b.bytes -= int64(e.bytes); len(b.small) > 0 && b.small[0].at == e.at {
 		b.small = b.small[1:]
 	}
-	if s.backlogs[tenant] = b; b.bytes == 0 {
-		delete(s.backlogs, tenant)
+	if s.backlogs[e.tenant] = b; b.bytes == 0 {
+		delete(s.backlogs, e.tenant)
 	}
 }
 
-// BytesOf returns one tenant's part of Bytes, but for what an earlier process left or a collector has postponed.
+// BytesOf returns one tenant's part of Bytes, but for what a collector has postponed. What an earlier process left
+// may be any tenant's until it has been read.
 func (s *Spool) BytesOf(tenant string) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.backlogs[tenant].bytes
+	return s.backlogs[tenant].bytes + s.inherited.unreadBytes()
 }
 
-// SendAhead turns ShipAhead on, for the results that are recorded from now on.
+// SendAhead turns ShipAhead on, for the results that are recorded from now on, and those that an earlier process left.
 func (s *Spool) SendAhead() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sendsAhead = true
+	if !s.sendsAhead {
+		s.sendsAhead = true
+		env.Wake(s.inLine)
+	}
 }
 
 // ShipAhead runs until ctx ends. Its connections should not be Ship's, whose buffers may be full.
 func (s *Spool) ShipAhead(ctx context.Context, to Shipping) {
 	sh := &shipper{Shipping: to, spool: s, env: s.env, route: newRoute(to.Worker)}
 	for ctx.Err() == nil {
-		switch late, more := s.takeLate(s.env.Now().Add(-lateAfter - to.Linger())); {
+		allRead := s.readInherited(ctx)
+		// After a failure one result goes alone, or a fleet would send whole batches all through an outage.
+		switch late, more := s.takeLate(s.env.Now().Add(-lateAfter-to.Linger()), sh.route.failures > 0); {
 		case len(late) > 0:
 			if err := sh.sendAhead(ctx, late); err != nil {
 				slog.Debug("cannot send results ahead", "error", err)
+				s.putBack(late)
 				s.env.Sleep(ctx, sh.route.failed(s.env.Now()))
 			}
-		case more:
+		case more || !allRead:
 			s.env.Sleep(ctx, aheadEvery)
 		default:
 			_, _ = env.Receive(ctx, s.env, s.inLine) // it fails only when ctx ends
@@ -91,7 +117,7 @@ func (s *Spool) ShipAhead(ctx context.Context, to Shipping) {
 }
 
 // takeLate takes a batch of those that were recorded before a time out of their lines, and says whether any are left.
-func (s *Spool) takeLate(before time.Time) (late []exit, more bool) {
+func (s *Spool) takeLate(before time.Time, onlyOne bool) (late []entry, more bool) {
 	_, durable, _ := s.log.Bounds()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -102,7 +128,7 @@ func (s *Spool) takeLate(before time.Time) (late []exit, more bool) {
 		if more = more || len(b.small) > 0; len(b.small) == 0 || b.small[0].at >= durable || b.small[0].recordedAt.After(before) {
 			continue
 		}
-		if bytes += b.small[0].bytes + frameBytes; bytes > shipment.AheadBytes {
+		if bytes += b.small[0].bytes + frameBytes; bytes > shipment.AheadBytes || onlyOne && len(late) > 0 {
 			break
 		}
 		late, b.small = append(late, b.small[0]), b.small[1:]
@@ -111,7 +137,17 @@ func (s *Spool) takeLate(before time.Time) (late []exit, more bool) {
 	return late, more
 }
 
-func (sh *shipper) sendAhead(ctx context.Context, late []exit) error {
+func (s *Spool) putBack(late []entry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range late {
+		if e.at >= s.backlogFrom {
+			s.putInLine(e)
+		}
+	}
+}
+
+func (sh *shipper) sendAhead(ctx context.Context, late []entry) error {
 	life, addresses := sh.Collectors()
 	address, ok := sh.route.pick(addresses, sh.env.Now())
 	if !ok {

@@ -3,6 +3,7 @@ package spool
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,5 +49,52 @@ func TestSmallResultsThatAreLateGoAheadWithTenantsTakingTurns(t *testing.T) {
 	defer ship(t, s, c.address)()
 	awaitShipped(t, s)
 	require.GreaterOrEqual(t, len(c.got()), large+2*(small+1), "each is still shipped in its order")
+	require.Zero(t, s.BytesOf("flood"))
+}
+
+// spoolOfTwoTenants has a large result, and then another tenant's small one, whose number is 2.
+func spoolOfTwoTenants(t *testing.T, disk *waltest.Disk) *Spool {
+	s, recorded := open(t, disk), make(chan struct{}, 2)
+	s.SendAhead()
+	note := func() { recorded <- struct{}{} }
+	s.Record(&nodev1.Shipment{Exit: &nodev1.Change{Seq: 1, Run: "flood~r"}, Result: append(label(1), make([]byte, 1<<20)...)}, note)
+	s.Record(&nodev1.Shipment{Exit: &nodev1.Change{Seq: 2, Run: "quiet~r"}, Result: label(2)}, note)
+	<-recorded
+	<-recorded
+	return s
+}
+
+// awaitSmallAhead runs ShipAhead, which finds no collector in its first so many tries.
+func awaitSmallAhead(t *testing.T, s *Spool, failures int32) {
+	c := newCollector(t)
+	var tries atomic.Int32
+	to := Shipping{Peers: rpctest.Peers(t), Linger: func() time.Duration { return -lateAfter }, Collectors: func() (uint64, []string) {
+		if tries.Add(1) <= failures {
+			return 0, nil
+		}
+		return 0, []string{c.address}
+	}}
+	ctx, stop := context.WithCancel(t.Context())
+	defer s.env.Start(func() { s.ShipAhead(ctx, to) })()
+	defer stop()
+	require.Eventually(t, func() bool { return slices.Contains(c.got(), 2) }, patience, poll)
+}
+
+func TestASmallResultStillGoesAheadAfterAnOutage(t *testing.T) {
+	awaitSmallAhead(t, spoolOfTwoTenants(t, waltest.NewDisk(1)), 2)
+}
+
+func TestResultsFromBeforeARestartCountAsTheirTenants(t *testing.T) {
+	disk := waltest.NewDisk(1)
+	spoolOfTwoTenants(t, disk).Close()
+	s := open(t, disk)
+	require.Greater(t, s.BytesOf("flood"), int64(1<<20), "before they have been read")
+	s.SendAhead()
+	awaitSmallAhead(t, s, 0)
+	require.Greater(t, s.BytesOf("flood"), int64(1<<20))
+	require.Less(t, s.BytesOf("quiet"), int64(300))
+
+	defer ship(t, s, newCollector(t).address)()
+	awaitShipped(t, s)
 	require.Zero(t, s.BytesOf("flood"))
 }

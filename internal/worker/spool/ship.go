@@ -260,9 +260,11 @@ func (s *Spool) readBatch(buffer []byte, maxBytes int) (batch, error) {
 func (s *Spool) takeExits(before wal.Pos) []exit {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.backlogFrom = before
+	s.takeInherited(before)
 	n := 0
 	for n < len(s.unshipped) && s.unshipped[n].at < before {
-		s.takeFromBacklog(s.unshipped[n])
+		s.takeFromBacklog(s.unshipped[n].entry())
 		n++
 	}
 	taken := s.unshipped[:n:n]

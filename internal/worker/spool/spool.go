@@ -56,6 +56,8 @@ type Spool struct {
 	unshipped     []exit
 	postponed     []postponed        // in the order of their turns
 	backlogs      map[string]backlog // unshipped, by tenant
+	backlogFrom   wal.Pos            // what is before this has left them
+	inherited     inherited
 	sendsAhead    bool
 	ends          []endMark
 	freeCheckedAt time.Time
@@ -98,7 +100,8 @@ func Open(fs wal.FS, dir string) (*Spool, error) {
 		appended: make(chan struct{}, 1), syncWanted: make(chan struct{}, 1), recorded: make(chan struct{}, 1),
 		shippedMoved: make(chan struct{}), inLine: make(chan struct{}, 1), backlogs: map[string]backlog{},
 	}
-	first, _, _ := log.Bounds()
+	first, _, end := log.Bounds()
+	s.inherited = inherited{next: first, end: end}
 	s.shipped.Store(int64(first))
 	s.checkFree()
 	open, stop := context.WithCancel(context.Background())
@@ -116,7 +119,7 @@ func (s *Spool) Record(sh *nodev1.Shipment, recorded func()) {
 	s.mu.Lock()
 	e := exit{s.log.Append(*record), sh.Incarnation, change, len(*record), s.env.Now()}
 	s.unshipped, s.waiting = append(s.unshipped, e), append(s.waiting, waiter{e.recordedAt, recorded})
-	s.addToBacklog(e)
+	s.addToBacklog(e.entry())
 	if sh.Incarnation != s.incarnation {
 		_, _, s.earlierEnd = s.log.Bounds()
 	}
