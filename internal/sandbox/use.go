@@ -12,6 +12,9 @@ import (
 // MaxPriority bounds a create's priority.
 const MaxPriority = 9
 
+// SettledModulus keeps each worker's mark in a digest to two bytes.
+const SettledModulus = 1 << 14
+
 // A Class is the sandboxes of one tenant that have one priority. A full fleet is divided among classes.
 type Class struct {
 	Tenant   string
@@ -35,6 +38,7 @@ func (u Uses) Add(use *nodev1.Use) {
 	addTo(&total.Held, use.GetHeld())
 	addTo(&total.FreedPerKs, use.GetFreedPerKs())
 	addTo(&total.AskedPerKs, use.GetAskedPerKs())
+	add(&total.PausedCpuMillis, use.GetPausedCpuMillis())
 	add(&total.AllowedPerKs, use.GetAllowedPerKs())
 	add(&total.StartedPerKs, use.GetStartedPerKs())
 	add(&total.FailedPerKs, use.GetFailedPerKs())

@@ -53,7 +53,11 @@ func (s *Scheduler) holdToShares(creates []*dispatch.Create) []*dispatch.Create 
 		if done := c.Done; c.Blocked == nil {
 			c.Light = s.sharing.gate.IsLight(c.Spec)
 			c.Done = func() {
-				s.sharing.gate.Settle(time.Now(), c.Spec, c.Fresh, c.Error)
+				var fresh *sandbox.ID
+				if c.Fresh {
+					fresh = new(sandbox.IDOf(c.Winner.GetId()))
+				}
+				s.sharing.gate.Settle(time.Now(), c.Spec, fresh, c.Error)
 				done()
 			}
 		} else if c.FirstAttempt {
@@ -72,8 +76,9 @@ func (s *Scheduler) fitsNoWorker(now time.Time, spec *sandbox.Spec) bool {
 
 func (s *Scheduler) planShares() {
 	now, table := time.Now(), s.Tenants()
+	lacks := s.view.Unpublished() // first, so that it is no newer than the uses
 	free, uses, asOf := s.view.Uses(now)
-	s.sharing.gate.Plan(now, table.All(), shares.Fleet{Free: free, Uses: uses, AsOf: asOf})
+	s.sharing.gate.Plan(now, table.All(), shares.Fleet{Free: free, Uses: uses, AsOf: asOf, Lacks: lacks})
 	s.sharing.planned.Store(table)
 }
 

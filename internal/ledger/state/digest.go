@@ -32,7 +32,7 @@ func (s *State) Digest() *nodev1.Digest {
 	d.Wanted, d.LingerMs = s.wanted(), s.lingerMs()
 	d.SteadyMs, d.Entries, d.NextIncarnation = s.steadyMs(), s.head.Entries, s.head.NextIncarnation
 	d.KeepsKillsFor = s.cellsOfKeptKills()
-	d.Uses = s.uses(serving)
+	d.Uses, d.Settled = s.uses(serving), s.settledMarks(serving)
 	s.addHealth(d, serving)
 	return d
 }

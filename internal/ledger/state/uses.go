@@ -20,3 +20,14 @@ func (s *State) uses(serving []*incarnation) []*nodev1.Use {
 	}
 	return all.List()
 }
+
+// settledMarks says which of each worker's sandboxes are counted in uses. Only a cluster with tenants needs that.
+func (s *State) settledMarks(serving []*incarnation) (marks []uint32) {
+	if len(s.head.Map.GetTenancy().GetTenants()) == 0 {
+		return nil
+	}
+	for _, inc := range serving {
+		marks = append(marks, uint32(inc.Last.Settled%sandbox.SettledModulus))
+	}
+	return marks
+}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -31,6 +32,26 @@ func (v *View) Uses(now time.Time) (free sandbox.Resources, uses []*nodev1.Use, 
 		}
 	}
 	return free, all.List(), asOf
+}
+
+// Unpublished returns what tells whether the present digests have yet to hear of a recent sandbox from its worker.
+func (v *View) Unpublished() func(sandbox.ID) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	incarnations, marks := make([][]uint32, len(v.cells)), make([][]uint32, len(v.cells))
+	for i, c := range v.cells {
+		marks[i] = c.digest.GetSettled()
+		for _, w := range c.workers {
+			incarnations[i] = append(incarnations[i], w.incarnation)
+		}
+	}
+	return func(id sandbox.ID) bool {
+		if int(id.Cell) >= len(marks) {
+			return false
+		}
+		i, found := slices.BinarySearch(incarnations[id.Cell], id.Incarnation)
+		return found && i < len(marks[id.Cell]) && (id.Seq-uint64(marks[id.Cell][i]))%sandbox.SettledModulus < sandbox.SettledModulus/2
+	}
 }
 
 func columnTotal(column *nodev1.Digest_Column) (total int64) {

@@ -51,6 +51,8 @@ type Fleet struct {
 	Uses []*nodev1.Use
 	// AsOf is when the oldest of that may have been true.
 	AsOf time.Time
+	// Lacks, if set, reports whether a sandbox is missing from that all the same, since its worker's news is late.
+	Lacks func(sandbox.ID) bool
 }
 
 // A Gate holds one scheduler's creates to its part of the plan. It is safe for concurrent use.
@@ -62,7 +64,8 @@ type Gate struct {
 	schedulers          float64
 	reportedAt, heardAt time.Time
 	// These are for all tenants together.
-	unseen
+	unseen     amounts   // what this scheduler has let through that no digest shows yet
+	started    []started // the part of that which has been answered
 	admitted   float64
 	unreserved [len(amounts{})]limit
 	luck       float64
@@ -71,8 +74,8 @@ type Gate struct {
 
 // An account is one tenant at one scheduler.
 type account struct {
-	classes [sandbox.MaxPriority + 1]class
-	unseen
+	classes      [sandbox.MaxPriority + 1]class
+	unseen       amounts
 	admitted     float64 // halved at each report
 	cap, reserve [len(amounts{})]limit
 }
@@ -126,10 +129,11 @@ func (g *Gate) Admit(now time.Time, spec *sandbox.Spec) *apiv1.Error {
 	c.lastSize, c.askedAt = size, now
 	c.fill(now)
 	for i, amount := range size {
-		if l := &a.cap[i]; !l.allows(amount, a.total[i], g.luck) {
+		if l := &a.cap[i]; !l.allows(amount, a.unseen[i], g.luck) {
 			return l.refusal
 		}
-		if l := &g.unreserved[i]; !l.allows(amount, g.total[i], g.luck) && !a.reserve[i].allows(amount, a.total[i], g.luck) {
+		rest := amount - a.reserve[i].covers(amount, a.unseen[i], g.luck)
+		if l := &g.unreserved[i]; rest > 0 && !l.allows(rest, g.unseen[i], g.luck) {
 			return l.refusal
 		}
 		if b := &c.buckets[i]; b.paced && b.tokens <= 0 {
@@ -140,8 +144,7 @@ func (g *Gate) Admit(now time.Time, spec *sandbox.Spec) *apiv1.Error {
 		return c.starts.refusal
 	}
 	c.starts.tokens, a.admitted, g.admitted = c.starts.tokens-1, a.admitted+1, g.admitted+1
-	a.total.add(size, 1)
-	g.total.add(size, 1)
+	g.addUnseen(a, size, 1)
 	c.spend(size, 1)
 	return nil
 }
@@ -154,19 +157,20 @@ func (g *Gate) IsLight(spec *sandbox.Spec) bool {
 	return a.admitted <= maxLightCreates && a.admitted <= lightCreatesPart*g.admitted
 }
 
-// Settle takes the answer to a create that was admitted: a fresh sandbox, its key's earlier one, or an error.
-func (g *Gate) Settle(now time.Time, spec *sandbox.Spec, fresh bool, err *apiv1.Error) {
-	size, mayHaveStarted := amountsOf(sandbox.Shape(spec)), fresh || err.GetCode() == apiv1.Error_unavailable
+// Settle takes the answer to a create that was admitted: a fresh sandbox, its key's earlier one, or an error. fresh is nil but for the first.
+func (g *Gate) Settle(now time.Time, spec *sandbox.Spec, fresh *sandbox.ID, err *apiv1.Error) {
+	size, mayHaveStarted := amountsOf(sandbox.Shape(spec)), fresh != nil || err.GetCode() == apiv1.Error_unavailable
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	a := g.account(sandbox.TenantOf(spec.Run))
-	a.settle(now, size, mayHaveStarted)
-	g.settle(now, size, mayHaveStarted)
 	c := &a.classes[spec.Priority]
-	if !mayHaveStarted {
+	if mayHaveStarted {
+		g.started = append(g.started, started{at: now, size: size, account: a, id: fresh})
+	} else {
+		g.addUnseen(a, size, -1)
 		c.spend(size, -1)
 	}
-	if fresh {
+	if fresh != nil {
 		c.tallies[begun]++
 	} else if err.GetCode() == apiv1.Error_refused && err.Image == nil {
 		c.tallies[failed]++
@@ -257,16 +261,18 @@ func (g *Gate) Plan(now time.Time, tenants []*nodev1.Tenancy_Tenant, fleet Fleet
 	for _, t := range tenants {
 		uses[t.Name] = new([sandbox.MaxPriority + 1]*nodev1.Use)
 	}
+	var paused sandbox.Resources
 	for _, use := range fleet.Uses {
+		paused.CPUMillis += use.PausedCpuMillis
 		if own := uses[use.Tenant]; own != nil {
 			own[use.Priority] = use
 		}
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.forget(fleet.AsOf)
+	g.forgetSeen(fleet)
 	for tenant, a := range g.accounts {
-		if a.forget(fleet.AsOf); uses[tenant] == nil && a.total[0] == 0 {
+		if uses[tenant] == nil && a.unseen[0] == 0 {
 			delete(g.accounts, tenant)
 		}
 	}
@@ -275,7 +281,7 @@ func (g *Gate) Plan(now time.Time, tenants []*nodev1.Tenancy_Tenant, fleet Fleet
 	}
 	lagS := now.Sub(fleet.AsOf).Seconds()
 	for resource, free := range amountsOf(fleet.Free) {
-		p := plan{free: free, fillS: min(max(leastFillS, lagsToFill*lagS), mostFillS)}
+		p := plan{free: free, paused: amountsOf(paused)[resource], fillS: min(max(leastFillS, lagsToFill*lagS), mostFillS)}
 		for _, t := range tenants {
 			p.stakes = append(p.stakes, g.account(t.Name).stake(resource, t, uses[t.Name][:]))
 		}
@@ -293,6 +299,11 @@ func (a *account) stake(resource int, t *nodev1.Tenancy_Tenant, uses []*nodev1.U
 	if s.cap == 0 {
 		s.cap = math.Inf(1)
 	}
+	var held amounts
+	for _, use := range uses {
+		held.add(amountsOf(sandbox.ResourcesOf(use.GetHeld())), 1)
+	}
+	s.most = min(s.cap, held[resource])
 	for priority, use := range slices.Backward(uses) {
 		class := &a.classes[priority]
 		asked := class.ownPerS
@@ -304,6 +315,7 @@ func (a *account) stake(resource int, t *nodev1.Tenancy_Tenant, uses []*nodev1.U
 		c := &claim{class: class, held: amountsOf(sandbox.ResourcesOf(use.GetHeld()))[resource], freedPerS: ratesOf(use.GetFreedPerKs())[resource]}
 		if asked[0] > 0 {
 			c.askedPerS, c.size = asked[resource], asked[resource]/asked[0]
+			s.most = max(s.most, mostWithin(amountsOf(sandbox.ResourcesOf(t.Cap)), held, asked, resource))
 		}
 		if class.mostlyFails() { // no room is kept for what it cannot start
 			c.askedPerS = min(c.askedPerS, (growth*class.talliesPerS[begun]+floorPerS)*c.size)
@@ -311,6 +323,20 @@ func (a *account) stake(resource int, t *nodev1.Tenancy_Tenant, uses []*nodev1.U
 		s.claims = append(s.claims, c)
 	}
 	return s
+}
+
+// mostWithin returns how much of a resource a tenant could come to hold, with sandboxes like those that it asks for, before any cap stops it.
+func mostWithin(caps, held, asked amounts, resource int) float64 {
+	most := math.Inf(1)
+	for capped, limit := range caps {
+		if limit > 0 && capped == resource {
+			most = min(most, limit)
+		} else if limit > 0 && asked[capped] > 0 { // the new sandboxes may join those that it holds, or replace them
+			ratio := asked[resource] / asked[capped]
+			most = min(most, max(held[resource]+(limit-held[capped])*ratio, limit*ratio))
+		}
+	}
+	return most
 }
 
 // setBuckets gives this scheduler its part of each pace.
@@ -352,12 +378,12 @@ func (g *Gate) setLimits(resource int, tenants []*nodev1.Tenancy_Tenant, p plan,
 			refusal := g.refusal(createsPerS, "tenant %s is at or near its cap of %.0f %s", sandbox.NameOfTenant(tenants[i].Name), s.cap, resourceNames[resource])
 			a.cap[resource] = newLimit(s.cap-s.held(), own, g.schedulers, refusal)
 		}
-		if p.reserved > s.unusedReserve() {
+		if p.mayEnterAReserve(s) {
 			a.reserve[resource] = newLimit(s.unusedReserve(), own, g.schedulers, nil)
 		}
 	}
 	refusal := g.refusal(allCreatesPerS, "the fleet's free room for %s is reserved for other tenants", resourceNames[resource])
-	g.unreserved[resource] = newLimit(p.free-p.reserved, all, g.schedulers, refusal)
+	g.unreserved[resource] = newLimit(p.free-p.paused-p.reserved, all, g.schedulers, refusal)
 }
 
 // refusal sends clients away for longer only when their retries load this scheduler. Room that comes free meanwhile lies idle.

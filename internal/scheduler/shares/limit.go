@@ -1,39 +1,38 @@
 package shares
 
 import (
+	"math"
+	"slices"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// unseen is what this scheduler has let through that no digest shows yet.
-type unseen struct {
-	total amounts
-	// started is the part that has started, oldest first.
-	started []started
-}
-
+// A started is a create that may have a sandbox. Its id is nil if its outcome is unknown.
 type started struct {
-	by   time.Time
-	size amounts
+	at      time.Time
+	size    amounts
+	account *account
+	id      *sandbox.ID
 }
 
-func (u *unseen) settle(now time.Time, size amounts, mayHaveStarted bool) {
-	if !mayHaveStarted {
-		u.total.add(size, -1)
-		return
-	}
-	if n := len(u.started); n == 0 || now.After(u.started[n-1].by) {
-		u.started = append(u.started, started{by: now.Add(PlanEvery / 8)})
-	}
-	u.started[len(u.started)-1].size.add(size, 1)
+func (g *Gate) addUnseen(a *account, size amounts, times float64) {
+	a.unseen.add(size, times)
+	g.unseen.add(size, times)
 }
 
-func (u *unseen) forget(asOf time.Time) {
-	for len(u.started) > 0 && u.started[0].by.Before(asOf) {
-		u.total.add(u.started[0].size, -1)
-		u.started = u.started[1:]
-	}
+// forgetSeen stops counting the creates that the digests count. A worker that stays unheard kills its sandboxes at its fence.
+func (g *Gate) forgetSeen(fleet Fleet) {
+	g.started = slices.DeleteFunc(g.started, func(s started) bool {
+		age := fleet.AsOf.Sub(s.at)
+		if age <= 0 || age < timing.FenceWithin && s.id != nil && fleet.Lacks != nil && fleet.Lacks(*s.id) {
+			return false
+		}
+		g.addUnseen(s.account, s.size, -1)
+		return true
+	})
 }
 
 // A flow is how much of one resource is asked for and freed in a digest's lag.
@@ -65,4 +64,15 @@ func newLimit(room float64, f flow, schedulers float64, refusal *apiv1.Error) li
 func (l *limit) allows(amount, unseen, luck float64) bool {
 	taken := max(0, unseen-l.freed)
 	return !l.applies || taken+amount <= l.room && taken < l.own && (!l.contested || taken+luck*amount <= l.own)
+}
+
+// covers returns how much of an amount the limit has room for.
+func (l *limit) covers(amount, unseen, luck float64) float64 {
+	if l.applies {
+		amount = min(amount, math.Floor(l.room-max(0, unseen-l.freed)))
+	}
+	if amount < 0 || !l.allows(amount, unseen, luck) {
+		return 0
+	}
+	return amount
 }

@@ -40,6 +40,7 @@ type claim struct {
 type stake struct {
 	share, reserve float64
 	cap            float64 // infinite if it has none
+	most           float64 // what it could come to hold within all of its caps
 	claims         []*claim
 }
 
@@ -84,6 +85,8 @@ func fairLevel(total float64, bids []bid) float64 {
 type plan struct {
 	free, fillS float64
 	stakes      []*stake
+	// paused is the part of free that paused sandboxes take back when they resume, which passes no gate.
+	paused float64
 
 	// reserved is the part of the reserves that is not in use.
 	fleet, reserved float64
@@ -100,6 +103,11 @@ func (p *plan) make() {
 	}
 }
 
+// mayEnterAReserve reports whether a stake's creates could take another's reserve, now or once paused sandboxes resume.
+func (p *plan) mayEnterAReserve(s *stake) bool {
+	return p.reserved > s.unusedReserve() || p.paused > 0 && sum(p.stakes, func(s *stake) float64 { return s.reserve }) > s.reserve
+}
+
 // margin is a part of the fleet, or more of a small one, where chance counts for more.
 func (p *plan) margin(part, size float64) float64 {
 	return max(part*p.fleet, 1.5*math.Sqrt(p.fleet*size))
@@ -111,10 +119,10 @@ func (p *plan) setTargets() {
 	bids := make([]bid, len(stakes))
 	for i, s := range stakes {
 		for _, c := range s.claims {
-			growth := max(0, c.askedPerS-c.freedPerS)*horizonS + slackPart*min(fleet, s.cap)
+			growth := max(0, c.askedPerS-c.freedPerS)*horizonS + slackPart*min(fleet, s.most)
 			c.want = c.held + max(c.size, min(c.askedPerS*horizonS, growth))
 		}
-		bids[i] = bid{s.share, s.reserve, min(s.cap, sum(s.claims, func(c *claim) float64 { return c.want }))}
+		bids[i] = bid{s.share, s.reserve, min(s.most, sum(s.claims, func(c *claim) float64 { return c.want }))}
 		if s.asking() == 0 { // no refusal could make it hold less
 			bids[i].least = max(s.reserve, s.held())
 		}
@@ -170,7 +178,7 @@ func (p *plan) setPaces() {
 	// idle is the room that a tenant may take beyond its target, since those whose it is have left it.
 	idle := func(s *stake) float64 {
 		size := s.sumPaced(func(c *claim) float64 { return c.size })
-		return max(0, min(spare, s.cap-s.held())-max(idlePart*min(fleet, s.cap), 2*size))
+		return max(0, min(spare, s.most-s.held())-max(idlePart*min(fleet, s.most), 2*size))
 	}
 	bids, limits := make([]bid, len(stakes)), make([]float64, len(stakes))
 	for i, s := range stakes {

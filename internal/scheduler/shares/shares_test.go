@@ -101,9 +101,9 @@ func (m model) run(seconds int) {
 				continue
 			}
 			if l.fails || !free.Fits(sandbox.Shape(spec)) || m.startsPerS > 0 && starts < 1 {
-				gate.Settle(now, spec, false, sandbox.Refused("no"))
+				gate.Settle(now, spec, nil, sandbox.Refused("no"))
 			} else {
-				gate.Settle(now, spec, true, nil)
+				gate.Settle(now, spec, &sandbox.ID{}, nil)
 				starts--
 				l.started[second]++
 				l.held, free = l.held+1, free.Minus(sandbox.Shape(spec))
@@ -248,6 +248,6 @@ func BenchmarkGate(b *testing.B) {
 	for b.Loop() {
 		_ = g.Admit(time.Now(), spec)
 		g.IsLight(spec)
-		g.Settle(time.Now(), spec, true, nil)
+		g.Settle(time.Now(), spec, &sandbox.ID{}, nil)
 	}
 }

@@ -7,6 +7,7 @@ package admission
 func (d *Desk) Pause(t *Ticket) {
 	d.stopAwaitingCPU(t)
 	d.used.CPUMillis -= t.shape.CPUMillis
+	t.use.addPaused(t.shape.CPUMillis)
 	t.pausedCPU, t.shape.CPUMillis = t.pausedCPU+t.shape.CPUMillis, 0
 }
 
@@ -27,6 +28,7 @@ func (d *Desk) AnyAwaitsCPU() bool { return d.awaitedCPU > 0 }
 
 func (d *Desk) stopAwaitingCPU(t *Ticket) {
 	if t.awaitsCPU {
+		t.use.addPaused(-t.shape.CPUMillis)
 		d.awaitedCPU, t.awaitsCPU = d.awaitedCPU-t.shape.CPUMillis, false
 	}
 }

@@ -14,6 +14,7 @@ const freedOver = 1500 * time.Millisecond
 type use struct {
 	held        sandbox.Resources
 	resultBytes int64
+	pausedCPU   int64 // of those that are paused, or waiting to resume
 	// freed is since the last report.
 	freed, freedPerKs sandbox.Resources
 }
@@ -29,9 +30,16 @@ func (d *Desk) hold(t *Ticket) {
 // release takes a nil use, of a ticket that never started.
 func (u *use) release(t *Ticket) {
 	if u != nil {
+		u.pausedCPU -= t.pausedCPU
 		// A paused sandbox's CPU still counts, or a resume could take its tenant past its cap.
 		shape := t.shape.Plus(sandbox.Resources{CPUMillis: t.pausedCPU})
 		u.held, u.freed, u.resultBytes = u.held.Minus(shape), u.freed.Plus(shape), u.resultBytes-t.resultBytes
+	}
+}
+
+func (u *use) addPaused(cpuMillis int64) {
+	if u != nil {
+		u.pausedCPU += cpuMillis
 	}
 }
 
@@ -49,7 +57,7 @@ func (d *Desk) Uses(now time.Time) []*nodev1.Use {
 		if u.held.Slots+u.freedPerKs.Slots == 0 {
 			delete(d.uses, class)
 		} else {
-			all[class] = &nodev1.Use{Tenant: class.Tenant, Priority: class.Priority, Held: u.held.Proto(), FreedPerKs: u.freedPerKs.Proto()}
+			all[class] = &nodev1.Use{Tenant: class.Tenant, Priority: class.Priority, Held: u.held.Proto(), FreedPerKs: u.freedPerKs.Proto(), PausedCpuMillis: u.pausedCPU}
 		}
 	}
 	return all.List()

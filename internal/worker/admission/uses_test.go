@@ -33,3 +33,15 @@ func TestOneTenantsResultsLeaveSomeOfTheSpoolToTheOthers(t *testing.T) {
 		require.Equal(t, refusal, resp.Placements[0].Refusal)
 	}
 }
+
+func TestPausedCPUIsPublishedUntilItsSandboxResumesOrEnds(t *testing.T) {
+	w := newWorker(new(Starts))
+	tickets := w.take(0, 3, false)
+	for _, ticket := range append(tickets, tickets[0]) {
+		w.Pause(ticket)
+	}
+	require.EqualValues(t, 3, w.Uses(boot)[0].PausedCpuMillis)
+	require.True(t, w.Resume(tickets[0]))
+	w.Release(tickets[1])
+	require.EqualValues(t, 1, w.Uses(boot)[0].PausedCpuMillis)
+}

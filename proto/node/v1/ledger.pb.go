@@ -1039,6 +1039,8 @@ type Use struct {
 	// From workers.
 	Held       *v1.Resources `protobuf:"bytes,3,opt,name=held,proto3" json:"held,omitempty"`
 	FreedPerKs *v1.Resources `protobuf:"bytes,4,opt,name=freed_per_ks,json=freedPerKs,proto3" json:"freed_per_ks,omitempty"`
+	// The part of held that belongs to sandboxes that are paused, or waiting to resume.
+	PausedCpuMillis int64 `protobuf:"varint,9,opt,name=paused_cpu_millis,json=pausedCpuMillis,proto3" json:"paused_cpu_millis,omitempty"`
 	// From schedulers.
 	AskedPerKs *v1.Resources `protobuf:"bytes,5,opt,name=asked_per_ks,json=askedPerKs,proto3" json:"asked_per_ks,omitempty"`
 	// Of those creates: the ones that the class had room for, that started, and that workers would not take.
@@ -1105,6 +1107,13 @@ func (x *Use) GetFreedPerKs() *v1.Resources {
 		return x.FreedPerKs
 	}
 	return nil
+}
+
+func (x *Use) GetPausedCpuMillis() int64 {
+	if x != nil {
+		return x.PausedCpuMillis
+	}
+	return 0
 }
 
 func (x *Use) GetAskedPerKs() *v1.Resources {
@@ -1391,6 +1400,8 @@ type Digest struct {
 	// Largest first. Schedulers keep room for these.
 	Wanted []*Digest_Want `protobuf:"bytes,11,rep,name=wanted,proto3" json:"wanted,omitempty"`
 	Uses   []*Use         `protobuf:"bytes,800,rep,name=uses,proto3" json:"uses,omitempty"`
+	// If there are tenants, a column: uses counts the worker's sandboxes below this sequence number. Only its low 14 bits are sent.
+	Settled []uint32 `protobuf:"varint,801,rep,packed,name=settled,proto3" json:"settled,omitempty"`
 	// By incarnation, for the workers that are short of something.
 	ShortOf map[uint32]v1.Supply `protobuf:"bytes,600,rep,name=short_of,json=shortOf,proto3" json:"short_of,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=swarmbox.v1.Supply"`
 	// How long workers hold their news back; see PublishResponse.
@@ -1534,6 +1545,13 @@ func (x *Digest) GetWanted() []*Digest_Want {
 func (x *Digest) GetUses() []*Use {
 	if x != nil {
 		return x.Uses
+	}
+	return nil
+}
+
+func (x *Digest) GetSettled() []uint32 {
+	if x != nil {
+		return x.Settled
 	}
 	return nil
 }
@@ -4733,13 +4751,14 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\fmore_cancels\x18F \x01(\bR\vmoreCancels\x12>\n" +
 	"\vpaused_runs\x18\x8c\x06 \x01(\v2\x1c.swarmbox.node.v1.PausedRunsR\n" +
 	"pausedRuns\x12\x1c\n" +
-	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\"\xc9\x02\n" +
+	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\"\xf5\x02\n" +
 	"\x03Use\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\rR\bpriority\x12*\n" +
 	"\x04held\x18\x03 \x01(\v2\x16.swarmbox.v1.ResourcesR\x04held\x128\n" +
 	"\ffreed_per_ks\x18\x04 \x01(\v2\x16.swarmbox.v1.ResourcesR\n" +
-	"freedPerKs\x128\n" +
+	"freedPerKs\x12*\n" +
+	"\x11paused_cpu_millis\x18\t \x01(\x03R\x0fpausedCpuMillis\x128\n" +
 	"\fasked_per_ks\x18\x05 \x01(\v2\x16.swarmbox.v1.ResourcesR\n" +
 	"askedPerKs\x12$\n" +
 	"\x0eallowed_per_ks\x18\x06 \x01(\x03R\fallowedPerKs\x12$\n" +
@@ -4758,7 +4777,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\",\n" +
 	"\fMeetResponse\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x1a\n" +
-	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xf0\t\n" +
+	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x8b\n" +
+	"\n" +
 	"\x06Digest\x124\n" +
 	"\x06joined\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06joined\x12\x12\n" +
 	"\x04left\x18\x02 \x03(\rR\x04left\x125\n" +
@@ -4777,7 +4797,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x06leader\x18\n" +
 	" \x01(\tR\x06leader\x125\n" +
 	"\x06wanted\x18\v \x03(\v2\x1d.swarmbox.node.v1.Digest.WantR\x06wanted\x12*\n" +
-	"\x04uses\x18\xa0\x06 \x03(\v2\x15.swarmbox.node.v1.UseR\x04uses\x12A\n" +
+	"\x04uses\x18\xa0\x06 \x03(\v2\x15.swarmbox.node.v1.UseR\x04uses\x12\x19\n" +
+	"\asettled\x18\xa1\x06 \x03(\rR\asettled\x12A\n" +
 	"\bshort_of\x18\xd8\x04 \x03(\v2%.swarmbox.node.v1.Digest.ShortOfEntryR\ashortOf\x12\x1b\n" +
 	"\tlinger_ms\x18\f \x01(\rR\blingerMs\x124\n" +
 	"\x06absent\x18\r \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06absent\x12\x1f\n" +
