@@ -37,7 +37,6 @@ type Cluster interface {
 	Kill(context.Context, *apiv1.SandboxRequest) (*apiv1.Sandbox, error)
 	SetTimeout(context.Context, *apiv1.SetTimeoutRequest) (*apiv1.Details, error)
 	Inspect(context.Context, *apiv1.SandboxRequest) (*apiv1.Details, error)
-	ReadFile(context.Context, *apiv1.ReadFileRequest) (*apiv1.File, error)
 	WriteFile(context.Context, *apiv1.WriteFileRequest) (*apiv1.Empty, error)
 	CreateSnapshot(context.Context, *apiv1.CreateSnapshotRequest) (*apiv1.Snapshot, error)
 	// RunCommand and FollowCommand are Exec and AttachExec.
@@ -49,6 +48,8 @@ type Cluster interface {
 	Step(context.Context, *nodev1.BuildStepRequest) (*nodev1.BuildStepResponse, error)
 	// PermittedNetwork is all that the operator lets a sandbox reach.
 	PermittedNetwork() []string
+	// KeyForSecrets is the same at every scheduler. If the cluster has credentials, no worker knows it.
+	KeyForSecrets() []byte
 }
 
 // A builder serves one call.

@@ -3,6 +3,8 @@ package build
 import (
 	"cmp"
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -29,10 +31,10 @@ type command struct {
 	scripts    []*apiv1.File
 	hasNetwork bool
 	// check, if set, selects a file that must have its checksum before the step is cached.
-	check *nodev1.ImageEdit
-	// Of these, only the files' paths are in its key.
+	check       *nodev1.ImageEdit
 	secretFiles []*apiv1.File
-	secretEnv   map[string]string
+	// secretEnv is not in its key. It has the proxies, and copies of some of those files.
+	secretEnv map[string]string
 }
 
 func (b *builder) proxies() map[string]string {
@@ -160,7 +162,7 @@ func (p *planner) mountSecret(all *edits, s *stage, c *command, m *instructions.
 
 func (b *builder) runStep(parent *step, c *command) *step {
 	return &step{instruction: c.instruction, inputs: []*step{parent}, make: func(ctx context.Context, inputs []*nodev1.Image) (*nodev1.Image, error) {
-		key := c.key(b.req, inputs[0])
+		key := c.key(b, inputs[0])
 		root := sandbox.BuiltRoot(b.tenant, key+b.req.NoCacheKey)
 		image, err := b.ask(ctx, &nodev1.BuildStepRequest{Root: root})
 		if b.announce(c.instruction, image != nil); image == nil && err == nil {
@@ -175,10 +177,13 @@ func (b *builder) runStep(parent *step, c *command) *step {
 	}}
 }
 
-func (c *command) key(req *apiv1.BuildRequest, parent *nodev1.Image) string {
+// key has only a keyed hash of each secret, so that nobody who sees it can try guesses.
+func (c *command) key(b *builder, parent *nodev1.Image) string {
 	around := &apiv1.CreateRequest{Files: c.scripts}
 	for _, file := range c.secretFiles {
-		around.OutputFiles = append(around.OutputFiles, file.Path)
+		hash := hmac.New(sha256.New, b.cluster.KeyForSecrets())
+		hash.Write(file.Content)
+		around.OutputFiles = append(around.OutputFiles, fmt.Sprintf("%s %x", file.Path, hash.Sum(nil)))
 	}
-	return keyOf(parent, c.exec, around, &apiv1.BuildRequest{AllowNetwork: req.AllowNetwork, NoNetwork: req.NoNetwork || !c.hasNetwork})
+	return keyOf(parent, c.exec, around, &apiv1.BuildRequest{AllowNetwork: b.req.AllowNetwork, NoNetwork: b.req.NoNetwork || !c.hasNetwork})
 }

@@ -1,7 +1,6 @@
 package build
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -59,7 +58,7 @@ type try struct {
 	*command
 	id       string
 	wasLive  bool // this call has seen it so
-	isOthers bool // another build gave it other secrets, so its failure is not this one's
+	isOthers bool // another build gave it other proxies, so its failure is not this one's
 	offset   uint64
 	output   []byte // the last of it
 }
@@ -195,15 +194,6 @@ func (t *try) writeFiles(ctx context.Context) error {
 		if _, err := retry(ctx, func() (*apiv1.Empty, error) { return t.cluster.WriteFile(ctx, req) }); err != nil {
 			return err
 		}
-	}
-	for _, file := range t.secretFiles { // such a call does not say whether it was the first
-		found, err := retry(ctx, func() (*apiv1.File, error) {
-			return t.cluster.ReadFile(ctx, &apiv1.ReadFileRequest{Id: t.id, Path: file.Path})
-		})
-		if apiv1.ErrorOf(err).GetRetryable() {
-			return err
-		}
-		t.isOthers = t.isOthers || err != nil || !bytes.Equal(found.Content, file.Content)
 	}
 	return nil
 }

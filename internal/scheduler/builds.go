@@ -66,6 +66,14 @@ type buildCluster struct{ *Scheduler }
 
 func (c buildCluster) PermittedNetwork() []string { return c.cfg.PermitNetwork.Texts() }
 
+func (c buildCluster) KeyForSecrets() []byte {
+	key := []byte("the secrets of builds: ")
+	if node := c.cfg.Network.Node; node != nil {
+		key = append(key, node.TagSecret...)
+	}
+	return key
+}
+
 func (c buildCluster) RunCommand(ctx context.Context, req *apiv1.ExecRequest, emit func(*apiv1.ExecEvent) error) error {
 	return c.exec(ctx, req, emit)
 }

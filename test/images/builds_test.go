@@ -309,6 +309,18 @@ func TestABuildOutlivesItsNodes(t *testing.T) {
 	}
 }
 
+func TestBuildsShareAStepOnlyIfItsSecretsAreEqual(t *testing.T) {
+	w := startWorkshop(t, workers(1, 4))
+	dir := newContext(t, onBase+"RUN --mount=type=secret,id=s cat /run/secrets/s /proc/sys/kernel/random/uuid >/made")
+	madeWith := func(secret string) string {
+		image, _ := w.build(t, dir, &apiv1.BuildRequest{Secrets: map[string][]byte{"s": []byte(secret)}})
+		return w.output(t, shell(image, "cat /made"))
+	}
+	first := madeWith("first")
+	require.Regexp(t, "^second", madeWith("second"))
+	require.Equal(t, first, madeWith("first"))
+}
+
 func TestNothingWrongIsCached(t *testing.T) {
 	w := startWorkshop(t, workers(1, 4))
 	dir := newContext(t, onBase+`RUN --mount=type=secret,id=s,env=S test "$S" = right`)
@@ -316,7 +328,7 @@ func TestNothingWrongIsCached(t *testing.T) {
 	require.ErrorContains(t, err, "exited with code 1")
 	w.build(t, dir, &apiv1.BuildRequest{Secrets: map[string][]byte{"s": []byte("right")}})
 
-	// The right build joins a step that waits, with the wrong file.
+	// The right build comes while the step waits, with the wrong file.
 	dir = newContext(t, onBase+`RUN --mount=type=secret,id=s printf 'wait%s\n' ing; until [ -e /dev/go ]; do sleep 0.1; done; grep right /run/secrets/s`)
 	with := func(secret string) *apiv1.BuildRequest {
 		return &apiv1.BuildRequest{Run: "joined", Secrets: map[string][]byte{"s": []byte(secret)}}

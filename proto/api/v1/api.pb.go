@@ -1604,7 +1604,7 @@ type BuildRequest struct {
 	BuildArgs    map[string]string `protobuf:"bytes,4,rep,name=build_args,json=buildArgs,proto3" json:"build_args,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The stage to build. Default: the last.
 	Target string `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
-	// By ID, for RUN --mount=type=secret. They are in no layer and no key.
+	// By ID, for RUN --mount=type=secret. They are in no layer. A step is cached under a keyed hash of those that it mounts.
 	Secrets map[string][]byte `protobuf:"bytes,6,rep,name=secrets,proto3" json:"secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By registry, such as ghcr.io or docker.io.
 	RegistryAuth map[string]*RegistryAuth `protobuf:"bytes,7,rep,name=registry_auth,json=registryAuth,proto3" json:"registry_auth,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
