@@ -12,4 +12,4 @@
 
 **Cost.** Two more system calls for each borrower, at each look near the margin.
 
-**Left.** A block that ext4 puts outside the reserved part comes from the worker's margin. If another program has taken all of that too, the write fails and the sandbox is lost.
+**Left.** A block that ext4 puts outside the reserved part comes from the worker's margin. If another program has taken all of that too, the write fails and the sandbox is lost (`parallel_writers_leave_their_reservation`). Eight direct writers put up to 27 of their 80 MiB in the next group. `mb_order2_req`, `mb_min_to_scan` and `mb_max_to_scan` made no difference, and `mb_group_prealloc` of 1 made it 75. That ext4 skips a locked group is a guess which fits this.

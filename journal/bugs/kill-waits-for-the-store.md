@@ -12,4 +12,4 @@
 
 **Cost.** A fork for each job that has an image and output files.
 
-**Left.** While a neighbour in the same image lives, a process in an `O_DIRECT` read keeps its slot until the store is back. The kernel does not say whose read it is, and failing it would lose the neighbour.
+**Left.** While a neighbour in the same image lives, a process in an `O_DIRECT` read keeps its slot until the store is back. The kernel does not say whose read it is, and failing it would lose the neighbour (`direct_reader_keeps_its_slot`).

@@ -95,8 +95,14 @@ func TestASmallDiskUnderChurnLosesNothingWhileTheStoreIsDownAndRecovers(t *testi
 		return sb.Id
 	}
 
-	for range 3 { // the later ones need the room of the earlier ones' layers
-		bringBack := l.takeStoreAway(t)
+	stallCollectors := func(*testing.T) (resume func()) {
+		collectors := l.cluster.Role(cluster.Collector)
+		cluster.Each(collectors, (*cluster.Node).Pause)
+		return func() { cluster.Each(collectors, (*cluster.Node).Resume) }
+	}
+	// The later rounds need the room of the earlier ones' layers.
+	for _, fault := range []func(*testing.T) func(){l.takeStoreAway, stallCollectors, l.takeStoreAway} {
+		bringBack := fault(t)
 		var accepted []string
 		within(t, "a refusal for the backlog", func() bool {
 			sb, err := l.WithPatience(patience, -1).Create(t.Context(), writer(image, 24, 32))
