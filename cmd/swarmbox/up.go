@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
-	"github.com/swarmbox/swarmbox/internal/ledger"
 	"github.com/swarmbox/swarmbox/internal/proxy"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 )
@@ -66,9 +64,6 @@ left out keeps its last value. Workers can be added then, but not cells or ledge
 		}
 		if found {
 			keepSavedValues(flags, &config.Plan, saved)
-		}
-		if found && config.Retention != saved.Retention {
-			config.ReplacedRetention = cmp.Or(saved.Retention, ledger.DefaultRetention)
 		}
 		return up(cmd.Context(), config, *served, cmd.OutOrStdout(), cmd.ErrOrStderr())
 	}

@@ -28,6 +28,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/process/metrics"
 	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/topology"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -35,7 +36,7 @@ import (
 
 // The default retentions.
 const (
-	DefaultRetention       = 15 * time.Minute
+	DefaultRetention       = timing.DefaultRetention
 	DefaultResultRetention = 24 * time.Hour
 )
 

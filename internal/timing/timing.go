@@ -137,3 +137,6 @@ const (
 	VerdictNearAfter = StatusLag - PublishEvery
 	VerdictWait      = HurriedLostAfter - VerdictNearAfter + PublishEvery
 )
+
+// DefaultRetention is how long a key and a status outlive their sandbox, unless an operator says otherwise.
+const DefaultRetention = 15 * time.Minute

@@ -88,6 +88,9 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := wait(ctx); err != nil {
 		return err
 	}
+	if err := c.awaitRetention(ctx); err != nil {
+		return err
+	}
 	return writeJSON(filepath.Join(c.Dir, manifestFile), c.Manifest())
 }
 

@@ -71,8 +71,6 @@ type Plan struct {
 
 // Config says what to start, and how.
 type Config struct {
-	// ReplacedRetention is the retention that the cluster has now, if the plan is to change it.
-	ReplacedRetention time.Duration
 	Plan
 	// SpareCells are laid out after the plan's, and Start leaves them out. Whoever starts and adds one cannot use Dir again.
 	SpareCells int

@@ -31,6 +31,8 @@ type layout struct {
 	Addresses map[string]netip.AddrPort `json:"addresses"`
 	// New is set until the cluster has first been ready.
 	New bool `json:"new,omitempty"`
+	// ReplacedRetention is the retention that the ledgers had, until they are seen to have the plan's.
+	ReplacedRetention time.Duration `json:"replaced_retention_ns,omitempty"`
 }
 
 // DefaultDir is where a person's cluster is when they do not say.

@@ -15,6 +15,7 @@ var localhost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
 // layOut names the nodes, and gives each an address and a command.
 func (c *Cluster) layOut(saved layout) error {
+	c.layout.ReplacedRetention = saved.retentionReplacedBy(c.Retention)
 	cells := c.Cells + c.SpareCells
 	c.add(Ledger, cells*c.replicas(), func(i int) int { return i / c.replicas() })
 	c.add(Collector, cells*collectorsPerCell, func(i int) int { return i / collectorsPerCell })
@@ -59,7 +60,7 @@ func (c *Cluster) layOut(saved layout) error {
 			return err
 		}
 	}
-	c.layout = layout{c.Plan, addresses, saved.Addresses == nil || saved.New}
+	c.layout.Plan, c.layout.Addresses, c.layout.New = c.Plan, addresses, saved.Addresses == nil || saved.New
 	return writeJSON(filepath.Join(c.Dir, layoutFile), c.layout)
 }
 
@@ -137,7 +138,7 @@ func (c *Cluster) planFlags(n *Node) (flags []string) {
 	case Ledger:
 		add(true, "--replica", n.Index%c.replicas())
 		add(c.Retention != 0, "--retention", c.Retention)
-		add(c.ReplacedRetention != 0, "--replace-retention", c.ReplacedRetention)
+		add(c.layout.ReplacedRetention != 0, "--replace-retention", c.layout.ReplacedRetention)
 	case Collector:
 		add(true, "--store", cmp.Or(c.Store, c.DefaultStore()))
 	case Worker:
