@@ -44,6 +44,12 @@ func TestKeysAndCursorsOutlastAnAddedAndADrainedCell(t *testing.T) {
 	allIsKept()
 	a.confirm("/v1/runs/paused/resume", object{"key": "old"})
 	a.confirm("/v1/runs/paused/pause", object{})
+	callsOnReused := func() {
+		ok[object](a, "DELETE", "/v1/runs/reused?key=kill", nil)
+		a.confirm("/v1/runs/reused/pause", object{"key": "pause"})
+	}
+	callsOnReused()
+	a.confirm("/v1/runs/reused/resume", object{})
 
 	cell("drain", "2").failsWith(1, "there is no cell 2")
 	cell("add", c.Ledgers[0][0]).failsWith(1, "listed twice")
@@ -58,6 +64,9 @@ func TestKeysAndCursorsOutlastAnAddedAndADrainedCell(t *testing.T) {
 	inAdded := a.idleInCell(c, "paused", 2)
 	require.True(t, a.isPaused(inAdded), "the added cell has the pause, and its order")
 	ok[sandbox](a, "DELETE", "/v1/sandboxes/"+inAdded, nil)
+	inAdded = a.idleInCell(c, "reused", 2)
+	callsOnReused()
+	require.False(t, a.isPaused(inAdded), "late copies neither kill nor pause it")
 
 	require.Regexp(t, `cell 0: ID \S+ 0 ranges`, cell("drain", "0").succeeds())
 	drained := c.Role(cluster.Worker)[0]
@@ -72,6 +81,14 @@ func TestKeysAndCursorsOutlastAnAddedAndADrainedCell(t *testing.T) {
 		require.NoError(t, scheduler.Start())
 		require.Contains(t, swarmbox(t, append(args, "--url", scheduler.URL(), "--retry-for=1m")...).succeeds(), ids[len(ids)-1])
 	}
+
+	// One whose flags do name it needs none of the first cells.
+	scheduler.Kill()
+	cluster.Each(slices.DeleteFunc(slices.Clone(c.Role(cluster.Ledger)), func(n *cluster.Node) bool { return n.Cell == 2 }), (*cluster.Node).Kill)
+	scheduler.Command = append(scheduler.Command, "--added-ledgers", added)
+	require.NoError(t, scheduler.Start())
+	require.Contains(t, swarmbox(t, "status", inAdded, "--url", scheduler.URL(), "--retry-for=1m").succeeds(), "running")
+	cluster.Each(c.Role(cluster.Worker), (*cluster.Node).Kill) // they could not drain
 }
 
 func TestEveryReplicaMovesUnderALiveSandbox(t *testing.T) {

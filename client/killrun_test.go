@@ -1,0 +1,27 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// A doubter leaves the outcome of each kill unknown, unless that names an abandoned call.
+type doubter struct{ holder }
+
+func (*doubter) KillRun(_ context.Context, req *apiv1.KillRunRequest) (*apiv1.KillRunResponse, error) {
+	if len(req.AbandonedKeys) == 0 {
+		return nil, sandbox.Unavailable("it may yet take effect")
+	}
+	return &apiv1.KillRunResponse{}, nil
+}
+
+func TestAKillThatWasGivenUpOnIsAbandonedByTheNext(t *testing.T) {
+	c := connectTo(t, &doubter{})
+	require.Error(t, c.KillRun(t.Context(), "run"))
+	require.NoError(t, c.KillRun(t.Context(), "run"))
+}
