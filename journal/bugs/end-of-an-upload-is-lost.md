@@ -8,8 +8,8 @@
 
 **Fix.** A connection lasts until its peer has acknowledged everything, or has acknowledged nothing for 30 minutes. Progress is `tcpi_bytes_acked`.
 
-**Tests.** `TestADrainWaitsForWhatOnlyItsKernelHolds`. The slow peer takes over five minutes, and has only its script.
+**Tests.** `TestADrainWaitsForWhatOnlyItsKernelHolds` and `TestAPeerThatReadsSlowlyHasTimeToOpenItsWindow`. The whole case of the slow peer takes over five minutes, and has only its script.
 
 **Cost.** A poll of `TCP_INFO` after each connection's end, from 1 ms to 250 ms apart. A peer that has hung holds up a drain for 30 minutes, where it was 5.
 
-**Tried.** Going by acknowledgements alone, with the 5 minutes kept, still lost the slow peer's data. `ss` showed no new acknowledgement in the two minutes that we watched, since the peer's kernel had megabytes buffered and kept its window shut.
+**Tried.** Going by acknowledgements alone, with the 5 minutes kept, still lost the slow peer's data. `ss` showed no new acknowledgement in the two minutes that we watched, since the peer's kernel had megabytes buffered and kept its window shut. With 30 minutes it failed again: the kernel gave up on the program's own closed socket. So a sandbox that has a network also gets a higher `tcp_orphan_retries`.

@@ -67,3 +67,10 @@ if not os.fork(): os.close(1), os.close(2), own.accept()[0].sendall(b"mine")`, p
 	require.Equal(t, "mine", string(answer))
 	b.gets("ho", address)
 }
+
+// The kernel backs off at most tcp_retries2 times, and drops a closed socket's data once it has done so tcp_orphan_retries times.
+func TestAClosedSocketInsideWaitsForAsLongAsTheGateway(t *testing.T) {
+	require.Equal(t, "True", create(t, start(t, "public"), "public").python(`
+orphan, most = (int(open("/proc/sys/net/ipv4/tcp_" + name).read()) for name in ("orphan_retries", "retries2"))
+print(orphan > most)`))
+}

@@ -60,6 +60,9 @@ void make_gateway(void) {
     int sockets[] = {firewall, bind_transparent(SOCK_STREAM), bind_transparent(SOCK_DGRAM), diagnostics};
     must(listen(sockets[1], MAX_WAITING_CONNECTIONS), "listen");
     add_default_route();
+    // By default a closed socket drops its data after five minutes with a shut window. Above tcp_retries2, it waits for as long as
+    // the gateway does. This fails only where /proc cannot be mounted for writing.
+    try_setting(mount_private_proc(), "sys/net/ipv4/tcp_orphan_retries", "16");
     for (size_t i = 0; i < COUNT(sockets); i++) send_parts(FRAME_LISTENER, 0, NULL, 0, sockets[i]);
     _exit(0);
 }
