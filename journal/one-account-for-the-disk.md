@@ -4,7 +4,7 @@
 An idle worker refused every create after 27 jobs, and another lost 8 of 20 snapshots with no fault. With the store down, 5 of 8 accepted jobs lost theirs.
 
 **The choice.** `internal/diskspace` has one table of floors, and one `Take`, which evicts unused layers before it refuses. The balance is `statfs`, and not a counter, since other workers and programs share the disk.
-Each cache also evicts by itself below a high floor, because another worker cannot ask it to.
+Each cache also evicts by itself below a high floor, for the other workers on its disk. That alone left a large request refused for good while its room was spread over several caches. So a worker notes each refused request in shared memory, and they all evict for it.
 
 ## A snapshot at exit
 

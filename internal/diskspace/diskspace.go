@@ -7,6 +7,8 @@ package diskspace
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -56,6 +58,30 @@ type Cache interface {
 type Account struct {
 	Dir   string
 	Cache Cache
+	// Demand is nil until the worker has found the others on its disk.
+	Demand atomic.Pointer[Demand]
+}
+
+// A Demand is the largest request that a disk's workers have lately refused. It is in memory that they share,
+// since the room may be in the caches of several.
+type Demand struct{ bytes, atMs atomic.Int64 }
+
+const demandLasts = 5 * time.Second
+
+// Note does nothing for nil. If two race, the next refusal puts it right.
+func (d *Demand) Note(bytes int64) {
+	if d != nil && bytes >= d.Bytes() {
+		d.bytes.Store(bytes)
+		d.atMs.Store(time.Now().UnixMilli())
+	}
+}
+
+// Bytes is 0 if there is no demand.
+func (d *Demand) Bytes() int64 {
+	if d == nil || time.Since(time.UnixMilli(d.atMs.Load())).Abs() > demandLasts {
+		return 0
+	}
+	return d.bytes.Load()
 }
 
 // A Balance is a disk at one moment.

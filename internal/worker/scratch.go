@@ -39,6 +39,11 @@ func (w *worker) reserveDisks(inc *incarnation, boxes []*box, admitted []int, re
 		})
 	}
 	reserving.Wait()
+	for i, placement := range resp.Placements {
+		if placement.Refusal == admission.DiskRefusal {
+			w.images.Disk.Demand.Load().Note(int64(sandbox.DiskRequestMiB(boxes[i].spec)) << 20)
+		}
+	}
 	return slices.DeleteFunc(admitted, func(i int) bool { return resp.Placements[i].Refusal != "" })
 }
 

@@ -8,6 +8,6 @@
 
 **Fix.** They all take room from [the account](../one-account-for-the-disk.md), which evicts first.
 
-**Tests.** `TestASmallDiskUnderChurnLosesNothingWhileTheStoreIsDownAndRecovers`, `TestASnapshotAtExitTakesTheRoomOfItsScratchDisk`.
+**Tests.** `TestASmallDiskUnderChurnLosesNothingWhileTheStoreIsDownAndRecovers`, `TestASnapshotAtExitTakesTheRoomOfItsScratchDisk`, `TestARequestGetsTheRoomOfOtherWorkersUnusedLayers`.
 
 **Cost.** See [the account](../one-account-for-the-disk.md).

@@ -27,11 +27,15 @@ func startOnSmallDisk(t *testing.T, sizeMiB int, flags ...string) lab {
 		if node.Role != cluster.Worker {
 			return nil
 		}
-		t.Cleanup(func() { require.NoError(t, unix.Unmount(node.Dir, unix.MNT_DETACH)) })
-		const script = `mkdir -p "$0"; truncate -s "$1"M "$0.disk"; /sbin/mkfs.ext4 -q -m 0 -b 4096 -O ^has_journal "$0.disk"; mount -o loop,nobarrier "$0.disk" "$0"`
-		return exec.Command("sh", "-ec", script, node.Dir, fmt.Sprint(sizeMiB)).Run()
+		return mountSmallDisk(t, node.Dir, sizeMiB)
 	}
 	return start(t, config)
+}
+
+func mountSmallDisk(t *testing.T, dir string, sizeMiB int) error {
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+	const script = `mkdir -p "$0"; truncate -s "$1"M "$0.disk"; /sbin/mkfs.ext4 -q -m 0 -b 4096 -O ^has_journal "$0.disk"; mount -o loop,nobarrier "$0.disk" "$0"`
+	return exec.Command("sh", "-ec", script, dir, fmt.Sprint(sizeMiB)).Run()
 }
 
 func (l lab) worker() *cluster.Node { return l.cluster.Role(cluster.Worker)[0] }
@@ -180,4 +184,22 @@ func TestAHungDiskDoesNotHoldUpTheKillOfARunThatItHasRefused(t *testing.T) {
 	require.Error(t, createErr)
 	require.NoError(t, killErr)
 	l.output(t, job("later", 32))
+}
+
+func TestARequestGetsTheRoomOfOtherWorkersUnusedLayers(t *testing.T) {
+	disk := t.TempDir() + "/disk"
+	require.NoError(t, mountSmallDisk(t, disk, 512))
+	config := workers(3, 1)
+	config.Flags = map[cluster.Role][]string{cluster.Worker: {"--scratch-mib=0"}}
+	config.Prepare = func(node *cluster.Node, _ *exec.Cmd) error {
+		if node.Role != cluster.Worker {
+			return nil
+		}
+		const script = `mkdir -p "$0/images" "$1"; fallocate -l 110M "$0/images/old.layer"; rmdir "$1"; ln -s "$0" "$1"`
+		return exec.Command("sh", "-ec", script, disk+"/"+node.Name, node.Dir).Run()
+	}
+	l := start(t, config)
+	req := shell(l.busybox(t, "busybox", "note"), "true")
+	req.DiskMib = 300
+	l.output(t, req)
 }

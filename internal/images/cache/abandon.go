@@ -30,12 +30,16 @@ func (u *User) End() {
 	defer u.cache.mu.Unlock()
 	if u.isLive {
 		u.isLive, u.entry.liveUsers, u.entry.endedAt = false, u.entry.liveUsers-1, time.Now()
+		u.entry.dyingUsers++
 	}
 }
 
 // Release is called once the sandbox is gone.
 func (u *User) Release() {
 	u.End()
+	u.cache.mu.Lock()
+	u.entry.dyingUsers--
+	u.cache.mu.Unlock()
 	u.release()
 }
 
@@ -43,7 +47,7 @@ func (c *Cache) abandonReads() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, e := range c.entries {
-		if e.mount == nil || e.Waits == nil || e.liveUsers > 0 || e.users == e.fetchingNeeds || time.Since(e.endedAt) < abandonAfter {
+		if e.mount == nil || e.Waits == nil || e.liveUsers > 0 || e.dyingUsers == 0 || time.Since(e.endedAt) < abandonAfter {
 			continue
 		}
 		if _, unbroken := e.Waits.Waited(); unbroken > abandonAfter {

@@ -83,7 +83,8 @@ type entry struct {
 	*mount
 	users           int
 	liveUsers       int       // those that are sandboxes, and have not ended
-	endedAt         time.Time // when one last did
+	dyingUsers      int       // those that have, and are not gone
+	endedAt         time.Time // when one last ended
 	askedAt, usedAt time.Time
 	refusedAt       time.Time // zero once a create has been accepted since
 	failure         error

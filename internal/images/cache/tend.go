@@ -36,13 +36,17 @@ func (c *Cache) beginTending() {
 	})
 }
 
-// yieldLoop leaves room for the other workers on the disk, which cannot ask this one for it.
+// yieldLoop leaves room for the other workers on the disk, and makes more for a request that any has refused.
 func (c *Cache) yieldLoop() {
 	hasRoom := func(u diskspace.Use) func() bool { return func() bool { return c.Disk.Measure().Spare(u) >= 0 } }
 	for ctxtime.Beat(c.ctx, time.Second) {
 		c.evicting.Lock()
 		if !c.evictUntil(hasRoom(diskspace.IdleLayers), inUseFor, (*entry).isIdle) {
 			c.evictUntil(hasRoom(diskspace.Snapshots), 0, (*entry).isUnused)
+		}
+		if bytes := c.Disk.Demand.Load().Bytes(); bytes > 0 {
+			c.evictUntil(func() bool { return c.Disk.Measure().Spare(diskspace.Requests) >= bytes }, retriedWithin,
+				func(e *entry) bool { return e.isUnused() && time.Since(e.usedAt) > retriedWithin })
 		}
 		c.evicting.Unlock()
 	}

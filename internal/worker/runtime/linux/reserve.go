@@ -24,6 +24,7 @@ import (
 const reservationLasts = time.Second
 
 func (r *linuxRuntime) ShareDisk(account *diskspace.Account) {
+	account.Demand.Store(r.containers.scratch.demand)
 	r.containers.scratch.shared.Store(account)
 }
 

@@ -84,7 +84,8 @@ type scratchPool struct {
 	busy       sync.WaitGroup // disks that are being made or emptied
 
 	shared atomic.Pointer[diskspace.Account] // nil until ShareDisk
-	fullAt atomic.Pointer[time.Time]         // when the evictor last found no room to lend
+	demand *diskspace.Demand
+	fullAt atomic.Pointer[time.Time] // when the evictor last found no room to lend
 
 	statistics  *os.File     // of dir's device
 	reserves    bool         // see canReserve

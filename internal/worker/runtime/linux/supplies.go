@@ -104,6 +104,9 @@ func (r *linuxRuntime) findSupplies(config Config) (err error) {
 	r.sources = admission.Sources{CPU: r.source(cpus), Memory: r.source(identify(memoryCgroup))}
 	scratch := &r.containers.scratch
 	scratch.statistics, scratch.reserves = openStatistics(dir.Dev), canReserve(config.Dir, &disk)
+	if scratch.demand, err = mapShared[diskspace.Demand](filepath.Join(r.hostDir, fmt.Sprint("disk-demand-", dir.Dev))); err != nil {
+		return err
+	}
 	if !scratch.reserves { // or else the free room shows what others have promised
 		r.sources.Disk = r.source(fmt.Sprint(dir.Dev))
 	}
