@@ -10,7 +10,9 @@ import (
 	"mime"
 	"net/http"
 	"path"
+	"regexp"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -121,12 +123,34 @@ func eachUpload(r *http.Request, write func(name string, body io.Reader) error) 
 		if err != nil {
 			return unreadable(err)
 		}
-		// part.FileName would drop the directories.
-		_, disposition, _ := mime.ParseMediaType(part.Header.Get("Content-Disposition"))
-		if err := write(cmp.Or(name, disposition["filename"]), part); err != nil {
+		name := name
+		if name == "" {
+			if name, err = pathOfPart(r.Header.Get("Content-Type"), part.Header.Get("Content-Disposition")); err != nil {
+				return err
+			}
+		}
+		if err := write(name, part); err != nil {
 			return err
 		}
 	}
+}
+
+// formEscape is how the SDKs write a quote or a control character in a form. They do not escape a percent sign.
+var formEscape = regexp.MustCompile(`%(22|0[1-9A-F]|1[0-9AC-F])`)
+
+// pathOfPart reads the file name of a form's part, with its directories. Python's SDK doubles a backslash, as MIME does.
+// JavaScript's FormData does not, and is known by the dashes that begin its boundary.
+func pathOfPart(formType, disposition string) (string, error) {
+	_, form, _ := mime.ParseMediaType(formType)
+	if strings.HasPrefix(form["boundary"], "-") {
+		disposition = strings.ReplaceAll(disposition, `\`, `\\`)
+	}
+	_, part, _ := mime.ParseMediaType(disposition)
+	name := part["filename"]
+	if escape := formEscape.FindString(name); escape != "" {
+		return "", sandbox.BadRequest("write %.200q in a call of its own: among several files, %s may stand for itself or for another character", name, escape)
+	}
+	return name, nil
 }
 
 // receive reads one file of an upload, which may have up to mostBytes. It has its room until release is called.

@@ -119,7 +119,7 @@ func (s server) resolver(ctx context.Context, to target) func(name string) (stri
 	ask := sync.OnceValues(func() ([]string, error) { return s.runScript(ctx, to, "places") })
 	return func(name string) (string, error) {
 		if path.IsAbs(name) {
-			return path.Clean(name), nil
+			return tidy(name), nil
 		}
 		places, err := ask()
 		switch {
@@ -128,10 +128,16 @@ func (s server) resolver(ctx context.Context, to target) func(name string) (stri
 		case len(places) != 2:
 			return "", errMalformed
 		case inHome(name):
-			return path.Join("/", places[1], name[1:]), nil
+			return tidy(places[1] + name[1:]), nil
 		}
-		return path.Join("/", places[0], name), nil
+		return tidy(places[0] + "/" + name), nil
 	}
+}
+
+// tidy is path.Clean for an absolute path, but it keeps each "..". After a symbolic link, only the sandbox knows where that leads.
+func tidy(name string) string {
+	parts := slices.DeleteFunc(strings.Split(name, "/"), func(part string) bool { return part == "" || part == "." })
+	return "/" + strings.Join(parts, "/")
 }
 
 // expandHome is for a path that the public API will resolve.
@@ -193,7 +199,7 @@ func parseEntries(records []string) (entries []*entry, _ error) {
 			i++
 			targetMode, name, _ := strings.Cut(rest, " ")
 			mode, _ := strconv.ParseUint(targetMode, 16, 32)
-			if e := byPath[path.Clean(name)]; e != nil { // or else it is newer than the entries
+			if e := byPath[tidy(name)]; e != nil { // or else it is newer than the entries
 				e.Type, e.SymlinkTarget = fileType(mode), records[i]
 			}
 		default:
@@ -217,7 +223,7 @@ func parseEntry(text string) *entry {
 	}
 	permissions := fs.FileMode(mode).Perm()
 	kind := map[uint64]fs.FileMode{syscall.S_IFDIR: fs.ModeDir, syscall.S_IFLNK: fs.ModeSymlink}[mode&syscall.S_IFMT]
-	name := path.Clean(fields[5])
+	name := tidy(fields[5])
 	return &entry{
 		Name: path.Base(name), Path: name, Type: fileType(mode), Size: size, Mode: uint64(permissions), Permissions: (kind | permissions).String(),
 		Owner: fields[3], Group: fields[4], ModifiedTime: time.Unix(min(max(modifiedS, earliestS), latestS), 0).UTC(),

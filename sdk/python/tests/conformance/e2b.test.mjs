@@ -74,6 +74,13 @@ test("files", async (t) => {
   await assert.rejects(box.files.read("a/c"), /no such file/i);
 });
 
+test("backslashes in the names of several files", async (t) => {
+  const box = await create(t);
+  const names = ["a\\(1)", "b\\\\c", "d\\"];
+  await box.files.write(names.map((path) => ({ path, data: "" })));
+  assert.deepEqual((await box.files.list(".")).map(({ name }) => name), names);
+});
+
 test("an image is the template", async (t) => {
   const box = await create(t, process.env.IMAGE);
   assert.equal((await box.commands.run("whoami", { user: "agent" })).stdout, "agent\n");

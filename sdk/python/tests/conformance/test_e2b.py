@@ -156,6 +156,29 @@ def test_files_of_any_bytes(box: e2b.Sandbox) -> None:
         box.files.read("missing")
 
 
+def test_dots_after_a_link_lead_where_they_do_for_a_command(box: e2b.Sandbox) -> None:
+    box.commands.run("mkdir -p real/1; ln -s real/1 link; printf other >f")
+    written = box.files.write("link/../f", "new")
+    assert box.files.read("real/f") == box.files.read(written.path) == "new"
+    assert box.files.get_info("/work/link/../f").size == 3
+    box.files.rename("link/../f", "link/../g")
+    _, moved = box.files.list("link/..")
+    assert (moved.name, box.files.read(moved.path)) == ("g", "new")
+    box.files.remove("link/../f")
+    assert box.files.read("f") == "other"
+
+
+def test_no_file_is_written_under_another_name(box: e2b.Sandbox) -> None:
+    plain, ambiguous = ["a\\(1)", "b\\\\", "c%20d"], ['say "hi"', "say %22hi%22", "a\nb", "a\tb"]
+    box.files.write_files([{"path": name, "data": name} for name in plain])
+    for name in ambiguous:
+        with pytest.raises(e2b.InvalidArgumentException, match="a call of its own"):
+            box.files.write_files([{"path": name, "data": ""}, {"path": "next", "data": ""}])
+        box.files.write(name, name)
+    found = {entry.name: box.files.read(entry.path) for entry in box.files.list(".")}
+    assert found == {name: name for name in plain + ambiguous}
+
+
 def test_many_files_in_one_call(box: e2b.Sandbox) -> None:
     box.files.write_files([{"path": f"repo/{n // 2}", "data": f"{n}\n"} for n in range(1100)])
     kept = box.commands.run("sort -n repo/*").stdout.split()
