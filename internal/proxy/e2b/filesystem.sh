@@ -6,7 +6,13 @@ fail() {
 	exit "$1"
 }
 
-exists() { [ -e "$1" ] || [ -L "$1" ]; }
+# A test cannot tell a path that is absent from one that may not be looked at, and stat's message can.
+must_exist() {
+	[ -e "$1" ] || why=$(LC_ALL=C stat "$1" 2>&1) || case ${why##*: } in
+	'No such file or directory'* | 'Not a directory'*) fail 44 "$1 does not exist" ;;
+	*) fail 1 "$why" ;;
+	esac
+}
 
 # describe START MINDEPTH MAXDEPTH prints a record for each entry, and then two more for each symbolic link.
 describe() {
@@ -22,11 +28,11 @@ places)
 	printf '%s//\n%s//\n' "$PWD" "$HOME"
 	;;
 stat)
-	exists "$2" || fail 44 "$2 does not exist"
+	must_exist "$2"
 	describe "$2" 0 0
 	;;
 list)
-	exists "$2" || fail 44 "$2 does not exist"
+	must_exist "$2"
 	[ -d "$2" ] || fail 1 "$2 is not a directory"
 	describe "${2%/}/" 1 "$3"
 	;;
@@ -35,7 +41,7 @@ mkdir)
 	mkdir -p "$2" && describe "$2" 0 0
 	;;
 move)
-	exists "$2" || fail 44 "$2 does not exist"
+	must_exist "$2"
 	mkdir -p "${3%/*}/" && mv -fT "$2" "$3" && describe "$3" 0 0
 	;;
 remove)

@@ -228,6 +228,16 @@ def test_an_image_is_the_template(registry: str) -> None:
         e2b.Sandbox.create(f"{registry}/missing:test")
 
 
+@pytest.mark.parametrize("path", ["/closed/file", "/link/file"])
+def test_a_file_that_may_not_be_looked_at_is_not_called_absent(registry: str, path: str) -> None:
+    with e2b.Sandbox.create(f"{registry}/debian:test") as box:
+        box.commands.run("mkdir -m 700 /closed; touch /closed/file; ln -s /closed/. /link")
+        with pytest.raises(e2b.InvalidArgumentException, match="Permission denied"):
+            box.files.exists(path, user="agent")
+        assert box.files.exists(path) and box.files.exists("/link", user="agent")
+        assert not box.files.exists(f"{path}/below") and not box.files.exists("/a: b")
+
+
 def test_slime_names_an_image_in_the_metadata(registry: str) -> None:
     metadata = {os.environ["SLIME_AGENT_SANDBOX_IMAGE_METADATA_KEY"]: f"{registry}/debian:test"}
     with e2b.Sandbox.create(metadata=metadata) as box:
@@ -311,6 +321,7 @@ def test_files_with_only_busybox(registry: str) -> None:
     with e2b.Sandbox.create(f"{registry}/busybox:test") as box:
         box.files.write("/a/b", "hi")
         assert box.files.rename("/a/b", "/a/c/d").size == 2
+        assert not box.files.exists("/a/b")
         assert [entry.path for entry in box.files.list("/a", depth=2)] == ["/a/c", "/a/c/d"]
         assert "/a" in [entry.path for entry in box.files.list("/")]
 
