@@ -43,12 +43,13 @@ type server struct {
 	uploadBytes *semaphore.Weighted
 	templates   *templates
 	builds      *builds
+	kills       *ownKills
 }
 
 // Routes has a handler for each of E2B's paths, by its pattern for http.ServeMux. Those that are not served answer with an
 // error that says so.
 func Routes(config Config) map[string]http.Handler {
-	s := server{config.Client, config.BaseImage, config.Tokens, semaphore.NewWeighted(maxUploadingBytes), &templates{}, &builds{byID: map[string]*build{}}}
+	s := server{config.Client, config.BaseImage, config.Tokens, semaphore.NewWeighted(maxUploadingBytes), &templates{}, &builds{byID: map[string]*build{}}, &ownKills{}}
 	routes := map[string]http.Handler{
 		"POST /sandboxes":                 rest(s.create),
 		"POST /v2/sandboxes":              rest(s.create),

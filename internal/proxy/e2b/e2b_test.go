@@ -37,7 +37,7 @@ func over(t *testing.T, api apiv1.SwarmboxServer) server {
 	c, err := client.New(client.Config{URLs: []string{listener.Addr().String()}, RetryFor: 100 * time.Millisecond})
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
-	return server{client: c}
+	return server{client: c, kills: &ownKills{}}
 }
 
 // A cutWorker's command prints "abc". Each call gives one byte and breaks, unless it is to fail at once.
@@ -86,6 +86,7 @@ func TestOnlyACommandsOwnOutcomeIsScored(t *testing.T) {
 		"timed out":         {ends(apiv1.Reason_timeout, 0), connect.CodeDeadlineExceeded},
 		"frozen, completed": {ends(apiv1.Reason_completed, 0.9), connect.CodeAborted},
 		"frozen, timed out": {ends(apiv1.Reason_timeout, 0.9), connect.CodeAborted},
+		"killed":            {ends(apiv1.Reason_killed, 0), connect.CodeAborted},
 		"lost":              {cutWorker{failure: sandbox.Lost("lost")}, connect.CodeAborted},
 		"silent":            {cutWorker{failure: sandbox.Unavailable("silent")}, connect.CodeAborted},
 		"token withdrawn":   {cutWorker{failure: apiv1.Errorf(apiv1.Error_unauthenticated, "who?")}, connect.CodeAborted},

@@ -148,6 +148,8 @@ func (s server) relay(ctx context.Context, command *client.Command, follow follo
 		return sendEvent(processEvent{Start: &startEvent{command.Pid}})
 	}
 
+	killedHere, stopWatching := s.kills.watch(commandName{command.ID, command.Key})
+	defer stopWatching()
 	var lastStderr string
 	exit, err := follow(ctx, output(func(p []byte) error {
 		if before.Terminal {
@@ -169,6 +171,10 @@ func (s server) relay(ctx context.Context, command *client.Command, follow follo
 		return sandbox.BadRequest("the command could not start: %s", lastStderr)
 	case exit.Reason == apiv1.Reason_timeout:
 		return errTimedOut
+	case exit.Reason == apiv1.Reason_killed && !killedHere.Load():
+		if err := s.checkKill(ctx, command.ID); err != nil {
+			return err
+		}
 	}
 	return sendEvent(processEvent{End: newEndEvent(exit)})
 }
@@ -246,7 +252,12 @@ func (s server) sendSignal(ctx context.Context, to target, request *processReque
 	if !known {
 		return nil, sandbox.BadRequest("the signal must be SIGNAL_SIGTERM or SIGNAL_SIGKILL")
 	}
-	return s.onCommand(ctx, to, request, func(c *client.Command) error { return c.Signal(ctx, signal) })
+	return s.onCommand(ctx, to, request, func(c *client.Command) error {
+		if signal == syscall.SIGKILL {
+			s.kills.note(commandName{c.ID, c.Key})
+		}
+		return c.Signal(ctx, signal)
+	})
 }
 
 func (s server) resize(ctx context.Context, to target, request *processRequest) (*empty, error) {

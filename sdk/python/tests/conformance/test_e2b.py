@@ -135,6 +135,19 @@ def test_killing_a_command(box: e2b.Sandbox) -> None:
     assert not command.kill()
 
 
+@pytest.mark.parametrize("end", ["kill", "timeout"])
+def test_a_command_whose_sandbox_is_ended_gets_no_exit_code(box: e2b.Sandbox, end: str) -> None:
+    command = box.commands.run("sleep 600", background=True)
+    if end == "kill":
+        box.kill()
+    else:
+        box.set_timeout(1)
+    with pytest.raises(e2b.SandboxException) as raised:
+        command.wait()
+    assert not isinstance(raised.value, e2b.CommandExitException)
+    assert end == "timeout" or type(raised.value) is e2b.SandboxException
+
+
 def test_a_terminal(box: e2b.Sandbox) -> None:
     terminal, shown = box.pty.create(e2b.PtySize(rows=24, cols=80)), bytearray()
     box.pty.resize(terminal.pid, e2b.PtySize(rows=30, cols=100))
