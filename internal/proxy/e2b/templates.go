@@ -59,10 +59,13 @@ func isTemplateName(name string) bool {
 	return name != baseTemplate && sandbox.IsTagged(sandbox.TaggedName(name))
 }
 
-// imageOf gives a config only for a template that has been built. Any other name is an image's.
+// imageOf gives a config only for a template that has been built, or a snapshot. Any other name is an image's.
 func (s server) imageOf(ctx context.Context, name string) (image string, _ *apiv1.ImageConfig, _ error) {
 	if name = nameOf(name); name == baseTemplate {
 		return s.baseImage, nil, nil
+	}
+	if sandbox.IsSnapshot(name) {
+		return s.imageOfSnapshot(ctx, name)
 	}
 	if !isTemplateName(name) {
 		return name, nil, nil
@@ -83,11 +86,25 @@ func (s server) imageOf(ctx context.Context, name string) (image string, _ *apiv
 	return sandbox.TaggedName(name), known.config, nil
 }
 
+func (s server) imageOfSnapshot(ctx context.Context, name string) (image string, _ *apiv1.ImageConfig, _ error) {
+	known := s.templates.entry(name)
+	known.Lock()
+	defer known.Unlock()
+	if known.config == nil {
+		found, err := s.client.PrepareImage(ctx, name, nil)
+		if err != nil && errorOf(err).Retryable {
+			return "", nil, err
+		}
+		known.config = found.GetConfig() // if it is gone the create says so, unless its key has a sandbox
+	}
+	return name, known.config, nil
+}
+
 // findTemplate is imageOf for a template that must have been built.
 func (s server) findTemplate(ctx context.Context, name string) (image string, _ error) {
 	s.templates.forget(name)
 	image, config, err := s.imageOf(ctx, name)
-	if config == nil && err == nil {
+	if err == nil && (config == nil || sandbox.IsSnapshot(image)) {
 		err = sandbox.NotFound("there is no template %.200q", name)
 	}
 	return image, err

@@ -298,6 +298,8 @@ def test_templates_are_built(registry: str, tmp_path: Path) -> None:
         script = "echo $(cat /tmp/log /root-ran here/*) $B $PWD $(stat -c '%U %a' here/*)"
         expected = 'user /home/user root root copied say "a"! /home/guest guest 700\n'
         assert (box.commands.run(script).stdout, box.get_info().memory_mb) == (expected, 128)
+        with e2b.Sandbox.create(box.create_snapshot().snapshot_id) as copy:
+            assert copy.get_info().memory_mb == 128
 
     with pytest.raises(e2b.BuildException, match=r"code 3.*\nwhy"):
         failing = e2b.Template().from_template(name).run_cmd("echo why; exit 3")
