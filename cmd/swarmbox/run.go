@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -96,7 +98,7 @@ func runCommand() *cobra.Command {
 		Long: `Run a command in a new sandbox, wait for it, print its output and exit with its code.
 
 The code is 125 if the sandbox could not be created or was lost, or if the program exited with 0
-and some of its output is missing. Ctrl-C kills the sandbox.`,
+and some of its output, or a file of --output, is missing. Ctrl-C kills the sandbox.`,
 		Example: `  swarmbox run -- python3 -c 'print(6 * 7)'
   echo hello | swarmbox run -i -- tr a-z A-Z
   swarmbox run -f solve.py -o answer.txt --memory-mib 128 --timeout 10s -- python3 solve.py
@@ -186,13 +188,30 @@ func (r *runFlags) run(ctx context.Context, s session, command []string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", sb.Id, err)
 	}
-	if err := errors.Join(s.show.Result(result), console.SaveFiles(r.outputDir, result.Files)); err != nil {
-		return err
-	}
+	err = errors.Join(s.show.Result(result), console.SaveFiles(r.outputDir, result.Files), r.checkOutputFiles(s, result))
 	if result.Snapshot != nil {
 		s.show.Note("its files are in %s", *result.Snapshot)
 	}
+	if err != nil {
+		return err
+	}
 	return exitError{code: int(result.ExitCode)}
+}
+
+// checkOutputFiles keeps an older copy on this machine from passing for a file that did not come back.
+func (r *runFlags) checkOutputFiles(s session, result *apiv1.Result) error {
+	missing := slices.DeleteFunc(slices.Clone(r.request.OutputFiles), func(name string) bool {
+		return slices.ContainsFunc(result.Files, func(file *apiv1.File) bool { return path.Clean(file.Path) == path.Clean(name) })
+	})
+	if len(missing) == 0 {
+		return nil
+	}
+	err := fmt.Errorf("the result lacks the output files %q", missing)
+	if result.ExitCode == 0 {
+		return err
+	}
+	s.show.Note("%v", err)
+	return nil
 }
 
 // createOrUndo voids the key if the outcome stays unknown, and kills its sandbox. That may have started, or the create may

@@ -172,6 +172,8 @@ func testRun(t *testing.T, cli cli) {
 
 	cli(t, "run", "--key", "k", "--", "false").failsWith(125, "conflict")
 	cli(t, "run", "--memory-mib", "1000000", "--", "true").failsWith(125, "no worker")
+	cli(t, "run", "-o", "unmade", "--", "true").failsWith(125, `lacks the output files ["unmade"]`)
+	cli(t, "run", "-o", "unmade", "--", "false").failsWith(1, `lacks the output files ["unmade"]`)
 	cli(t, "run", "-f", "missing", "--", "true").failsWith(125, "missing")
 	cli(t, "run", "--timeout", "100ms", "--", "sleep", "600").failsWith(128+9, "timeout")
 }
