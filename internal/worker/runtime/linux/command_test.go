@@ -280,3 +280,14 @@ func TestACallWaitsForAFenceThatIsSlowToKill(t *testing.T) {
 	set("freezer.state", "THAWED")
 	runtimetest.RequireCode(t, apiv1.Error_lost, <-answer)
 }
+
+func TestAKillReachesALeanCommandsDescendants(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	s, mark := enclose(t, linux.Config{Lean: true}).Begin(runtimetest.Command("sleep", "1000")), marker()
+	command := execute(t, s, "setsid sleep "+mark+" & wait")
+	awaitSleepers(t, mark, 1)
+	command.Signal(9)
+	require.Equal(t, apiv1.Reason_killed, exitOf(t, command).Reason)
+	awaitSleepers(t, mark, 0)
+}

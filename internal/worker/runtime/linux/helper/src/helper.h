@@ -391,6 +391,7 @@ int64_t watch_clerk(pid_t clerk, bool is_overdue);
 
 // ---- threads.c ----
 
+int open_proc(void); // the sandbox's, or -1
 struct thread_times { int64_t ran_ns, waited_ns, runnable; } read_thread_times(void); // sums over the sandbox's
 
 // ---- warm.c ----

@@ -45,9 +45,12 @@ static void add_process(struct thread_times *sum, int proc, pid_t pid, int *left
     closedir(threads);
 }
 
+// A lean sandbox has none that it can see.
+int open_proc(void) { return sandbox.proc >= 0 ? fcntl(sandbox.proc, F_DUPFD_CLOEXEC, 0) : mount_private_proc(); }
+
 struct thread_times read_thread_times(void) {
     struct thread_times sum = {0};
-    int proc = sandbox.proc >= 0 ? sandbox.proc : mount_private_proc();
+    int proc = open_proc();
     DIR *processes = open_directory(proc, ".");
     if (processes) {
         int left = MOST_THREADS_READ;
@@ -55,6 +58,6 @@ struct thread_times read_thread_times(void) {
             if (pid != 1 && pid != getpid()) add_process(&sum, proc, pid, &left);
         closedir(processes);
     }
-    if (proc != sandbox.proc) close(proc);
+    close(proc);
     return sum;
 }

@@ -86,8 +86,10 @@ static void serve_read(struct request *request) {
 static bool kill_children(struct program *command, int wait_ms) {
     reap_in_background(&command->children);
     if (!has_live_children()) return false;
-    FILE *children = fdopen(openat(sandbox.proc, "thread-self/children", O_RDONLY), "r");
-    if (!children) return false; // a lean sandbox has no /proc
+    int proc = open_proc();
+    FILE *children = fdopen(openat(proc, "thread-self/children", O_RDONLY), "r");
+    close(proc);
+    if (!children) return false;
     for (pid_t pid; fscanf(children, "%d", &pid) == 1;) {
         kill(pid, SIGKILL);
         kill(-pid, SIGKILL);
