@@ -56,3 +56,9 @@ func TestAnExitAndItsRecordAgreeOnWhetherItMayBeScored(t *testing.T) {
 		})
 	}
 }
+
+func TestAClientThatAlwaysReadsSlowlyExcusesNoFailure(t *testing.T) {
+	exit := &apiv1.ExecEvent_Exit{Reason: apiv1.Reason_completed, ExitCode: 1}
+	readerWaits{longest: 2 * time.Second, total: 10 * time.Second}.excuse(exit)
+	require.Empty(t, exit.Unscorable)
+}
