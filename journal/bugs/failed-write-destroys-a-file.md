@@ -10,6 +10,9 @@
 
 **Test.** `TestAWriteThatDoesNotFitLeavesWhatWasThere`, `TestAWriterThatIsKilledForMemoryLeavesWhatWasThere` and `TestWritesInAnImage`. `TestAWriteKeepsModesAndLinks` and `TestAFileIsReplacedWhereThereIsNoRoomForTwo` guard what worked before.
 
-**Cost.** The file gets a new inode, so a process that has it open keeps the old content. Without an image, both versions count as memory for a moment.
+**Cost.** The file gets a new inode, so a process that has it open keeps the old content.
+
+**What failed.** A model that tested this fix broke its first version twice. A draft doubled a large file in memory, which killed a program that was within its limit (`rewriting_a_file_kills_the_program`). Such a file is now overwritten (`TestWritingAFileAgainTakesNoMoreMemory`).
+And overwriting an image's file copied its old content to the disk first, which might not fit (`small_write_over_a_large_image_file_fails`). It is now truncated if only the new content fits.
 
 **Rejected.** An unnamed draft needs no tidying, but overlayfs has `O_TMPFILE` only from Linux 6.10. Taking all of the content before overwriting would need as much memory again, and the worker already holds all of it.

@@ -15,3 +15,5 @@
 **What failed.** The first version still failed the script. An interval that carries a wait over stretched the host's load and not the sandbox's part of it, so its own work passed for a neighbour's.
 
 **Still open.** Once others use over a sixth of its CPUs, such a program can still be `starved`.
+Failing jobs can also starve each other on workers that oversell. HumanEval, 256 at once on four cores, failed 2 runs of 3 before this fix, and as many after, with hundreds of `starved` reruns.
+Spreading the third tries over up to 10 s left that at 2 of 3, and was dropped.

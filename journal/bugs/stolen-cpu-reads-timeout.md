@@ -8,7 +8,7 @@
 
 **Fix.** Each look reads each CPU's stolen time. A thread is taken to have lost as much for each second that it ran as the worst of its CPUs did, up to the time for which it was neither running nor waiting. So a sleeper gains next to nothing, and an endless loop gains only what it lost.
 
-**Test.** `TestTheHostsCountersSayWhoHadTheCPU`, with counters written after those of the report. The script needs a hypervisor that steals, and the fix has not been seen under one.
+**Test.** `TestTheHostsCountersSayWhoHadTheCPU`, with counters written after those of the report. The script needs a hypervisor that steals. In its one run all 108 programs completed, but only two had as much as 0.3 s stolen.
 
 **Cost.** Where CPUs lose unequal shares, a program that partly sleeps gets more time than it lost. A host with over a third stolen makes failures `starved`.
 

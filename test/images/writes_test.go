@@ -17,7 +17,7 @@ func TestWritesInAnImage(t *testing.T) {
 	owned := imagetest.File("srv/owned", 0o664, "old")
 	owned.Uid, owned.Gid = 1234, 77
 	image := l.push(t, "files:v1", v1.Config{}, busybox(t),
-		imagetest.Layer(imagetest.Dir("srv", 0o777), owned, imagetest.File("large", 0o644, strings.Repeat("x", 20<<20))))
+		imagetest.Layer(imagetest.Dir("srv", 0o777), owned, imagetest.File("large", 0o666, strings.Repeat("x", 20<<20))))
 
 	t.Run("a file keeps its owner, and its content if the write fails", func(t *testing.T) {
 		s := l.open(t, &apiv1.CreateRequest{Image: image, DiskMib: 16})
@@ -30,6 +30,12 @@ func TestWritesInAnImage(t *testing.T) {
 			require.NoError(t, s.WriteFile(t.Context(), s.id, &apiv1.File{Path: path, Content: []byte("new")}))
 			require.Equal(t, "new", s.sh("cat "+path))
 		}
+	})
+
+	t.Run("another user's file is overwritten though its old content would not fit", func(t *testing.T) {
+		s := l.open(t, &apiv1.CreateRequest{Image: image, DiskMib: 16, User: "1234"})
+		require.NoError(t, s.WriteFile(t.Context(), s.id, &apiv1.File{Path: "/large", Content: []byte("new")}))
+		require.Equal(t, "new", s.sh("cat /large"))
 	})
 
 	t.Run("a write past ulimit -f is the program's own failure", func(t *testing.T) {

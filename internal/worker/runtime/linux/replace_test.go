@@ -76,3 +76,14 @@ func TestAWriteKeepsModesAndLinks(t *testing.T) {
 ./twin 644 2 3
 `, s.Output(`find . -type f -printf '%p %m %n %s\n' | sort`))
 }
+
+func TestWritingAFileAgainTakesNoMoreMemory(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	spec := runtimetest.Shell(`head -c 30M /dev/zero > f; exec python3 -c 'import time; held = b"x" * (75 << 20); open("full", "w"); time.sleep(1000)'`)
+	spec.MemoryMib = 128
+	s := enclose(t, linux.Config{}).Begin(spec)
+	awaitFile(t, s, "full")
+	require.NoError(t, s.WriteFile(t.Context(), fileOfMiB("f", 30)))
+	s.Output("true")
+}

@@ -3,6 +3,7 @@
 // room for both, the file is overwritten once its room is reserved. The caller has already given up its privileges.
 #include "helper.h"
 #include <limits.h>
+#include <linux/magic.h>
 #include <linux/mman.h>
 #include <linux/openat2.h>
 #include <sys/mman.h>
@@ -60,6 +61,14 @@ static bool has_room(int fd, int64_t bytes) {
     return fstatfs(fd, &space) < 0 || space.f_blocks == 0 || bytes <= (int64_t)(space.f_bavail * space.f_bsize);
 }
 
+// Files of a tmpfs take the sandbox's memory, which its programs may need.
+static bool has_room_for_both(int draft, size_t old_size, size_t size) {
+    enum { METADATA_FRACTION = 256, SPARE_MEMORY_BYTES = 256 << 10 };
+    struct statfs filesystem;
+    bool is_in_memory = fstatfs(draft, &filesystem) == 0 && filesystem.f_type == TMPFS_MAGIC;
+    return !(is_in_memory && MIN(old_size, size) > SPARE_MEMORY_BYTES) && has_room(draft, size + size / METADATA_FRACTION);
+}
+
 static bool copy_attributes(int from, int to) {
     static char names[XATTR_LIST_MAX], value[XATTR_SIZE_MAX];
     fremovexattr(to, "system.posix_acl_access"); // which it may have from its directory
@@ -75,10 +84,9 @@ static bool copy_attributes(int from, int to) {
 
 // Makes the draft like the old file in all but its content, or returns false.
 static bool take_after(int draft, int old, size_t size) {
-    enum { METADATA_FRACTION = 256 };
     struct statx file;
     return statx(old, "", AT_EMPTY_PATH, STATX_BASIC_STATS, &file) == 0 && file.stx_nlink <= 1 &&
-           !(file.stx_attributes & STATX_ATTR_MOUNT_ROOT) && has_room(draft, size + size / METADATA_FRACTION) &&
+           !(file.stx_attributes & STATX_ATTR_MOUNT_ROOT) && has_room_for_both(draft, file.stx_size, size) &&
            fchown(draft, file.stx_uid, file.stx_gid) == 0 && copy_attributes(old, draft) &&
            fchmod(draft, file.stx_mode & ALLPERMS) == 0;
 }
@@ -129,9 +137,14 @@ static void reserve(int fd, const struct stat *file, int64_t size, const char *p
 }
 
 // The worker has all of the content, so after the reservation only a kill or a bad disk can tear the file.
-static void overwrite(const char *path, bool executable, int source, size_t size) {
+static void overwrite(const char *path, int old, bool executable, int source, size_t size) {
     struct stat file;
-    int fd = must(open_regular_file(path, O_RDWR, 0, &file), path);
+    int fd = open_regular_file(path, O_RDWR, 0, &file);
+    if (fd < 0 && errno == ENOSPC && has_room(old, size)) { // it is an image's file, and only its old content does not fit the disk
+        send_frame(FRAME_FILE, 0, NULL, 0);
+        fd = open_regular_file(path, O_RDWR | O_TRUNC, 0, &file);
+    }
+    must(fd, path);
     reserve(fd, &file, size, path);
     if (executable && !make_executable(fd)) fail(path);
     send_frame(FRAME_FILE, 0, NULL, 0);
@@ -150,5 +163,5 @@ void replace_file(struct request *request, int source) {
     if (old >= 0) must(syscall(SYS_faccessat2, old, "", W_OK, AT_EMPTY_PATH | AT_EACCESS), path);
     if (write_by_rename(path, old, executable, source, size)) return;
     if (old < 0 || only_host_causes(errno)) fail(path);
-    overwrite(path, executable, source, size);
+    overwrite(path, old, executable, source, size);
 }
