@@ -72,7 +72,7 @@ func (l *ledger) copyPauses(ctx context.Context, from int) (agreed bool, _ error
 	}
 	news := peek(l, func(s *state.State) (commands []*ledgerv1.Command) {
 		for _, call := range theirs.Calls {
-			if call.BeganMs = s.ClockMs(l.env.Now()); s.TakesPause(call) {
+			if call.BeganMs, call.Inherited = s.ClockMs(l.env.Now()), true; s.TakesPause(call) {
 				commands = append(commands, &ledgerv1.Command{SetRunPaused: call})
 			}
 		}

@@ -107,3 +107,18 @@ func TestAnEmptyLedgerThatAnotherCellListsCannotBeFounded(t *testing.T) {
 		require.Contains(t, d.WhyNotNew, earlierID)
 	})
 }
+
+func TestANewLifeKeepsTheAddressesAtWhichItBegan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := rebuildSlowly(t)
+		l.dialled.Store(new(l.cfg.members()))
+		noted := topology.Next(peek(l.ledger, (*state.State).Map), 7)
+		noted.Moved = topology.Moved{l.ownAddress(): "gone:1"}
+		_, err := l.Commit(t.Context(), &nodev1.CommitRequest{Segment: &nodev1.Segment{Notes: true}, Reindex: true, Notes: &nodev1.Notes{Map: noted}})
+		require.NoError(t, err)
+		require.True(t, l.isListedElsewhere())
+		l.readStore(&nodev1.ReindexRequest{NotesRead: true})
+		require.NoError(t, l.whyMapMayBeOld())
+		require.False(t, l.isListedElsewhere())
+	})
+}

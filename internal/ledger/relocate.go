@@ -91,18 +91,23 @@ func (l *ledger) wasReplacedByAMove(ctx context.Context) bool {
 // moves, and that of the notes may have those of machines that are gone.
 func (l *ledger) reclaimAddresses(ctx context.Context) error {
 	members := l.dialled.Load()
-	if members == nil || slices.Equal(*members, l.cells.Members(l.cfg.Cell)) || !peek(l, (*state.State).SawLifeBegin) {
+	if members == nil || !peek(l, (*state.State).SawLifeBegin) {
+		return nil
+	}
+	found := topology.Moved{}
+	for replica, listed := range l.cfg.Ledgers[l.cfg.Cell] {
+		if address := (*members)[replica]; address != l.addressOf(replica) && l.isInGroupAt(ctx, replica, address) {
+			found[listed] = address
+		}
+	}
+	if len(found) == 0 {
 		return nil
 	}
 	next := topology.Next(peek(l, (*state.State).Map), l.env.Uint64())
 	if next.Moved == nil {
 		next.Moved = topology.Moved{}
 	}
-	for replica, listed := range l.cfg.Ledgers[l.cfg.Cell] {
-		if address := (*members)[replica]; address != l.addressOf(replica) {
-			next.Moved[listed] = address
-		}
-	}
+	maps.Copy(next.Moved, found)
 	if l.cfg.Cell == topology.MapCell {
 		return l.logChange(ctx, next)
 	}
@@ -110,6 +115,19 @@ func (l *ledger) reclaimAddresses(ctx context.Context) error {
 	defer cancel()
 	_, err := ledgerclient.Call(changing, l.cells.Cell(topology.MapCell), nodev1.LedgerClient.ChangeMap, next)
 	return cmp.Or(err, l.compareMaps(ctx, topology.MapCell))
+}
+
+// isInGroupAt reports whether a replica is at an address, and counts there. This one's flags may be out of date.
+func (l *ledger) isInGroupAt(ctx context.Context, replica int, address string) bool {
+	if replica == l.cfg.Replica {
+		return true
+	}
+	conn := l.cfg.Network.DialNode(rpc.Target{Address: address, Cell: uint32(l.cfg.Cell)})
+	defer conn.Close()
+	ctx, cancel := l.env.WithTimeout(ctx, compareTimeout)
+	defer cancel()
+	d, err := nodev1.NewLedgerClient(conn).Identify(ctx, &apiv1.Empty{})
+	return err == nil && int(d.Replica) == replica && d.Address == address && d.WhyNotReady == ""
 }
 
 // followMoves keeps the log dialling its peers where they are, until ctx ends or this replica's own place has moved.
