@@ -38,6 +38,9 @@ func (l *ledger) Join(ctx context.Context, req *nodev1.JoinRequest) (*nodev1.Joi
 		return nil, err
 	}
 	req.Receipt = l.receiptToLog(req.Receipt)
+	if !peek(l, (*state.State).FollowsALoss) {
+		req.PreviousExits = nil
+	}
 	if err := l.leases.Do(ctx, &ledgerv1.Command{Join: req, Retires: true, Vouches: vouches, Certificate: wire.PeerOf(ctx)}); err != nil {
 		return nil, err
 	}

@@ -106,6 +106,7 @@ func (w *worker) live(ctx context.Context) error {
 func (w *worker) join(ctx context.Context, previous uint32, mayLive bool) (*nodev1.JoinResponse, error) {
 	req := &nodev1.JoinRequest{Worker: w.info, Nonce: rand.Uint64(), Previous: previous, PreviousMayLive: mayLive, CellId: w.disk.cellID, Receipt: w.disk.receipt()}
 	req.Secret, req.Suspects, req.NewDirectory = w.secret, w.disk.suspects.list(), w.disk.cellID == ""
+	req.PreviousExits = w.lastExits
 	w.keeper.Introduce(req)
 	for {
 		tryCtx, cancel := context.WithTimeout(ctx, joinTimeout)
@@ -364,7 +365,7 @@ func (w *worker) renew(inc *incarnation) error {
 // fence returns once none of the incarnation's sandboxes is alive.
 func (w *worker) fence(inc *incarnation) error {
 	w.mu.Lock()
-	w.current = nil
+	w.current, w.lastExits = nil, inc.lease.Exits()
 	w.mu.Unlock()
 	if inc.enclosure == nil {
 		return nil

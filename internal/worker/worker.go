@@ -114,10 +114,11 @@ type worker struct {
 	current       *incarnation // nil between incarnations
 	desk          *admission.Desk
 	draining      bool
-	startFailedAt time.Time   // when the host last failed a start
-	newsFrom      time.Time   // until when news of sandboxes lingers
-	newsTimer     *time.Timer // set while some does
-	losses        []loss      // oldest first
+	startFailedAt time.Time      // when the host last failed a start
+	newsFrom      time.Time      // until when news of sandboxes lingers
+	newsTimer     *time.Timer    // set while some does
+	losses        []loss         // oldest first
+	lastExits     *nodev1.SeqSet // of the last incarnation
 }
 
 // Run serves until ctx ends, which loses the live sandboxes, or until the worker has drained.

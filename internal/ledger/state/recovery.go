@@ -92,11 +92,23 @@ func (s *State) hearOfLastLife(inc *incarnation, req *nodev1.JoinRequest) {
 		return
 	}
 	s.recall(req.Previous, req.Worker.Name)
+	s.hearExits(req)
 	s.hearSuspects(req)
 	s.hearDirectory(req)
 	inc.HasEarlierMap = req.HasMap && s.head.Panel.Inherits()
 	if s.AwaitsFirstPanel() && len(req.LastPanel.GetSeats()) > 0 && req.LastPanel.Life != s.Life() {
 		inc.LastPanel = req.LastPanel
+	}
+}
+
+// hearExits keeps sandboxes that have read exited from reading lost, if neither their results nor their notes can be found.
+func (s *State) hearExits(req *nodev1.JoinRequest) {
+	inc, exits := s.incarnations[req.Previous], req.PreviousExits
+	if inc == nil || !inc.Earlier || inc.closed() || inc.Worker.Name != req.Worker.Name || !exits.Valid() || len(exits.GetWords()) > nodev1.MaxExitWords {
+		return
+	}
+	for seq := range exits.All() {
+		inc.Exited = inc.Exited.WithRecent(seq)
 	}
 }
 

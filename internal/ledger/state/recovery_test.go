@@ -355,3 +355,14 @@ func TestALifeWithAShorterRetentionThanTheLastWaitsForOldSegments(t *testing.T) 
 	c.reindexAll(stored)
 	require.Equal(t, []string{"segment 1 at 0+10"}, c.feed())
 }
+
+func TestASandboxThatItsWorkerSawExitNeverReadsLostThoughTheStoreWentBackToo(t *testing.T) {
+	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
+		c := repair()
+		c.reindexAll(append(w.cell.notes, w.commitOf(w.cell, 1, 4))...)
+		exits := new(nodev1.SeqSet).With(1).With(2)
+		c.apply(&ledgerv1.Command{Join: &nodev1.JoinRequest{Worker: w.info, Nonce: 9, Previous: w.next.Incarnation, PreviousExits: exits}})
+		c.comeBack(w)
+		require.Equal(t, []string{"unavailable", "unavailable", "lost"}, []string{c.reads(w, 1), c.reads(w, 2), c.reads(w, 3)})
+	})
+}

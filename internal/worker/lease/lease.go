@@ -70,6 +70,8 @@ type Lease struct {
 	recorded map[uint64]bool
 	// started has the sandboxes that a bare publish has said are running, until the ledger has taken their news.
 	started *nodev1.SeqSet
+	// exits has the latest that the ledger has taken.
+	exits *nodev1.SeqSet
 	// The latest publish that was not bare, and how long the news that it left out had waited.
 	lastNextAt time.Time
 	backlog    time.Duration
@@ -371,6 +373,9 @@ func (l *Lease) dropNews(taken uint64) {
 		} else {
 			delete(l.recorded, seq)
 		}
+		if l.news[seq].change.State == apiv1.State_exited {
+			l.exits = l.exits.With(seq).Last(nodev1.MaxExitWords)
+		}
 		delete(l.news, seq)
 		l.started.Remove(seq)
 		return true
@@ -400,3 +405,6 @@ func (l *Lease) renew(resp *nodev1.PublishResponse, sentAt time.Time) {
 		l.deadline = until
 	}
 }
+
+// Exits returns the latest sandboxes that the ledger has been told have exited.
+func (l *Lease) Exits() *nodev1.SeqSet { return l.exits.CloneVT() }

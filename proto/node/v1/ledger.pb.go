@@ -283,7 +283,9 @@ type JoinRequest struct {
 	// Its witness holds keys, of whatever life.
 	HasMap bool `protobuf:"varint,61,opt,name=has_map,json=hasMap,proto3" json:"has_map,omitempty"`
 	// Random. The incarnation seals its bindings with it.
-	Secret        []byte `protobuf:"bytes,100,opt,name=secret,proto3" json:"secret,omitempty"`
+	Secret []byte `protobuf:"bytes,100,opt,name=secret,proto3" json:"secret,omitempty"`
+	// The latest exits of the previous incarnation that its ledger acknowledged. A store that is restored with the ledger has none of them.
+	PreviousExits *SeqSet `protobuf:"bytes,900,opt,name=previous_exits,json=previousExits,proto3" json:"previous_exits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +393,13 @@ func (x *JoinRequest) GetHasMap() bool {
 func (x *JoinRequest) GetSecret() []byte {
 	if x != nil {
 		return x.Secret
+	}
+	return nil
+}
+
+func (x *JoinRequest) GetPreviousExits() *SeqSet {
+	if x != nil {
+		return x.PreviousExits
 	}
 	return nil
 }
@@ -4666,7 +4675,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04lean\x18P \x01(\bR\x04lean\x12\x1b\n" +
 	"\ttiny_disk\x18R \x01(\bR\btinyDisk\x12 \n" +
 	"\vcertificate\x18d \x01(\tR\vcertificateB\v\n" +
-	"\t_features\"\x8c\x03\n" +
+	"\t_features\"\xce\x03\n" +
 	"\vJoinRequest\x12\x1b\n" +
 	"\bsuspects\x18\xb8\x03 \x03(\rR\bsuspects\x12$\n" +
 	"\rnew_directory\x18\xb9\x03 \x01(\bR\fnewDirectory\x124\n" +
@@ -4679,7 +4688,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"last_panel\x18< \x01(\v2\x17.swarmbox.node.v1.PanelR\tlastPanel\x12\x17\n" +
 	"\ahas_map\x18= \x01(\bR\x06hasMap\x12\x16\n" +
-	"\x06secret\x18d \x01(\fR\x06secretJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xab\x02\n" +
+	"\x06secret\x18d \x01(\fR\x06secret\x12@\n" +
+	"\x0eprevious_exits\x18\x84\a \x01(\v2\x18.swarmbox.node.v1.SeqSetR\rpreviousExitsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xab\x02\n" +
 	"\fJoinResponse\x12/\n" +
 	"\x03map\x18\xb8\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x18\n" +
@@ -5176,9 +5186,9 @@ var file_node_v1_ledger_proto_goTypes = []any{
 	(*FeedResponse_Chunk)(nil),   // 53: swarmbox.node.v1.FeedResponse.Chunk
 	(*v1.Resources)(nil),         // 54: swarmbox.v1.Resources
 	(*Panel)(nil),                // 55: swarmbox.node.v1.Panel
-	(*ClusterMap)(nil),           // 56: swarmbox.node.v1.ClusterMap
-	(*Change)(nil),               // 57: swarmbox.node.v1.Change
-	(*SeqSet)(nil),               // 58: swarmbox.node.v1.SeqSet
+	(*SeqSet)(nil),               // 56: swarmbox.node.v1.SeqSet
+	(*ClusterMap)(nil),           // 57: swarmbox.node.v1.ClusterMap
+	(*Change)(nil),               // 58: swarmbox.node.v1.Change
 	(v1.Supply)(0),               // 59: swarmbox.v1.Supply
 	(*v1.Counts)(nil),            // 60: swarmbox.v1.Counts
 	(*ID)(nil),                   // 61: swarmbox.node.v1.ID
@@ -5204,162 +5214,163 @@ var file_node_v1_ledger_proto_depIdxs = []int32{
 	54,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	1,   // 1: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
 	55,  // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
-	56,  // 3: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
-	55,  // 4: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
-	57,  // 5: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	58,  // 6: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
-	54,  // 7: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	54,  // 8: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	59,  // 9: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
-	31,  // 10: swarmbox.node.v1.PublishRequest.pauses:type_name -> swarmbox.node.v1.PauseProgress
-	6,   // 11: swarmbox.node.v1.PublishRequest.uses:type_name -> swarmbox.node.v1.Use
-	55,  // 12: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	30,  // 13: swarmbox.node.v1.PublishResponse.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
-	54,  // 14: swarmbox.node.v1.Use.held:type_name -> swarmbox.v1.Resources
-	54,  // 15: swarmbox.node.v1.Use.freed_per_ks:type_name -> swarmbox.v1.Resources
-	54,  // 16: swarmbox.node.v1.Use.asked_per_ks:type_name -> swarmbox.v1.Resources
-	6,   // 17: swarmbox.node.v1.DemandRequest.uses:type_name -> swarmbox.node.v1.Use
-	6,   // 18: swarmbox.node.v1.DemandResponse.uses:type_name -> swarmbox.node.v1.Use
-	6,   // 19: swarmbox.node.v1.DemandResponse.own:type_name -> swarmbox.node.v1.Use
-	1,   // 20: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	49,  // 21: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	49,  // 22: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	49,  // 23: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	55,  // 24: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	56,  // 25: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
-	60,  // 26: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	50,  // 27: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
-	6,   // 28: swarmbox.node.v1.Digest.uses:type_name -> swarmbox.node.v1.Use
-	51,  // 29: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
-	1,   // 30: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	61,  // 31: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	62,  // 32: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	63,  // 33: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	64,  // 34: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	14,  // 35: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	25,  // 36: swarmbox.node.v1.KeptKill.resume:type_name -> swarmbox.node.v1.SetRunPausedRequest
-	16,  // 37: swarmbox.node.v1.FoundKills.kills:type_name -> swarmbox.node.v1.KeptKill
-	23,  // 38: swarmbox.node.v1.FoundKills.now:type_name -> swarmbox.node.v1.Moment
-	28,  // 39: swarmbox.node.v1.FoundKills.date:type_name -> swarmbox.node.v1.PauseDate
-	16,  // 40: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
-	16,  // 41: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
-	65,  // 42: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	61,  // 43: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	62,  // 44: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	23,  // 45: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
-	25,  // 46: swarmbox.node.v1.CancelRunRequest.resume:type_name -> swarmbox.node.v1.SetRunPausedRequest
-	25,  // 47: swarmbox.node.v1.ReadPausesRequest.paused:type_name -> swarmbox.node.v1.SetRunPausedRequest
-	25,  // 48: swarmbox.node.v1.PauseCalls.calls:type_name -> swarmbox.node.v1.SetRunPausedRequest
-	16,  // 49: swarmbox.node.v1.PauseCalls.left_out:type_name -> swarmbox.node.v1.KeptKill
-	66,  // 50: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	66,  // 51: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	55,  // 52: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	61,  // 53: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	0,   // 54: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	66,  // 55: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	67,  // 56: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	61,  // 57: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	61,  // 58: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	67,  // 59: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	52,  // 60: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	68,  // 61: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	64,  // 62: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	61,  // 63: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	61,  // 64: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	46,  // 65: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	53,  // 66: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	67,  // 67: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	54,  // 68: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	59,  // 69: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
-	57,  // 70: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	64,  // 71: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	2,   // 72: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	4,   // 73: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	4,   // 74: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
-	69,  // 75: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	11,  // 76: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	9,   // 77: swarmbox.node.v1.Ledger.Meet:input_type -> swarmbox.node.v1.MeetRequest
-	7,   // 78: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
-	13,  // 79: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	21,  // 80: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	70,  // 81: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	69,  // 82: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	24,  // 83: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	25,  // 84: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	25,  // 85: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	26,  // 86: swarmbox.node.v1.Ledger.ReadPauses:input_type -> swarmbox.node.v1.ReadPausesRequest
-	18,  // 87: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
-	19,  // 88: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
-	18,  // 89: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
-	18,  // 90: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
-	69,  // 91: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
-	32,  // 92: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	34,  // 93: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	35,  // 94: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	37,  // 95: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	69,  // 96: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	69,  // 97: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	69,  // 98: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
-	71,  // 99: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	72,  // 100: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
-	56,  // 101: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
-	56,  // 102: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
-	73,  // 103: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
-	40,  // 104: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	42,  // 105: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	44,  // 106: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	45,  // 107: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	48,  // 108: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	39,  // 109: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	74,  // 110: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	38,  // 111: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	69,  // 112: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	3,   // 113: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	5,   // 114: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	69,  // 115: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
-	23,  // 116: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	12,  // 117: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	10,  // 118: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
-	8,   // 119: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
-	15,  // 120: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	22,  // 121: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	75,  // 122: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	23,  // 123: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	69,  // 124: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	28,  // 125: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
-	29,  // 126: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
-	27,  // 127: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
-	69,  // 128: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
-	18,  // 129: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
-	69,  // 130: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
-	17,  // 131: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
-	20,  // 132: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
-	33,  // 133: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	76,  // 134: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	36,  // 135: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	69,  // 136: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	69,  // 137: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	77,  // 138: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	78,  // 139: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
-	69,  // 140: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	72,  // 141: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
-	69,  // 142: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
-	69,  // 143: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
-	69,  // 144: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
-	41,  // 145: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	43,  // 146: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	47,  // 147: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	47,  // 148: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	69,  // 149: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	69,  // 150: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	74,  // 151: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	74,  // 152: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	68,  // 153: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	113, // [113:154] is the sub-list for method output_type
-	72,  // [72:113] is the sub-list for method input_type
-	72,  // [72:72] is the sub-list for extension type_name
-	72,  // [72:72] is the sub-list for extension extendee
-	0,   // [0:72] is the sub-list for field type_name
+	56,  // 3: swarmbox.node.v1.JoinRequest.previous_exits:type_name -> swarmbox.node.v1.SeqSet
+	57,  // 4: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
+	55,  // 5: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
+	58,  // 6: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	56,  // 7: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
+	54,  // 8: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	54,  // 9: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	59,  // 10: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
+	31,  // 11: swarmbox.node.v1.PublishRequest.pauses:type_name -> swarmbox.node.v1.PauseProgress
+	6,   // 12: swarmbox.node.v1.PublishRequest.uses:type_name -> swarmbox.node.v1.Use
+	55,  // 13: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	30,  // 14: swarmbox.node.v1.PublishResponse.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
+	54,  // 15: swarmbox.node.v1.Use.held:type_name -> swarmbox.v1.Resources
+	54,  // 16: swarmbox.node.v1.Use.freed_per_ks:type_name -> swarmbox.v1.Resources
+	54,  // 17: swarmbox.node.v1.Use.asked_per_ks:type_name -> swarmbox.v1.Resources
+	6,   // 18: swarmbox.node.v1.DemandRequest.uses:type_name -> swarmbox.node.v1.Use
+	6,   // 19: swarmbox.node.v1.DemandResponse.uses:type_name -> swarmbox.node.v1.Use
+	6,   // 20: swarmbox.node.v1.DemandResponse.own:type_name -> swarmbox.node.v1.Use
+	1,   // 21: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
+	49,  // 22: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	49,  // 23: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	49,  // 24: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	55,  // 25: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	57,  // 26: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
+	60,  // 27: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	50,  // 28: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	6,   // 29: swarmbox.node.v1.Digest.uses:type_name -> swarmbox.node.v1.Use
+	51,  // 30: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
+	1,   // 31: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
+	61,  // 32: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	62,  // 33: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	63,  // 34: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	64,  // 35: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	14,  // 36: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	25,  // 37: swarmbox.node.v1.KeptKill.resume:type_name -> swarmbox.node.v1.SetRunPausedRequest
+	16,  // 38: swarmbox.node.v1.FoundKills.kills:type_name -> swarmbox.node.v1.KeptKill
+	23,  // 39: swarmbox.node.v1.FoundKills.now:type_name -> swarmbox.node.v1.Moment
+	28,  // 40: swarmbox.node.v1.FoundKills.date:type_name -> swarmbox.node.v1.PauseDate
+	16,  // 41: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
+	16,  // 42: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
+	65,  // 43: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	61,  // 44: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	62,  // 45: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	23,  // 46: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
+	25,  // 47: swarmbox.node.v1.CancelRunRequest.resume:type_name -> swarmbox.node.v1.SetRunPausedRequest
+	25,  // 48: swarmbox.node.v1.ReadPausesRequest.paused:type_name -> swarmbox.node.v1.SetRunPausedRequest
+	25,  // 49: swarmbox.node.v1.PauseCalls.calls:type_name -> swarmbox.node.v1.SetRunPausedRequest
+	16,  // 50: swarmbox.node.v1.PauseCalls.left_out:type_name -> swarmbox.node.v1.KeptKill
+	66,  // 51: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	66,  // 52: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	55,  // 53: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	61,  // 54: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	0,   // 55: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	66,  // 56: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	67,  // 57: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	61,  // 58: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	61,  // 59: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	67,  // 60: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	52,  // 61: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	68,  // 62: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	64,  // 63: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	61,  // 64: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	61,  // 65: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	46,  // 66: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	53,  // 67: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	67,  // 68: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	54,  // 69: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	59,  // 70: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
+	58,  // 71: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	64,  // 72: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	2,   // 73: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	4,   // 74: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	4,   // 75: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
+	69,  // 76: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	11,  // 77: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	9,   // 78: swarmbox.node.v1.Ledger.Meet:input_type -> swarmbox.node.v1.MeetRequest
+	7,   // 79: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
+	13,  // 80: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	21,  // 81: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	70,  // 82: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	69,  // 83: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	24,  // 84: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	25,  // 85: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	25,  // 86: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	26,  // 87: swarmbox.node.v1.Ledger.ReadPauses:input_type -> swarmbox.node.v1.ReadPausesRequest
+	18,  // 88: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
+	19,  // 89: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
+	18,  // 90: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
+	18,  // 91: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
+	69,  // 92: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
+	32,  // 93: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	34,  // 94: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	35,  // 95: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	37,  // 96: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	69,  // 97: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	69,  // 98: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	69,  // 99: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
+	71,  // 100: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	72,  // 101: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
+	57,  // 102: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
+	57,  // 103: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
+	73,  // 104: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
+	40,  // 105: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	42,  // 106: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	44,  // 107: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	45,  // 108: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	48,  // 109: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	39,  // 110: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	74,  // 111: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	38,  // 112: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	69,  // 113: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	3,   // 114: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	5,   // 115: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	69,  // 116: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
+	23,  // 117: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	12,  // 118: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	10,  // 119: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
+	8,   // 120: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
+	15,  // 121: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	22,  // 122: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	75,  // 123: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	23,  // 124: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	69,  // 125: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	28,  // 126: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
+	29,  // 127: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
+	27,  // 128: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
+	69,  // 129: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	18,  // 130: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	69,  // 131: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	17,  // 132: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
+	20,  // 133: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	33,  // 134: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	76,  // 135: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	36,  // 136: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	69,  // 137: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	69,  // 138: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	77,  // 139: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	78,  // 140: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
+	69,  // 141: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	72,  // 142: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	69,  // 143: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
+	69,  // 144: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
+	69,  // 145: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
+	41,  // 146: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	43,  // 147: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	47,  // 148: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	47,  // 149: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	69,  // 150: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	69,  // 151: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	74,  // 152: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	74,  // 153: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	68,  // 154: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	114, // [114:155] is the sub-list for method output_type
+	73,  // [73:114] is the sub-list for method input_type
+	73,  // [73:73] is the sub-list for extension type_name
+	73,  // [73:73] is the sub-list for extension extendee
+	0,   // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_ledger_proto_init() }

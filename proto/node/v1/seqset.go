@@ -78,3 +78,13 @@ func (s *SeqSet) From(first uint64) iter.Seq[uint64] {
 		}
 	}
 }
+
+// MaxExitWords bounds JoinRequest.PreviousExits, to about 16,000 sandboxes.
+const MaxExitWords = 256
+
+// Last drops all but so many of the set's highest words, and returns it.
+func (s *SeqSet) Last(words int) *SeqSet {
+	from := max(0, len(s.Words)-words)
+	s.Words, s.Bits = s.Words[from:], s.Bits[from:]
+	return s
+}
