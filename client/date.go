@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -21,4 +22,13 @@ func (c *clock) learn(err error) {
 	if us := apiv1.ErrorOf(err).GetSchedulerTimeUs(); us != 0 {
 		c.aheadUs.Store(us - time.Now().UnixMicro())
 	}
+}
+
+// untilNotOvertaken dates a call that must not undo a later one, and dates it again whenever another has come first.
+func untilNotOvertaken(send func(beganUs int64) error) error {
+	err := send(time.Now().UnixMicro())
+	for e := new(Error); errors.As(err, &e) && e.Kind == ErrConflict && e.schedulerTimeUs != 0; {
+		err = send(e.schedulerTimeUs)
+	}
+	return err
 }

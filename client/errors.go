@@ -64,7 +64,8 @@ type Error struct {
 	// It is also set if one cell has been repaired. Reading from it then gives that cell's results again, and no other's.
 	Cursor string
 
-	cause error // the context's error, if that ended the call
+	cause           error // the context's error, if that ended the call
+	schedulerTimeUs int64
 }
 
 func (e *Error) Error() string { return e.Kind.Error() + ": " + e.Message }
@@ -81,5 +82,5 @@ func (e *Error) Retryable() bool { return e.Kind == ErrRefused || e.Kind == ErrU
 func errorOf(err error) *Error {
 	e := apiv1.ErrorOf(err)
 	retryAfter := time.Duration(e.RetryAfterS * float64(time.Second))
-	return &Error{Kind: cmp.Or(kinds[e.Code], ErrUnavailable), Message: e.Message, Code: e.Code, RetryAfter: retryAfter, Image: e.Image, ObjectFailing: e.GetObjectFailing(), Cursor: e.GetCursor()}
+	return &Error{Kind: cmp.Or(kinds[e.Code], ErrUnavailable), Message: e.Message, Code: e.Code, RetryAfter: retryAfter, Image: e.Image, ObjectFailing: e.GetObjectFailing(), Cursor: e.GetCursor(), schedulerTimeUs: e.GetSchedulerTimeUs()}
 }

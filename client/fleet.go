@@ -20,8 +20,10 @@ func (c *Client) Cells(ctx context.Context) ([]*apiv1.Fleet_Cell, error) {
 // Drain tells a worker to accept nothing more, finish its work, hand on its duties and exit. It
 // does not wait for that.
 func (c *Client) Drain(ctx context.Context, worker string) error {
-	_, err := call(ctx, c, (*scheduler).Drain, &apiv1.DrainRequest{Worker: worker}, manner{})
-	return err
+	return untilNotOvertaken(func(beganUs int64) error {
+		_, err := call(ctx, c, (*scheduler).Drain, &apiv1.DrainRequest{Worker: worker, BeganUs: beganUs}, manner{})
+		return err
+	})
 }
 
 // AcceptKeyLoss lets a cell that has lost its witnesses' disks take new keys again. A key whose

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,4 +25,18 @@ func TestAKillThatWasGivenUpOnIsAbandonedByTheNext(t *testing.T) {
 	c := connectTo(t, &doubter{})
 	require.Error(t, c.KillRun(t.Context(), "run"))
 	require.NoError(t, c.KillRun(t.Context(), "run"))
+}
+
+// An overtaker's clock is far ahead of its client's.
+type overtaker struct{ holder }
+
+func (*overtaker) KillRun(_ context.Context, req *apiv1.KillRunRequest) (*apiv1.KillRunResponse, error) {
+	if req.BeganUs == 0 {
+		return nil, sandbox.BadRequest("it has no date")
+	}
+	return &apiv1.KillRunResponse{}, sandbox.CheckNotOvertaken(req.BeganUs, 1<<60, time.Now())
+}
+
+func TestAKillThatSeemsOvertakenIsDatedAgain(t *testing.T) {
+	require.NoError(t, connectTo(t, &overtaker{}).KillRun(t.Context(), "run"))
 }

@@ -45,16 +45,16 @@ func (c *Client) ResumeRunPartial(ctx context.Context, run string) (*apiv1.Missi
 }
 
 func (c *Client) setPaused(ctx context.Context, m method[*apiv1.PauseRequest, *apiv1.Sandbox], id string) (sb *apiv1.Sandbox, err error) {
-	err = c.pauses.around(pauseSubject{id: id}, func(key string, abandoned []string) (err error) {
-		sb, err = call(ctx, c, m, &apiv1.PauseRequest{Id: id, Key: key, AbandonedKeys: abandoned}, manner{wait: timing.FreezeWithin})
+	err = c.pauses.around(pauseSubject{id: id}, func(key string, abandoned []string, beganUs int64) (err error) {
+		sb, err = call(ctx, c, m, &apiv1.PauseRequest{Id: id, Key: key, AbandonedKeys: abandoned, BeganUs: beganUs}, manner{wait: timing.FreezeWithin})
 		return err
 	})
 	return sb, err
 }
 
 func (c *Client) setRunPaused(ctx context.Context, m method[*apiv1.PauseRunRequest, *apiv1.PauseRunResponse], run string, partial bool) (missing *apiv1.Missing, err error) {
-	err = c.pauses.around(pauseSubject{run: run}, func(key string, abandoned []string) error {
-		req := &apiv1.PauseRunRequest{Run: run, Key: key, AbandonedKeys: abandoned, Partial: partial}
+	err = c.pauses.around(pauseSubject{run: run}, func(key string, abandoned []string, beganUs int64) error {
+		req := &apiv1.PauseRunRequest{Run: run, Key: key, AbandonedKeys: abandoned, BeganUs: beganUs, Partial: partial}
 		resp, err := call(ctx, c, m, req, manner{wait: timing.CancelTimeout})
 		missing = resp.GetMissing()
 		return err
@@ -69,11 +69,11 @@ type abandonedPauses struct {
 	keys sync.Map // from pauseSubject to []string
 }
 
-func (a *abandonedPauses) around(subject pauseSubject, send func(key string, abandoned []string) error) error {
+func (a *abandonedPauses) around(subject pauseSubject, send func(key string, abandoned []string, beganUs int64) error) error {
 	known, _ := a.keys.Load(subject)
 	abandoned, _ := known.([]string)
 	key := rand.Text()
-	err := send(key, abandoned)
+	err := untilNotOvertaken(func(beganUs int64) error { return send(key, abandoned, beganUs) })
 	if errors.Is(err, ErrUnavailable) || errors.Is(err, ErrRefused) {
 		a.keys.Store(subject, slices.Concat(abandoned[max(0, len(abandoned)+1-sandbox.MaxAbandonedKeys):], []string{key}))
 	} else if len(abandoned) > 0 && (err == nil || subject.run == "") { // a sandbox's other errors are for good

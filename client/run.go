@@ -87,8 +87,8 @@ func (c *Client) KillRunPartial(ctx context.Context, run string) (*apiv1.Missing
 }
 
 func (c *Client) killRun(ctx context.Context, run string, partial bool) (missing *apiv1.Missing, err error) {
-	err = c.pauses.around(pauseSubject{run: run}, func(key string, abandoned []string) error {
-		req := &apiv1.KillRunRequest{Run: run, Key: key, AbandonedKeys: abandoned, Partial: partial}
+	err = c.pauses.around(pauseSubject{run: run}, func(key string, abandoned []string, beganUs int64) error {
+		req := &apiv1.KillRunRequest{Run: run, Key: key, AbandonedKeys: abandoned, BeganUs: beganUs, Partial: partial}
 		resp, err := call(ctx, c, (*scheduler).KillRun, req, manner{inTurn: true})
 		missing = resp.GetMissing()
 		return err

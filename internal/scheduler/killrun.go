@@ -76,6 +76,9 @@ func (s *Scheduler) killRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 		if len(earlier) == 0 {
 			order.hear(found.Date)
 		}
+		if err := order.checkNotOvertaken(req.BeganUs); err != nil {
+			return err
+		}
 		if cell >= forCells { // it was added after the call began, and may only have copied the run's pause
 			failures[cell] = order.send(ctx, s.ledgers()[cell], resume, found.Date)
 			return nil

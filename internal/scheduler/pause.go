@@ -60,7 +60,7 @@ func (s *Scheduler) setPaused(ctx context.Context, req *apiv1.PauseRequest, paus
 	if err != nil {
 		return nil, err
 	}
-	call := &nodev1.SetPausedRequest{Id: req.Id, Paused: paused, Nonce: nonce, Abandoned: abandoned, CallsBefore: details.PauseCalls}
+	call := &nodev1.SetPausedRequest{Id: req.Id, Paused: paused, Nonce: nonce, Abandoned: abandoned, CallsBefore: details.PauseCalls, BeganUs: req.BeganUs}
 	sb, err := ask(ctx, s, timing.FreezeWithin+callTimeout, nodev1.WorkerClient.SetPaused, call)
 	if err == nil {
 		sb.State = min(sb.State, s.awaitStatus(ctx, sb)) // no later read may give an earlier state
@@ -110,6 +110,9 @@ func (s *Scheduler) setRunPaused(ctx context.Context, req *apiv1.PauseRunRequest
 	for _, date := range dates {
 		order.hear(date)
 	}
+	if err := order.checkNotOvertaken(req.BeganUs); err != nil {
+		return nil, err
+	}
 	_, err = s.inCells(len(dates), false, func(cell uint32) error {
 		if dates[cell] == nil {
 			return nil
@@ -138,7 +141,8 @@ func callOnRun(run, key string, abandonedKeys []string, paused bool) (*nodev1.Se
 // A pauseOrder finds the place of one call among its run's pauses, resumes and kills.
 type pauseOrder struct {
 	taken, next uint64
-	replaced    bool // a later call has undone an earlier attempt
+	last        uint64 // of the run's latest call
+	replaced    bool   // a later call has undone an earlier attempt
 }
 
 // newPauseOrder begins with the clock, which puts a call after those that only a missing cell has had.
@@ -146,7 +150,15 @@ func newPauseOrder() pauseOrder { return pauseOrder{next: uint64(time.Now().Unix
 
 func (o *pauseOrder) hear(date *nodev1.PauseDate) {
 	o.taken, o.next = max(o.taken, date.GetOrder()), max(o.next, date.GetLatestOrder()+1)
-	o.replaced = o.replaced || date.GetReplaced()
+	o.last, o.replaced = max(o.last, date.GetRunOrder()), o.replaced || date.GetReplaced()
+}
+
+// checkNotOvertaken passes a call that has its place already.
+func (o *pauseOrder) checkNotOvertaken(beganUs int64) error {
+	if o.taken != 0 {
+		return nil
+	}
+	return sandbox.CheckNotOvertaken(beganUs, int64(o.last), time.Now())
 }
 
 // place returns a copy of the call for the cell that gave a date.

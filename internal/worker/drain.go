@@ -23,6 +23,9 @@ const (
 )
 
 func (w *worker) Drain(_ context.Context, req *apiv1.DrainRequest) (*apiv1.Empty, error) {
+	if err := sandbox.CheckNotOvertaken(req.GetBeganUs(), processBegan.UnixMicro(), time.Now()); err != nil {
+		return nil, err
+	}
 	if req.Worker != w.cfg.Name {
 		return nil, sandbox.Unavailable("worker %s now has the address of worker %s", w.cfg.Name, req.Worker)
 	}
@@ -101,3 +104,5 @@ func (w *worker) ready() error {
 	}
 	return nil
 }
+
+var processBegan = time.Now()

@@ -42,6 +42,7 @@ type boxPause struct {
 	heldUp   error         // why the last step failed
 	retry    *time.Timer   // set while it rests after a failed freeze
 	stepped  chan struct{} // made by a call that waits, and closed at the next step
+	calledUs int64         // when the latest call came, by the wall clock
 }
 
 func (p *boxPause) awaitsCPU() bool { return p.heldUp == error(errNoCPUToResume) }

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
@@ -67,7 +68,11 @@ func (p *boxPause) take(req *nodev1.SetPausedRequest, runIsPaused bool) error {
 	case req.CallsBefore != p.calls && req.Paused != p.asked:
 		return sandbox.Unavailable("another call to pause or resume the sandbox has overtaken this one, which has done nothing")
 	default:
-		p.calls++
+		now := time.Now()
+		if err := sandbox.CheckNotOvertaken(req.BeganUs, p.calledUs, now); err != nil {
+			return err
+		}
+		p.calls, p.calledUs = p.calls+1, now.UnixMicro()
 		p.nonces = append(append(p.nonces, req.Abandoned...), req.Nonce)
 		p.nonces = p.nonces[max(0, len(p.nonces)-keptPauseCalls):]
 	}

@@ -10,4 +10,4 @@
 
 **Test.** `TestNoLateCopyOfACallUndoesALaterCall`, `TestASchedulerThatIsLongCutOffSendsTenantsElsewhere`.
 
-**Cost.** One more read for each change. A caller that sends neither field is as exposed as before. `Drain`, `AcceptKeyLoss` and `RemoveImage` still have no key.
+**Cost.** One more read for each change. A caller that sends neither field is as exposed as before. `Drain` [has a date](interrupted-pause-undoes-a-resume.md). `AcceptKeyLoss` and `RemoveImage` have neither.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -148,4 +149,17 @@ func TestAPausedSandboxDiesWithItsWorkerAndHolder(t *testing.T) {
 	require.False(t, a.waitForState(id, "lost").Paused)
 	require.Equal(t, "completed", a.run(echo("other", 1)).Reason)
 	require.True(t, a.isPaused(a.create(sleepers.request("r", 1)).ID), "the run is still paused")
+}
+
+func TestACallWhoseCallerHasGoneUndoesNoLaterCall(t *testing.T) {
+	c, a := start(t, cluster.Plan{Workers: workers(1, 4)})
+	id, began := a.idleInCell(c, "r", 0), time.Now().UnixMicro()
+	for _, subject := range []string{"/v1/sandboxes/" + id, "/v1/runs/r"} {
+		a.confirm(subject+"/resume", object{})
+		require.Equal(t, 409, a.post(subject+"/pause", object{"began_us": began}).status)
+	}
+	require.Equal(t, 409, a.send("DELETE", fmt.Sprint("/v1/runs/r?began_us=", began), nil).status)
+	worker := c.Role(cluster.Worker)[0].Name
+	require.Equal(t, 409, a.post("/v1/workers/"+worker+"/drain?began_us=1", nil).status, "it has started since")
+	require.False(t, a.isPaused(id))
 }

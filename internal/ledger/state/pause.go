@@ -84,8 +84,12 @@ func (s *State) DatePause(req *nodev1.SetRunPausedRequest, now time.Time) *nodev
 }
 
 func (s *State) pauseDate(run string, paused bool, order uint64, now time.Time) *nodev1.PauseDate {
-	replaced := order != 0 && s.isPaused(run) != paused && slices.ContainsFunc(s.pauseOf(run).Calls, func(c *ledgerv1.RunPause_Call) bool { return c.Order > order })
-	return &nodev1.PauseDate{ClockMs: s.ClockMs(now), LatestOrder: s.head.LatestPauseOrder, Order: order, Replaced: replaced}
+	date := &nodev1.PauseDate{ClockMs: s.ClockMs(now), LatestOrder: s.head.LatestPauseOrder, Order: order}
+	if calls := s.pauseOf(run).Calls; len(calls) > 0 {
+		date.RunOrder = calls[len(calls)-1].Order
+	}
+	date.Replaced = order != 0 && date.RunOrder > order && s.isPaused(run) != paused
+	return date
 }
 
 // hasRoomFor is always true of the resume of a run that is paused.

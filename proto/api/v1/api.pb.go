@@ -5567,6 +5567,9 @@ type PauseRequest struct {
 	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The keys of up to 8 earlier pauses and resumes that the caller has given up on. None of them takes effect after this one.
 	AbandonedKeys []string `protobuf:"bytes,3,rep,name=abandoned_keys,json=abandonedKeys,proto3" json:"abandoned_keys,omitempty"`
+	// When the call began, in microseconds since 1970. If another call has taken effect since, this one gets conflict and does nothing,
+	// so it cannot undo that one after its caller has gone. A caller that is still there sends it again, with the error's scheduler_time_us.
+	BeganUs       int64 `protobuf:"varint,5,opt,name=began_us,json=beganUs,proto3" json:"began_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5622,6 +5625,13 @@ func (x *PauseRequest) GetAbandonedKeys() []string {
 	return nil
 }
 
+func (x *PauseRequest) GetBeganUs() int64 {
+	if x != nil {
+		return x.BeganUs
+	}
+	return 0
+}
+
 type PauseRunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -5629,7 +5639,9 @@ type PauseRunRequest struct {
 	Key           string   `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	AbandonedKeys []string `protobuf:"bytes,3,rep,name=abandoned_keys,json=abandonedKeys,proto3" json:"abandoned_keys,omitempty"`
 	// See Missing.
-	Partial       bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
+	// As in PauseRequest.
+	BeganUs       int64 `protobuf:"varint,5,opt,name=began_us,json=beganUs,proto3" json:"began_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5692,6 +5704,13 @@ func (x *PauseRunRequest) GetPartial() bool {
 	return false
 }
 
+func (x *PauseRunRequest) GetBeganUs() int64 {
+	if x != nil {
+		return x.BeganUs
+	}
+	return 0
+}
+
 type PauseRunResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, these cells have not had the call. Send it again, with the same key, once they are back.
@@ -5747,6 +5766,8 @@ type KillRunRequest struct {
 	Partial bool `protobuf:"varint,640,opt,name=partial,proto3" json:"partial,omitempty"`
 	// As in PauseRequest, for this run's kills, pauses and resumes.
 	AbandonedKeys []string `protobuf:"bytes,3,rep,name=abandoned_keys,json=abandonedKeys,proto3" json:"abandoned_keys,omitempty"`
+	// As in PauseRequest.
+	BeganUs       int64 `protobuf:"varint,5,opt,name=began_us,json=beganUs,proto3" json:"began_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5807,6 +5828,13 @@ func (x *KillRunRequest) GetAbandonedKeys() []string {
 		return x.AbandonedKeys
 	}
 	return nil
+}
+
+func (x *KillRunRequest) GetBeganUs() int64 {
+	if x != nil {
+		return x.BeganUs
+	}
+	return 0
 }
 
 type KillRunResponse struct {
@@ -6549,8 +6577,10 @@ func (x *Fleet) GetWorkers() []*Fleet_Worker {
 }
 
 type DrainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Worker        string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	// As in PauseRequest. A worker that has started since is not drained.
+	BeganUs       int64 `protobuf:"varint,2,opt,name=began_us,json=beganUs,proto3" json:"began_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6590,6 +6620,13 @@ func (x *DrainRequest) GetWorker() string {
 		return x.Worker
 	}
 	return ""
+}
+
+func (x *DrainRequest) GetBeganUs() int64 {
+	if x != nil {
+		return x.BeganUs
+	}
+	return 0
 }
 
 type AcceptKeyLossRequest struct {
@@ -7880,25 +7917,28 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\amissing\x18\x80\x05 \x01(\v2\x14.swarmbox.v1.MissingH\x01R\amissing\x88\x01\x01B\b\n" +
 	"\x06_lag_sB\n" +
 	"\n" +
-	"\b_missing\"W\n" +
+	"\b_missing\"r\n" +
 	"\fPauseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12%\n" +
-	"\x0eabandoned_keys\x18\x03 \x03(\tR\rabandonedKeys\"v\n" +
+	"\x0eabandoned_keys\x18\x03 \x03(\tR\rabandonedKeys\x12\x19\n" +
+	"\bbegan_us\x18\x05 \x01(\x03R\abeganUs\"\x91\x01\n" +
 	"\x0fPauseRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12%\n" +
 	"\x0eabandoned_keys\x18\x03 \x03(\tR\rabandonedKeys\x12\x18\n" +
-	"\apartial\x18\x04 \x01(\bR\apartial\"S\n" +
+	"\apartial\x18\x04 \x01(\bR\apartial\x12\x19\n" +
+	"\bbegan_us\x18\x05 \x01(\x03R\abeganUs\"S\n" +
 	"\x10PauseRunResponse\x123\n" +
 	"\amissing\x18\x01 \x01(\v2\x14.swarmbox.v1.MissingH\x00R\amissing\x88\x01\x01B\n" +
 	"\n" +
-	"\b_missing\"v\n" +
+	"\b_missing\"\x91\x01\n" +
 	"\x0eKillRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x19\n" +
 	"\apartial\x18\x80\x05 \x01(\bR\apartial\x12%\n" +
-	"\x0eabandoned_keys\x18\x03 \x03(\tR\rabandonedKeys\"R\n" +
+	"\x0eabandoned_keys\x18\x03 \x03(\tR\rabandonedKeys\x12\x19\n" +
+	"\bbegan_us\x18\x05 \x01(\x03R\abeganUs\"R\n" +
 	"\x0fKillRunResponse\x123\n" +
 	"\amissing\x18\x01 \x01(\v2\x14.swarmbox.v1.MissingH\x00R\amissing\x88\x01\x01B\n" +
 	"\n" +
@@ -8005,9 +8045,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\rbacklog_age_s\x18\x82\x05 \x01(\x01R\vbacklogAgeS\x12\x1c\n" +
 	"\tkey_share\x18\xb4\x06 \x01(\x01R\bkeyShare\x12\x1b\n" +
 	"\bretiring\x18\xb5\x06 \x01(\bR\bretiring\x12\x1b\n" +
-	"\bdraining\x18\x83\x05 \x01(\rR\bdraining\"&\n" +
+	"\bdraining\x18\x83\x05 \x01(\rR\bdraining\"A\n" +
 	"\fDrainRequest\x12\x16\n" +
-	"\x06worker\x18\x01 \x01(\tR\x06worker\"*\n" +
+	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x19\n" +
+	"\bbegan_us\x18\x02 \x01(\x03R\abeganUs\"*\n" +
 	"\x14AcceptKeyLossRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell*E\n" +
 	"\x05State\x12\v\n" +

@@ -2704,7 +2704,9 @@ type PauseDate struct {
 	// The call's own, if an earlier attempt has reached this cell.
 	Order uint64 `protobuf:"varint,3,opt,name=order,proto3" json:"order,omitempty"`
 	// With that: a later call has undone it.
-	Replaced      bool `protobuf:"varint,4,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Replaced bool `protobuf:"varint,4,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// That of the run's latest call.
+	RunOrder      uint64 `protobuf:"varint,5,opt,name=run_order,json=runOrder,proto3" json:"run_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2765,6 +2767,13 @@ func (x *PauseDate) GetReplaced() bool {
 		return x.Replaced
 	}
 	return false
+}
+
+func (x *PauseDate) GetRunOrder() uint64 {
+	if x != nil {
+		return x.RunOrder
+	}
+	return 0
 }
 
 type SetRunPausedResponse struct {
@@ -4910,12 +4919,13 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"PauseCalls\x12;\n" +
 	"\x05calls\x18\x01 \x03(\v2%.swarmbox.node.v1.SetRunPausedRequestR\x05calls\x125\n" +
-	"\bleft_out\x18\x02 \x03(\v2\x1a.swarmbox.node.v1.KeptKillR\aleftOut\"{\n" +
+	"\bleft_out\x18\x02 \x03(\v2\x1a.swarmbox.node.v1.KeptKillR\aleftOut\"\x98\x01\n" +
 	"\tPauseDate\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12!\n" +
 	"\flatest_order\x18\x02 \x01(\x04R\vlatestOrder\x12\x14\n" +
 	"\x05order\x18\x03 \x01(\x04R\x05order\x12\x1a\n" +
-	"\breplaced\x18\x04 \x01(\bR\breplaced\"/\n" +
+	"\breplaced\x18\x04 \x01(\bR\breplaced\x12\x1b\n" +
+	"\trun_order\x18\x05 \x01(\x04R\brunOrder\"/\n" +
 	"\x14SetRunPausedResponse\x12\x17\n" +
 	"\aheld_up\x18\x01 \x01(\bR\x06heldUp\":\n" +
 	"\n" +

@@ -956,6 +956,7 @@ func (m *PauseDate) CloneVT() *PauseDate {
 	r.LatestOrder = m.LatestOrder
 	r.Order = m.Order
 	r.Replaced = m.Replaced
+	r.RunOrder = m.RunOrder
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4435,6 +4436,11 @@ func (m *PauseDate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RunOrder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunOrder))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Replaced {
 		i--
 		if m.Replaced {
@@ -7342,6 +7348,9 @@ func (m *PauseDate) SizeVT() (n int) {
 	}
 	if m.Replaced {
 		n += 2
+	}
+	if m.RunOrder != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunOrder))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15104,6 +15113,25 @@ func (m *PauseDate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Replaced = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunOrder", wireType)
+			}
+			m.RunOrder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunOrder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26577,6 +26605,25 @@ func (m *PauseDate) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Replaced = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunOrder", wireType)
+			}
+			m.RunOrder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunOrder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

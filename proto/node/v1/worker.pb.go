@@ -338,7 +338,9 @@ type SetPausedRequest struct {
 	// Details.pause_calls when this attempt began.
 	CallsBefore uint32 `protobuf:"varint,4,opt,name=calls_before,json=callsBefore,proto3" json:"calls_before,omitempty"`
 	// The nonces of calls that are to count as earlier ones, should they still come.
-	Abandoned     []uint64 `protobuf:"fixed64,5,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned []uint64 `protobuf:"fixed64,5,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// As in PauseRequest.
+	BeganUs       int64 `protobuf:"varint,6,opt,name=began_us,json=beganUs,proto3" json:"began_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +408,13 @@ func (x *SetPausedRequest) GetAbandoned() []uint64 {
 		return x.Abandoned
 	}
 	return nil
+}
+
+func (x *SetPausedRequest) GetBeganUs() int64 {
+	if x != nil {
+		return x.BeganUs
+	}
+	return 0
 }
 
 // Traffic is a piece of a connection. The caller's first names the port, and the worker's first is empty.
@@ -573,13 +582,14 @@ const file_node_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"\x06STARTS\x10\x02\x12\n" +
 	"\n" +
-	"\x06CLAIMS\x10\x03J\x04\b\x04\x10\x05\"\x91\x01\n" +
+	"\x06CLAIMS\x10\x03J\x04\b\x04\x10\x05\"\xac\x01\n" +
 	"\x10SetPausedRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
 	"\fcalls_before\x18\x04 \x01(\rR\vcallsBefore\x12\x1c\n" +
-	"\tabandoned\x18\x05 \x03(\x06R\tabandoned\"S\n" +
+	"\tabandoned\x18\x05 \x03(\x06R\tabandoned\x12\x19\n" +
+	"\bbegan_us\x18\x06 \x01(\x03R\abeganUs\"S\n" +
 	"\aTraffic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +

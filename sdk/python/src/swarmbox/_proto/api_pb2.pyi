@@ -1130,26 +1130,30 @@ class ListResponse(_message.Message):
     def __init__(self, sandboxes: _Optional[_Iterable[_Union[Sandbox, _Mapping]]] = ..., cursor: _Optional[str] = ..., stale: bool = ..., lag_s: _Optional[float] = ..., missing: _Optional[_Union[Missing, _Mapping]] = ...) -> None: ...
 
 class PauseRequest(_message.Message):
-    __slots__ = ("id", "key", "abandoned_keys")
+    __slots__ = ("id", "key", "abandoned_keys", "began_us")
     ID_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     ABANDONED_KEYS_FIELD_NUMBER: _ClassVar[int]
+    BEGAN_US_FIELD_NUMBER: _ClassVar[int]
     id: str
     key: str
     abandoned_keys: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., abandoned_keys: _Optional[_Iterable[str]] = ...) -> None: ...
+    began_us: int
+    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., abandoned_keys: _Optional[_Iterable[str]] = ..., began_us: _Optional[int] = ...) -> None: ...
 
 class PauseRunRequest(_message.Message):
-    __slots__ = ("run", "key", "abandoned_keys", "partial")
+    __slots__ = ("run", "key", "abandoned_keys", "partial", "began_us")
     RUN_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     ABANDONED_KEYS_FIELD_NUMBER: _ClassVar[int]
     PARTIAL_FIELD_NUMBER: _ClassVar[int]
+    BEGAN_US_FIELD_NUMBER: _ClassVar[int]
     run: str
     key: str
     abandoned_keys: _containers.RepeatedScalarFieldContainer[str]
     partial: bool
-    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., abandoned_keys: _Optional[_Iterable[str]] = ..., partial: bool = ...) -> None: ...
+    began_us: int
+    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., abandoned_keys: _Optional[_Iterable[str]] = ..., partial: bool = ..., began_us: _Optional[int] = ...) -> None: ...
 
 class PauseRunResponse(_message.Message):
     __slots__ = ("missing",)
@@ -1158,16 +1162,18 @@ class PauseRunResponse(_message.Message):
     def __init__(self, missing: _Optional[_Union[Missing, _Mapping]] = ...) -> None: ...
 
 class KillRunRequest(_message.Message):
-    __slots__ = ("run", "key", "partial", "abandoned_keys")
+    __slots__ = ("run", "key", "partial", "abandoned_keys", "began_us")
     RUN_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     PARTIAL_FIELD_NUMBER: _ClassVar[int]
     ABANDONED_KEYS_FIELD_NUMBER: _ClassVar[int]
+    BEGAN_US_FIELD_NUMBER: _ClassVar[int]
     run: str
     key: str
     partial: bool
     abandoned_keys: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., partial: bool = ..., abandoned_keys: _Optional[_Iterable[str]] = ...) -> None: ...
+    began_us: int
+    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., partial: bool = ..., abandoned_keys: _Optional[_Iterable[str]] = ..., began_us: _Optional[int] = ...) -> None: ...
 
 class KillRunResponse(_message.Message):
     __slots__ = ("missing",)
@@ -1366,10 +1372,12 @@ class Fleet(_message.Message):
     def __init__(self, cells: _Optional[_Iterable[_Union[Fleet.Cell, _Mapping]]] = ..., workers: _Optional[_Iterable[_Union[Fleet.Worker, _Mapping]]] = ...) -> None: ...
 
 class DrainRequest(_message.Message):
-    __slots__ = ("worker",)
+    __slots__ = ("worker", "began_us")
     WORKER_FIELD_NUMBER: _ClassVar[int]
+    BEGAN_US_FIELD_NUMBER: _ClassVar[int]
     worker: str
-    def __init__(self, worker: _Optional[str] = ...) -> None: ...
+    began_us: int
+    def __init__(self, worker: _Optional[str] = ..., began_us: _Optional[int] = ...) -> None: ...
 
 class AcceptKeyLossRequest(_message.Message):
     __slots__ = ("cell",)
