@@ -51,14 +51,15 @@ func (c *collector) storeReceiptOf(commit *nodev1.CommitResponse) error {
 		return nil
 	}
 	if _, isRead := c.receipts(time.Time{}); !isRead {
-		if err := c.loadReceipt(); err != nil {
-			return err
-		}
+		_ = c.loadReceipt() // one that cannot be read proves nothing, and is better replaced
 	}
+	// One object that keeps failing must not hold up every result. So a failure costs one try, and is then left to receiptLoop.
+	defer k.nextIncarnation.Store(commit.NextIncarnation)
 	if err := c.putSmall(receiptName, commit.Receipt); err != nil {
+		c.hasCommitted.Store(true)
+		c.committed.Store(true)
 		return fmt.Errorf("storing the ledger's receipt: %w", err)
 	}
-	k.nextIncarnation.Store(commit.NextIncarnation)
 	return nil
 }
 

@@ -19,3 +19,12 @@ func TestTheFirstResultAfterAJoinIsAcknowledgedOnlyOnceItsReceiptIsStored(t *tes
 	require.NoError(t, err)
 	require.Equal(t, "receipt", string(stored))
 }
+
+func TestAReceiptThatCanNeitherBeReadNorWrittenHoldsUpNoResult(t *testing.T) {
+	c := newCell(t)
+	require.NoError(t, os.MkdirAll(filepath.Join(c.dir, "cell-0", receiptName, "in the way"), 0o700))
+	collector := c.start(t).await(true)
+	c.joins.Add(1)
+	require.Error(t, collector.ship("a"))
+	require.NoError(t, collector.ship("a"))
+}

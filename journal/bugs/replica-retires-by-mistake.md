@@ -11,3 +11,5 @@
 **Test.** `TestEveryReplicaMovesUnderALiveSandbox`, which again requires every old replica to refuse to start. It had been weakened to skip those that never heard of their move. Also `TestKeysAndCursorsOutlastAnAddedAndADrainedCell` and `TestANewLifeKeepsTheAddressesAtWhichItBegan`.
 
 **Cost.** None.
+
+**What failed.** At first a replica also ignored a moved peer that gave no address, as the last version does, so an upgrade in turn lost the quorum. A model that tested the fix showed that (`upgrade_after_a_move_loses_the_quorum`). Such a peer is now heard.

@@ -13,3 +13,5 @@
 **Cost.** One small write by each collector after a join. Sandboxes of the second before a new worker's first note can still be forgotten, if its disk is lost too.
 
 **What lost.** To list the store for segments that the log lacks. A segment that was written and never committed looks the same.
+
+**What failed.** At first no result was acknowledged until the old receipt had been read and the new one stored. A model that tested the fix found that one failing object then stopped them all (`unreadable_receipt_stops_results`). It now costs one try: `TestAReceiptThatCanNeitherBeReadNorWrittenHoldsUpNoResult`.

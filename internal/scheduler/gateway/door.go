@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"regexp"
 	"sync"
 
 	"github.com/swarmbox/swarmbox/internal/memory/budget"
@@ -58,7 +59,7 @@ func (d door) listener(guarded net.Listener) net.Listener {
 
 // isToken reports whether some text is any caller's token.
 func (d door) isToken(text string) bool {
-	_, err := d.identify(text)
+	_, err := d.identifyForStatus(text)
 	return err == nil
 }
 
@@ -80,17 +81,36 @@ func (d door) identify(token string) (*tenants.Caller, error) {
 	return nil, errNoToken
 }
 
+// identifyForStatus goes by the tokens however old they are. A tenant must learn that its sandboxes are lost while no ledger answers.
+func (d door) identifyForStatus(token string) (*tenants.Caller, error) {
+	if tenant, found := d.tenants().OfToken(token); found {
+		return &tenants.Caller{Tenant: tenant}, nil
+	}
+	return d.identify(token)
+}
+
+// statusCall matches the calls that only read statuses by ID: a method of gRPC, or a method and path of HTTP.
+var statusCall = regexp.MustCompile(`^(/swarmbox\.v1\.Swarmbox/(Get|GetBatch|Wait)|GET /v1/sandboxes/[\w-]+(/wait)?|POST /v1/sandboxes:batchGet)$`)
+
+func (d door) identifierFor(call string) func(token string) (*tenants.Caller, error) {
+	if d.tenants().MayBeOutdated() && statusCall.MatchString(call) {
+		return d.identifyForStatus
+	}
+	return d.identify
+}
+
 func (d door) callerOf(r *http.Request) (*tenants.Caller, error) {
+	identify := d.identifierFor(r.Method + " " + r.URL.Path)
 	if token := r.Header.Get(tokenHeader); token != "" {
-		if caller, err := d.identify(token); err != errNoToken {
+		if caller, err := identify(token); err != errNoToken {
 			return caller, err
 		}
 	}
 	// A caller may have nothing to set but a URL, which can hold a password.
 	if _, token, ok := r.BasicAuth(); ok {
-		return d.identify(token)
+		return identify(token)
 	}
-	return d.identify(credentials.Bearer(r.Header.Get("Authorization")))
+	return identify(credentials.Bearer(r.Header.Get("Authorization")))
 }
 
 func (d door) requireToken(next http.Handler) http.Handler {

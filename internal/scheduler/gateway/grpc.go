@@ -63,7 +63,7 @@ func (d door) admitCall(ctx context.Context, info *tap.Info) (context.Context, e
 	if values := info.Header["authorization"]; len(values) == 1 {
 		token = credentials.Bearer(values[0])
 	}
-	caller, err := d.identify(token)
+	caller, err := d.identifierFor(info.FullMethodName)(token)
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,14 @@ func TestASchedulerThatIsLongCutOffSendsTenantsElsewhere(t *testing.T) {
 		require.Equal(t, errTenantsUnknown, err)
 	}
 
+	for call, served := range map[string]bool{
+		apiv1.Swarmbox_GetBatch_FullMethodName: true, "GET /v1/sandboxes/sb-0-a": true,
+		apiv1.Swarmbox_Create_FullMethodName: false, "DELETE /v1/sandboxes/sb-0-a": false, "GET /v1/sandboxes/sb-0-a/result": false,
+	} {
+		_, err := d.identifierFor(call)("old")
+		require.Equal(t, served, err == nil, call)
+	}
+
 	tables.Confirm(time.Now())
 	caller, err := d.identify("old")
 	require.NoError(t, err)
