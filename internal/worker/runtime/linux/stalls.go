@@ -250,8 +250,9 @@ func (m *stallMeter) starved(t *timeout) bool {
 	if t == nil {
 		return false
 	}
-	now := time.Now()
-	t.noteStall(m.during(t, now), now)
+	if now := time.Now(); !m.paused { // a timeout's age includes a pause until the resume
+		t.noteStall(m.during(t, now), now)
+	}
 	return t.starved
 }
 

@@ -135,3 +135,10 @@ func TestASlowRootStallsOnlyTheSandboxesThatWaitForIO(t *testing.T) {
 	require.Zero(t, new(rootWait).advance(slow, computes))
 	require.Zero(t, new(rootWait).advance(sound, waits))
 }
+
+func TestAskingDuringAPauseStarvesNobody(t *testing.T) {
+	m, limit := &stallMeter{paused: true}, &timeout{began: time.Now().Add(-time.Minute)}
+	require.False(t, m.starved(limit))
+	m.paused, limit.began = false, time.Now() // as its resume does
+	require.False(t, m.starved(limit))
+}
