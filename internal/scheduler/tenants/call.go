@@ -3,6 +3,8 @@ package tenants
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -12,6 +14,7 @@ const keptCalls = 1024
 
 // A Call is a request to set or remove a tenant.
 type Call interface {
+	proto.Message
 	GetName() string
 	GetKey() string
 	GetUnchangedSince() uint64
@@ -22,7 +25,7 @@ func Once(next *nodev1.ClusterMap, call Call, edit func() error) error {
 	if err := sandbox.CheckKey(call.GetKey()); err != nil {
 		return err
 	}
-	name, nonce := sandbox.TenantNamed(call.GetName()), sandbox.Nonce(call.GetName(), call.GetKey())
+	name, nonce := sandbox.TenantNamed(call.GetName()), nonceOf(call)
 	if slices.Contains(next.Tenancy.GetCalls(), nonce) {
 		return nil
 	}
@@ -46,4 +49,12 @@ func Once(next *nodev1.ClusterMap, call Call, edit func() error) error {
 		t.Calls = append(t.Calls[max(0, len(t.Calls)+1-keptCalls):], nonce)
 	}
 	return nil
+}
+
+// nonceOf covers all that a call asks for, so that another request with the same key is never taken for done.
+func nonceOf(call Call) uint64 {
+	asked := proto.Clone(call).ProtoReflect()
+	asked.Clear(asked.Descriptor().Fields().ByName("unchanged_since")) // a retry may have read it again
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(asked.Interface())
+	return sandbox.Nonce(string(asked.Descriptor().Name())+string(encoded), call.GetKey())
 }

@@ -32,3 +32,10 @@ func TestNoLateCopyOfACallUndoesALaterCall(t *testing.T) {
 	require.NoError(t, Once(m, &apiv1.RemoveTenantRequest{Name: "a"}, func() error { return Remove(m, "a") }))
 	require.ErrorContains(t, send(beforeRemoval), "nothing was changed")
 }
+
+func TestAnotherRequestWithAUsedKeyTakesEffect(t *testing.T) {
+	m, set := &nodev1.ClusterMap{}, &apiv1.SetTenantRequest{Name: "a", Key: "k"}
+	require.NoError(t, Once(m, set, func() error { return Set(m, set) }))
+	require.NoError(t, Once(m, &apiv1.RemoveTenantRequest{Name: "a", Key: "k"}, func() error { return Remove(m, "a") }))
+	require.Len(t, m.Tenancy.Tenants, 1, "only the default tenant is left")
+}
