@@ -210,7 +210,7 @@ func (l *ledger) recoverMaps(ctx context.Context) error {
 			if number == l.cfg.Cell {
 				continue
 			}
-			if err := l.compareMaps(ctx, uint32(number)); err != nil {
+			if err := l.compareMaps(ctx, uint32(number)); err != nil && !l.isBeingAdded(ctx, number) {
 				return sandbox.Unavailable("cell %d has been repaired, and cell %d may have a newer map: %s", l.cfg.Cell, number, apiv1.ErrorOf(err).Message)
 			}
 		}
@@ -222,6 +222,15 @@ func (l *ledger) recoverMaps(ctx context.Context) error {
 		l.comparedWithAll.Store(due)
 	}
 	return nil
+}
+
+// isBeingAdded reports whether a cell has yet to get its first map. It has nothing to tell this one, and is waiting for it.
+func (l *ledger) isBeingAdded(ctx context.Context, cell int) bool {
+	if cell < len(l.cfg.firstLedgers()) {
+		return false
+	}
+	d, err := l.cells.Cell(uint32(cell)).Describe(ctx)
+	return err == nil && d.CellId != "" && !d.InUse
 }
 
 // isHastyPanel reports whether a command would seat a life's first witnesses before it knows which keys are its own.

@@ -93,7 +93,7 @@ func (l *ledger) copyPauses(ctx context.Context, from int) (agreed bool, _ error
 func (l *ledger) inheritPauses(ctx context.Context, cells int) error {
 	for turn := range 2 * cells {
 		if from := turn % cells; from != l.cfg.Cell {
-			if _, err := l.copyPauses(ctx, from); err != nil {
+			if _, err := l.copyPauses(ctx, from); err != nil && !l.isBeingAdded(ctx, from) {
 				return err
 			}
 		}

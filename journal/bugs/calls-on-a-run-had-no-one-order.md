@@ -19,3 +19,5 @@
 **Cost.** With several cells a kill makes one more read of each, and waits up to 2.5 s for one that has just gone silent. A leader makes one read of each other cell a second, and at most 20 in all.
 
 **What lost.** To copy every remembered call into an added cell. That is up to 16,384 runs of 64 calls, and does nothing for a cell that was only absent.
+
+**What failed.** A repaired cell gives its pauses only once it has asked every cell, and a cell that is being added answers only once it has them. The simulation found the two waiting for each other. The repaired one now leaves such a cell out: `TestARepairedCellDoesNotWaitForOneThatIsBeingAdded`.
