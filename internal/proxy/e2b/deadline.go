@@ -70,6 +70,21 @@ func unlessOverrun(call context.Context, attached <-chan struct{}, ask stopwatch
 	}
 }
 
+// unlessSlowToStart returns a context that ends with ctx, or with errOutOfTime if attached is not closed within restTimeout.
+// The SDKs wait for a command's start only for their timeout for requests, which they do not send.
+func unlessSlowToStart(ctx context.Context, attached <-chan struct{}) context.Context {
+	ctx, end := context.WithCancelCause(ctx)
+	go func() {
+		select {
+		case <-time.After(restTimeout):
+			end(errOutOfTime)
+		case <-attached:
+		case <-ctx.Done():
+		}
+	}()
+	return ctx
+}
+
 // A stopwatch asks a command's worker how much time the command has had in this call.
 type stopwatch func(context.Context) (elapsed time.Duration, running bool)
 

@@ -2,6 +2,7 @@ package e2b
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -163,6 +164,17 @@ func TestOnlyACommandThatIsSeenToOverrunTimesOut(t *testing.T) {
 			assert.Equal(t, c.blamed, call.Err() != nil, "a fault must be told before the deadline: %v", c)
 		})
 	}
+}
+
+func TestAStartFailsAsThePlatformsBeforeTheSDKsGiveUpOnIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestTimeout = time.Minute
+		follow := func(ctx context.Context, _, _ io.Writer) (*apiv1.ExecEvent_Exit, error) {
+			require.False(t, ctxtime.Sleep(ctx, requestTimeout))
+			return nil, ctx.Err()
+		}
+		require.Equal(t, errOutOfTime, server{kills: &ownKills{}}.relay(t.Context(), &client.Command{}, follow, nil, nil))
+	})
 }
 
 type silentWorker struct {

@@ -138,6 +138,7 @@ func (s server) relay(ctx context.Context, command *client.Command, follow follo
 	attached := make(chan struct{})
 	ctx, stop := unlessOverrun(ctx, attached, s.stopwatchOf(command.ID, before))
 	defer stop()
+	ctx = unlessSlowToStart(ctx, attached)
 	command.Attached = func() error {
 		close(attached)
 		background.Go(func() { // the SDKs want the start first
