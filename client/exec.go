@@ -118,7 +118,7 @@ func (c *Command) attach(ctx context.Context) (a *attachment, err error) {
 // open sends start, or attaches if that is nil.
 func (c *Command) open(ctx context.Context, start *apiv1.ExecRequest) (*attachment, error) {
 	again := &apiv1.AttachExecRequest{Id: c.ID, Key: c.Key, Offset: c.Offset, FromEnd: c.fromEnd}
-	open := func(s *scheduler, attempt context.Context, _ struct{}, _ ...grpc.CallOption) (_ *attachment, err error) {
+	open := func(s *scheduler, attempt context.Context, _ *apiv1.AttachExecRequest, _ ...grpc.CallOption) (_ *attachment, err error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer context.AfterFunc(attempt, cancel)()
 		a := &attachment{}
@@ -132,7 +132,7 @@ func (c *Command) open(ctx context.Context, start *apiv1.ExecRequest) (*attachme
 		}
 		return a, err
 	}
-	a, err := call(ctx, c.client, open, struct{}{}, manner{wait: timeToSend(len(start.GetStdin()))})
+	a, err := call(ctx, c.client, open, again, manner{wait: timeToSend(len(start.GetStdin()))})
 	if err != nil {
 		return nil, err
 	}

@@ -155,6 +155,9 @@ func call[Request, Response any](ctx context.Context, c *Client, m method[Reques
 		var resp Response
 		attempt := Attempt{URL: s.url, Sent: time.Now()}
 		err = s.watch(ctx, how.wait, timeout, func(ctx context.Context) (err error) {
+			if about, ok := any(req).(interface{ GetId() string }); ok {
+				defer time.AfterFunc(how.wait+reachWithin, func() { s.watchReach(ctx, about.GetId()) }).Stop()
+			}
 			resp, err = m(s, ctx, req)
 			return err
 		})

@@ -66,6 +66,9 @@ type scheduler struct {
 	heardAt  time.Time
 	probedAt time.Time // zero unless it is being probed
 	askedAt  time.Time // about its workers
+
+	checkingReach sync.Mutex // held during a check, and for a while after
+	shunnedUntil  time.Time
 	// answering ends when the scheduler is found silent, and is replaced when it is back.
 	answering context.Context
 	silence   func()
@@ -204,12 +207,17 @@ func (s *scheduler) otherToCompare(sentAt time.Time) *scheduler {
 	p := s.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	others := slices.DeleteFunc(slices.Concat(p.schedulers, p.learned), func(other *scheduler) bool { return other == s || other.answering.Err() != nil })
+	others := s.othersAnswering()
 	if len(others) == 0 || p.lastCreate.Sub(sentAt) > overtakenBy || time.Since(p.comparedAt) < overtakenBy || !p.throttle.AllowSpare(time.Now()) {
 		return nil
 	}
 	p.comparedAt = time.Now()
 	return slices.MaxFunc(others, func(a, b *scheduler) int { return a.heardAt.Compare(b.heardAt) })
+}
+
+// othersAnswering is called with mu held.
+func (s *scheduler) othersAnswering() []*scheduler {
+	return slices.DeleteFunc(slices.Concat(s.pool.schedulers, s.pool.learned), func(other *scheduler) bool { return other == s || other.answering.Err() != nil })
 }
 
 func (p *pool) accepted(sentAt time.Time) {
@@ -248,7 +256,7 @@ func (s *scheduler) answers() bool {
 	s.heardAt = time.Now()
 	p.latency.Answered(sentAt, s.heardAt)
 	if s.answering.Err() != nil {
-		if s.heardAt.Sub(sentAt) > p.patience() || reply.GetWorkersSilent() {
+		if s.heardAt.Sub(sentAt) > p.patience() || reply.GetWorkersSilent() || s.heardAt.Before(s.shunnedUntil) {
 			return false
 		}
 		s.answering, s.silence = context.WithCancel(context.Background())

@@ -178,6 +178,39 @@ async def test_a_lone_create_leaves_a_scheduler_only_if_a_worker_responds_to_ano
     assert bool(held & accepted) == worker_responds
 
 
+@pytest.mark.parametrize("reached", [True, False])
+async def test_a_call_leaves_a_scheduler_only_if_another_reaches_its_sandbox(
+    monkeypatch: pytest.MonkeyPatch, reached: bool
+) -> None:
+    monkeypatch.setattr("swarmbox._scheduler.CALL_TIMEOUT_S", 3600)
+    monkeypatch.setattr("swarmbox._pool.Pool.suspect", lambda *_: None)  # it answers its pings
+    held = asyncio.Event()
+
+    async def stall(*_: object) -> bytes:
+        await asyncio.sleep(math.inf if reached else 4)
+        return pb.File(content=b"stayed").SerializeToString()
+
+    async def hold(*_: object) -> bytes:
+        held.set()
+        return await stall()
+
+    async def answer(*_: object) -> bytes:
+        return b""
+
+    handler: Any = grpc.unary_unary_rpc_method_handler
+    stalls, holds, answers = map(handler, (stall, hold, answer))
+    async with (
+        scheduler(accept, ReadFile=answers, Inspect=answers if reached else stalls) as well,
+        scheduler(accept, ReadFile=holds, Inspect=stalls) as cut_off,
+        swarmbox.AsyncClient([well, cut_off]) as client,
+        asyncio.timeout(60),
+    ):
+        box = await client.start(Job(["true"]))
+        while not held.is_set():
+            content = await box.read_file("file")
+    assert content == (b"" if reached else b"stayed")
+
+
 async def test_no_answer_waits_for_a_slower_one() -> None:
     heard = asyncio.Event()
 

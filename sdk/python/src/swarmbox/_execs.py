@@ -51,7 +51,8 @@ class Execs:
             loop.call_soon(self._send_waiting)
         one = _Exec(request.SerializeToString(), Collector(max_output_bytes), loop.create_future())
         self._waiting.append(one)
-        outcome = await one.done
+        with self._transport.pool.calling(request.id):
+            outcome = await one.done
         if isinstance(outcome, ExecResult):
             return outcome
         if isinstance(outcome, SwarmboxError) and outcome.retryable:

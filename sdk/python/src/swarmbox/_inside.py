@@ -33,8 +33,10 @@ class Inside:
     async def calling(self, sandbox_id: str) -> AsyncIterator[None]:
         """Surround any call inside a sandbox."""
         async with self.telling_loss(sandbox_id):
-            await self.settle(sandbox_id)
-            yield
+            await self.transport.connect()
+            with self.transport.pool.calling(sandbox_id):
+                await self.settle(sandbox_id)
+                yield
 
     @contextlib.asynccontextmanager
     async def changing(self, sandbox_id: str) -> AsyncIterator[pb.CallID]:

@@ -2,7 +2,7 @@
 
 A scheduler is down if its connection fails, or if it stays silent while another answers quickly.
 So is one that says that no worker responds to it, while creates are accepted through others,
-or a worker responds to another.
+or a worker responds to another. So is one that does not reach a sandbox which another reaches.
 When all are slow, none is down, so no call is sent twice and no other scheduler is dialled.
 """
 
@@ -30,6 +30,9 @@ _SECOND_CHANCE_S = 0.02  # for when it was this process that stalled
 _OVERTAKEN_BY_S = 0.25
 # One scheduler that is down is pinged this often, and is up again if it answers within this long.
 _REVIVE_EVERY_S, _REVIVE_WITHIN_S = 0.5, 0.2
+# A scheduler is cut off from a sandbox if it twice gives no answer within this long, while another
+# takes half of that. It is then shunned for a time, since no ping shows that a cut has ended.
+_REACH_WITHIN_S, _SHUN_FOR_S = 0.5, 5.0
 _LEARN_EVERY_S, _MAX_LEARNED = 5.0, 64
 _FORGET_AFTER_S = 120.0  # by when nothing is waiting to call a scheduler that has left
 # gRPC reports a cancelled call a moment later, and logs an error if the event loop has closed.
@@ -59,6 +62,8 @@ class Pool:
         self._last_create = -math.inf  # when the latest was sent
         self._being_asked: set[Scheduler] = set()
         self._being_compared: set[Scheduler] = set()
+        self._calls: dict[object, str] = {}  # the sandbox of each open call that has one
+        self._checking_reach = False
         self._tasks: set[asyncio.Task[object]] = set()
 
     def pick(self) -> Scheduler:
@@ -157,6 +162,19 @@ class Pool:
             timer.cancel()
             lone_timer.cancel()
 
+    @contextlib.contextmanager
+    def calling(self, sandbox_id: str) -> Iterator[None]:
+        """Watch a call that goes to a sandbox's worker."""
+        call = object()
+        self._calls[call] = sandbox_id
+        if len(self._up) > 1 and not self._checking_reach:
+            self._checking_reach = True
+            self._spawn(self._keep_checking_reach())
+        try:
+            yield
+        finally:
+            self._calls.pop(call, None)
+
     def mark_down(self, scheduler: Scheduler) -> None:
         if scheduler.down:
             return
@@ -231,6 +249,34 @@ class Pool:
                     self.mark_down(scheduler)
         self._being_compared.remove(scheduler)
 
+    async def _keep_checking_reach(self) -> None:
+        while True:
+            earlier = list(self._calls)
+            await asyncio.sleep(_REACH_WITHIN_S)
+            slow = [call for call in earlier if call in self._calls]
+            if slow and len(self._up) > 1:
+                call = random.choice(slow)
+                if await self._leave_those_cut_off_from(self._calls[call]):
+                    self._calls.pop(call, None)  # or a read that fills each link would never end
+
+    async def _leave_those_cut_off_from(self, sandbox_id: str) -> bool:
+        """Return whether there were any."""
+        in_use, within_s = self._up[:_MAX_IN_USE], _REACH_WITHIN_S + 4 * self.round_trip_s
+
+        async def is_cut_off(suspect: Scheduler) -> bool:
+            if await suspect.reaches(sandbox_id, within_s) is not False:
+                return False
+            others = (s.reaches(sandbox_id, within_s / 2) for s in in_use if s is not suspect)
+            reached = any(await asyncio.gather(*others))
+            # It is asked again, since a stall may just have ended.
+            return reached and await suspect.reaches(sandbox_id, within_s) is False
+
+        cut_off = await asyncio.gather(*map(is_cut_off, in_use))
+        for scheduler in itertools.compress(in_use, cut_off):
+            scheduler.shunned_until = time.monotonic() + _SHUN_FOR_S
+            self.mark_down(scheduler)
+        return any(cut_off)
+
     async def _revive(self) -> None:
         """Ping those that are down, one at a time, until none is."""
         for turn in itertools.count():
@@ -242,7 +288,8 @@ class Pool:
                 await self._budget.take_next()
                 error = await self._ping(scheduler, _REVIVE_WITHIN_S + 2 * self.round_trip_s)
                 wanted = scheduler.down and scheduler in self._all  # it may have been forgotten
-                if wanted and not error and not scheduler.workers_silent:
+                cut_off = scheduler.workers_silent or time.monotonic() < scheduler.shunned_until
+                if wanted and not error and not cut_off:
                     scheduler.down = False
                     self._up.append(scheduler)
 

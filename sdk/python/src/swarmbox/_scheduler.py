@@ -94,6 +94,7 @@ class Scheduler:
         self.url = f"{'https' if credentials.ca else 'http'}://{self.address}"
         self.down = False
         self.heard_at = -math.inf
+        self.shunned_until = -math.inf
         self.workers_silent = False
         """What it said when it was last pinged."""
         self._clock_ahead_us = 0  # until it refuses a date
@@ -151,6 +152,16 @@ class Scheduler:
         except grpc.aio.AioRpcError:
             return False
         return pb.Answers.FromString(reply).worker_responded
+
+    async def reaches(self, sandbox_id: str, timeout_s: float) -> bool | None:
+        """Inspect a sandbox. Return None if the answer says nothing about the way to its worker."""
+        stub: Any = self._quick.unary_unary(_SERVICE + "Inspect")
+        request = pb.SandboxRequest(id=sandbox_id).SerializeToString()
+        try:
+            await stub(request, timeout=timeout_s, metadata=self._metadata)
+        except grpc.aio.AioRpcError as error:
+            return False if isinstance(from_grpc(error), Unavailable) else None
+        return True
 
     @contextlib.contextmanager
     def timing(self, how: Manner) -> Iterator[float]:
