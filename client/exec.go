@@ -27,6 +27,8 @@ type Command struct {
 	Pid uint32
 	// Offset is where Follow goes on from. It counts the bytes of stdout and stderr together.
 	Offset uint64
+	// Follower, if set, is a name under which output is kept for Follow. See apiv1.AttachExecRequest.
+	Follower string
 	// Attached, if set, is called once, when Follow has learnt Pid and before it copies any output. An error ends Follow.
 	Attached func() error
 
@@ -83,7 +85,7 @@ func (c *Client) StartExec(ctx context.Context, req *apiv1.ExecRequest) (*Comman
 func (c *Client) Command(id, key string) *Command { return &Command{client: c, ID: id, Key: key} }
 
 func (c *Client) newCommand(req *apiv1.ExecRequest) *Command {
-	command := &Command{client: c, ID: req.Id, Key: req.Key, Offset: req.Offset, start: req, starter: rand.Text()}
+	command := &Command{client: c, ID: req.Id, Key: req.Key, Offset: req.Offset, Follower: req.Follower, start: req, starter: rand.Text()}
 	if req.Key == "" {
 		command.Key, command.start, command.minted = rand.Text(), req.CloneVT(), true
 		command.start.Key = command.Key
@@ -117,7 +119,7 @@ func (c *Command) attach(ctx context.Context) (a *attachment, err error) {
 
 // open sends start, or attaches if that is nil.
 func (c *Command) open(ctx context.Context, start *apiv1.ExecRequest) (*attachment, error) {
-	again := &apiv1.AttachExecRequest{Id: c.ID, Key: c.Key, Offset: c.Offset, FromEnd: c.fromEnd}
+	again := &apiv1.AttachExecRequest{Id: c.ID, Key: c.Key, Offset: c.Offset, FromEnd: c.fromEnd, Follower: c.Follower}
 	open := func(s *scheduler, attempt context.Context, _ *apiv1.AttachExecRequest, _ ...grpc.CallOption) (_ *attachment, err error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer context.AfterFunc(attempt, cancel)()

@@ -24,10 +24,10 @@ func CheckExec(req *apiv1.ExecRequest) error {
 		return errNoProgram
 	case len(req.Stdin) > MaxFileBytes || !isText(req.Cwd):
 		return BadRequest("stdin must be at most %d bytes, and cwd must be text with no NUL", MaxFileBytes)
-	case req.Key == "" && (req.Offset > 0 || req.OpenStdin || req.Terminal != nil || req.Call != nil):
-		return BadRequest("offset, open_stdin, terminal and call need a key")
+	case req.Key == "" && (req.Offset > 0 || req.OpenStdin || req.Terminal != nil || req.Call != nil || req.Follower != ""):
+		return BadRequest("offset, follower, open_stdin, terminal and call need a key")
 	}
-	return cmp.Or(CheckCommand(req.Command, req.Env), CheckTimeout(req.TimeoutS), checkCPUTime(req.CpuTimeS), CheckUser(req.User), CheckKey(req.Key), checkTerminal(req.Terminal))
+	return cmp.Or(CheckCommand(req.Command, req.Env), CheckTimeout(req.TimeoutS), checkCPUTime(req.CpuTimeS), CheckUser(req.User), CheckKey(req.Key), CheckKey(req.Follower), checkTerminal(req.Terminal))
 }
 
 // CheckExecKey checks the key of a command that has been started.

@@ -3,6 +3,7 @@ package e2b
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"slices"
@@ -80,7 +81,7 @@ type endEvent struct {
 // start runs a command that outlives the call, but not the call's deadline.
 func (s server) start(ctx context.Context, to target, request *startRequest, send func(*processResponse) error) error {
 	exec := &apiv1.ExecRequest{
-		Id: to.id, User: to.user, Env: request.Process.Envs,
+		Id: to.id, User: to.user, Env: request.Process.Envs, Follower: rand.Text(),
 		DropUnread: true, // E2B can only follow a command from now on, so nobody could read what it printed before
 		Command:    append([]string{request.Process.Cmd}, request.Process.Args...),
 		Terminal:   request.Pty.terminal(), OpenStdin: request.Pty == nil && (request.Stdin == nil || *request.Stdin),
@@ -114,6 +115,7 @@ func (s server) attach(ctx context.Context, to target, request *processRequest, 
 		return explain(preparing, err)
 	}
 	command := s.client.Command(to.id, found.Key)
+	command.Follower = rand.Text()
 	return s.relay(ctx, command, command.FollowFromNow, found, send)
 }
 
@@ -161,6 +163,9 @@ func (s server) relay(ctx context.Context, command *client.Command, follow follo
 		lastStderr = fmt.Sprintf("%.500q", bytes.TrimSpace(p))
 		return sendEvent(processEvent{Data: &dataEvent{Stderr: p}})
 	}))
+	if err != nil && command.Pid != 0 {
+		go command.Unfollow(context.WithoutCancel(ctx)) // if this fails, the worker soon forgets the follower
+	}
 	switch {
 	case err != nil && context.Cause(ctx) == errTimedOut:
 		return errTimedOut

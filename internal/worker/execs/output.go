@@ -41,6 +41,7 @@ type output struct {
 	dropUnread bool
 	changed    signal
 	waits      readerWaits
+	followers  map[string]*follower
 }
 
 // An outputLog bounds the output of a sandbox's commands together.
@@ -119,8 +120,9 @@ func (l *outputLog) dropOldest() bool {
 	return true
 }
 
-// markSent marks every chunk before the index as sent.
+// markSent marks every chunk before the index as sent, unless a follower has yet to be sent it.
 func (l *outputLog) markSent(o *output, index int) {
+	index = min(index, o.sentToAll())
 	for ; o.unsent > len(o.chunks)-index; o.unsent-- {
 		l.unsentBytes -= o.chunks[len(o.chunks)-o.unsent].cost()
 		l.room.raise()
@@ -135,6 +137,7 @@ func (l *outputLog) settle(e *exec) {
 	}
 	l.markSent(o, len(o.chunks))
 	o.active = false
+	o.forgetFollowers()
 	l.active = slices.DeleteFunc(l.active, func(other *exec) bool { return other == e })
 	if len(o.chunks) > 0 {
 		l.settled = append(l.settled, e)
@@ -192,7 +195,7 @@ func (t *Table) noteKilled(e *exec) {
 }
 
 // follow passes on a command's output from an offset, and then its exit.
-func (t *Table) follow(ctx context.Context, e *exec, offset uint64, fromEnd bool, emit func(*apiv1.ExecEvent) error) error {
+func (t *Table) follow(ctx context.Context, e *exec, follower string, offset uint64, fromEnd bool, emit func(*apiv1.ExecEvent) error) error {
 	if _, err := t.awaitStart(ctx, e); err != nil {
 		return err
 	}
@@ -204,9 +207,16 @@ func (t *Table) follow(ctx context.Context, e *exec, offset uint64, fromEnd bool
 	attached := &apiv1.ExecEvent_Attached{Pid: e.pid, Offset: offset}
 	t.mu.Unlock()
 	defer t.leave(e)
+	defer func() { _ = t.hold(e, follower, offset) }()
 
 	for {
+		if err := t.hold(e, follower, offset); err != nil {
+			return err
+		}
 		event, changed, err := t.read(e, offset)
+		if err != nil || event.Exit != nil {
+			_ = t.unfollow(e, follower) // which has been admitted
+		}
 		if err != nil {
 			return err
 		}
@@ -229,6 +239,11 @@ func (t *Table) follow(ctx context.Context, e *exec, offset uint64, fromEnd bool
 func (t *Table) leave(e *exec) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.removeReader(e)
+}
+
+// removeReader is called with mu held.
+func (t *Table) removeReader(e *exec) {
 	e.output.readers--
 	if e.output.droppable() {
 		t.log.room.raise()

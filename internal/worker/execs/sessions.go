@@ -45,9 +45,9 @@ func digestOfRequest(req Request) digest {
 	var bulk []byte // which may be too large to copy
 	switch r := req.(type) {
 	case *apiv1.ExecRequest:
-		id, offset, call := r.Id, r.Offset, r.Call
-		bulk, r.Id, r.Offset, r.Stdin, r.Call = r.Stdin, "", 0, nil, nil
-		defer func() { r.Id, r.Offset, r.Stdin, r.Call = id, offset, bulk, call }()
+		id, offset, follower, call := r.Id, r.Offset, r.Follower, r.Call
+		bulk, r.Id, r.Offset, r.Follower, r.Stdin, r.Call = r.Stdin, "", 0, "", nil, nil
+		defer func() { r.Id, r.Offset, r.Follower, r.Stdin, r.Call = id, offset, follower, bulk, call }()
 	case *apiv1.WriteFileRequest:
 		bulk, r.File.Content = r.File.Content, nil
 		defer func() { r.File.Content = bulk }()

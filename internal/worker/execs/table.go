@@ -93,7 +93,7 @@ func (t *Table) Exec(ctx context.Context, req *apiv1.ExecRequest, emit func(*api
 	if err != nil {
 		return err
 	}
-	return t.follow(ctx, e, req.Offset, false, emit)
+	return t.follow(ctx, e, req.Follower, req.Offset, false, emit)
 }
 
 // claim returns the key's exec, and whether the caller has just made it.
@@ -214,11 +214,18 @@ func (t *Table) awaitStart(ctx context.Context, e *exec) (*running, error) {
 
 // Attach follows the output of a key's command.
 func (t *Table) Attach(ctx context.Context, req *apiv1.AttachExecRequest, emit func(*apiv1.ExecEvent) error) error {
+	if err := sandbox.CheckKey(req.Follower); err != nil {
+		return err
+	}
 	e, _, err := t.find(ctx, req.Key)
 	if err != nil {
 		return err
 	}
-	return t.follow(ctx, e, req.Offset, req.FromEnd, emit)
+	if req.Unfollow {
+		_ = t.unfollow(e, req.Follower) // nothing is kept for one that is refused
+		return emit(&apiv1.ExecEvent{})
+	}
+	return t.follow(ctx, e, req.Follower, req.Offset, req.FromEnd, emit)
 }
 
 // WriteStdin writes to a key's command.

@@ -3612,7 +3612,7 @@ type ExecRequest struct {
 	// The CPU time that the command and its descendants may use, past which it ends with the reason cpu_limit. Default: no limit.
 	CpuTimeS float64 `protobuf:"fixed64,600,opt,name=cpu_time_s,json=cpuTimeS,proto3" json:"cpu_time_s,omitempty"`
 	// Names the command within its sandbox, for as long as that lives. The same key gives the same
-	// execution. With a request that differs in anything but offset and call, it gives conflict.
+	// execution. With a request that differs in anything but offset, follower and call, it gives conflict.
 	Key string `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
 	// How much of the output to skip: see ExecEvent. It needs a key.
 	Offset uint64 `protobuf:"varint,8,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -3622,6 +3622,8 @@ type ExecRequest struct {
 	Terminal *Terminal `protobuf:"bytes,10,opt,name=terminal,proto3" json:"terminal,omitempty"`
 	// While no call follows the command, its output may be dropped unread, and the command does not wait.
 	DropUnread bool `protobuf:"varint,12,opt,name=drop_unread,json=dropUnread,proto3" json:"drop_unread,omitempty"`
+	// As in AttachExecRequest. It needs a key.
+	Follower string `protobuf:"bytes,15,opt,name=follower,proto3" json:"follower,omitempty"`
 	// For a caller that may give up on starting a key, and yet not want to kill it. It needs a key, and a retry may carry another.
 	Call *CallID `protobuf:"bytes,13,opt,name=call,proto3" json:"call,omitempty"`
 	// In a sandbox with an image, whom to act as: see CreateRequest. Default: the sandbox's user.
@@ -3742,6 +3744,13 @@ func (x *ExecRequest) GetDropUnread() bool {
 		return x.DropUnread
 	}
 	return false
+}
+
+func (x *ExecRequest) GetFollower() string {
+	if x != nil {
+		return x.Follower
+	}
+	return ""
 }
 
 func (x *ExecRequest) GetCall() *CallID {
@@ -3898,7 +3907,12 @@ type AttachExecRequest struct {
 	// How much of the output to skip. It may not be beyond what has been printed.
 	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Skip all that has been printed so far, in place of offset.
-	FromEnd       bool `protobuf:"varint,4,opt,name=from_end,json=fromEnd,proto3" json:"from_end,omitempty"`
+	FromEnd bool `protobuf:"varint,4,opt,name=from_end,json=fromEnd,proto3" json:"from_end,omitempty"`
+	// A name that the caller has made up. Output that it has not been sent is kept for it, and the command waits if need be, even if
+	// its call has broken or other calls are ahead. That lasts until 30 s after its call last took output or ended.
+	Follower string `protobuf:"bytes,5,opt,name=follower,proto3" json:"follower,omitempty"`
+	// The follower will not come back, so nothing more is kept for it. The call gives one empty event.
+	Unfollow      bool `protobuf:"varint,6,opt,name=unfollow,proto3" json:"unfollow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3957,6 +3971,20 @@ func (x *AttachExecRequest) GetOffset() uint64 {
 func (x *AttachExecRequest) GetFromEnd() bool {
 	if x != nil {
 		return x.FromEnd
+	}
+	return false
+}
+
+func (x *AttachExecRequest) GetFollower() string {
+	if x != nil {
+		return x.Follower
+	}
+	return ""
+}
+
+func (x *AttachExecRequest) GetUnfollow() bool {
+	if x != nil {
+		return x.Unfollow
 	}
 	return false
 }
@@ -7718,7 +7746,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"UnreadFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xe8\x03\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\x84\x04\n" +
 	"\vExecRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x123\n" +
@@ -7735,7 +7763,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\bterminal\x18\n" +
 	" \x01(\v2\x15.swarmbox.v1.TerminalR\bterminal\x12\x1f\n" +
 	"\vdrop_unread\x18\f \x01(\bR\n" +
-	"dropUnread\x12'\n" +
+	"dropUnread\x12\x1a\n" +
+	"\bfollower\x18\x0f \x01(\tR\bfollower\x12'\n" +
 	"\x04call\x18\r \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\x12\n" +
 	"\x04user\x18\x1e \x01(\tR\x04user\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
@@ -7759,12 +7788,14 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"unscorable\x1a4\n" +
 	"\bAttached\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\rR\x03pid\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"h\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xa0\x01\n" +
 	"\x11AttachExecRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x19\n" +
-	"\bfrom_end\x18\x04 \x01(\bR\afromEnd\":\n" +
+	"\bfrom_end\x18\x04 \x01(\bR\afromEnd\x12\x1a\n" +
+	"\bfollower\x18\x05 \x01(\tR\bfollower\x12\x1a\n" +
+	"\bunfollow\x18\x06 \x01(\bR\bunfollow\":\n" +
 	"\x06CallID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"M\n" +

@@ -11,7 +11,7 @@ import subprocess
 import time
 import uuid
 from collections.abc import Callable, Coroutine, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import e2b
@@ -125,6 +125,20 @@ def test_a_background_command_outlives_its_connection(box: e2b.Sandbox) -> None:
     box.commands.send_stdin(started.pid, "hi")
     box.commands.close_stdin(started.pid)
     assert again.wait().stdout == "HI"
+
+
+def test_output_is_kept_for_the_slower_follower() -> None:
+    size = 40 << 20
+    with e2b.Sandbox.create(metadata={"swarmbox.memory_mib": "64"}) as box:
+        script = f"read; head -c {size} /dev/zero"
+        slow = box.commands.run(script, background=True, stdin=True, timeout=0)
+        fast, gone = (box.commands.connect(slow.pid, timeout=0) for _ in range(2))
+        gone.disconnect()
+        with ThreadPoolExecutor() as pool:
+            ahead = pool.submit(fast.wait)
+            box.commands.send_stdin(slow.pid, "\n")
+            wait([ahead], timeout=3)
+            assert len(slow.wait().stdout) == len(ahead.result().stdout) == size
 
 
 def test_killing_a_command(box: e2b.Sandbox) -> None:

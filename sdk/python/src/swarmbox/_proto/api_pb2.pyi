@@ -743,7 +743,7 @@ class UnreadFile(_message.Message):
     def __init__(self, path: _Optional[str] = ..., error: _Optional[str] = ...) -> None: ...
 
 class ExecRequest(_message.Message):
-    __slots__ = ("id", "command", "env", "stdin", "cwd", "timeout_s", "cpu_time_s", "key", "offset", "open_stdin", "terminal", "drop_unread", "call", "user")
+    __slots__ = ("id", "command", "env", "stdin", "cwd", "timeout_s", "cpu_time_s", "key", "offset", "open_stdin", "terminal", "drop_unread", "follower", "call", "user")
     class EnvEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -763,6 +763,7 @@ class ExecRequest(_message.Message):
     OPEN_STDIN_FIELD_NUMBER: _ClassVar[int]
     TERMINAL_FIELD_NUMBER: _ClassVar[int]
     DROP_UNREAD_FIELD_NUMBER: _ClassVar[int]
+    FOLLOWER_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
     USER_FIELD_NUMBER: _ClassVar[int]
     id: str
@@ -777,9 +778,10 @@ class ExecRequest(_message.Message):
     open_stdin: bool
     terminal: Terminal
     drop_unread: bool
+    follower: str
     call: CallID
     user: str
-    def __init__(self, id: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., cwd: _Optional[str] = ..., timeout_s: _Optional[float] = ..., cpu_time_s: _Optional[float] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., open_stdin: bool = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ..., drop_unread: bool = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., user: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., cwd: _Optional[str] = ..., timeout_s: _Optional[float] = ..., cpu_time_s: _Optional[float] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., open_stdin: bool = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ..., drop_unread: bool = ..., follower: _Optional[str] = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., user: _Optional[str] = ...) -> None: ...
 
 class Terminal(_message.Message):
     __slots__ = ("rows", "columns")
@@ -822,16 +824,20 @@ class ExecEvent(_message.Message):
     def __init__(self, stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., exit: _Optional[_Union[ExecEvent.Exit, _Mapping]] = ..., attached: _Optional[_Union[ExecEvent.Attached, _Mapping]] = ...) -> None: ...
 
 class AttachExecRequest(_message.Message):
-    __slots__ = ("id", "key", "offset", "from_end")
+    __slots__ = ("id", "key", "offset", "from_end", "follower", "unfollow")
     ID_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     OFFSET_FIELD_NUMBER: _ClassVar[int]
     FROM_END_FIELD_NUMBER: _ClassVar[int]
+    FOLLOWER_FIELD_NUMBER: _ClassVar[int]
+    UNFOLLOW_FIELD_NUMBER: _ClassVar[int]
     id: str
     key: str
     offset: int
     from_end: bool
-    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., from_end: bool = ...) -> None: ...
+    follower: str
+    unfollow: bool
+    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., from_end: bool = ..., follower: _Optional[str] = ..., unfollow: bool = ...) -> None: ...
 
 class CallID(_message.Message):
     __slots__ = ("session", "number")
