@@ -13,6 +13,9 @@ import (
 // makeLink's arguments are the destination, the link's name and target, and its owner.
 const makeLink = `at=$0; case $at in */) at=$at$1;; *) [ ! -d "$at" ] || at=$at/$1;; esac; mkdir -p "$(dirname "$at")"; ln -sfn -- "$2" "$at"; chown -h "$3" "$at"`
 
+// makeParents's arguments are a path, and the owner of the directories that are made above it.
+const makeParents = `owner=$1; above() { set -- "$(dirname -- "$1")"; [ -d "$1" ] || { above "$1"; mkdir -p -- "$1"; chown -- "$owner" "$1"; }; }; above "$0"`
+
 // A copyStep is a template's copy. Its upload is an archive of what the SDK has selected, and is unpacked in a stage of its own.
 type copyStep struct {
 	stage, upload                    string
@@ -30,6 +33,9 @@ func (d *dockerfile) copy(c copyStep) {
 	if target := linkIn(c.upload, c.source); target != "" { // which a COPY would follow
 		d.run("root", "/bin/sh", "-ec", makeLink, c.destination, path.Base(c.source), target, c.owner)
 		return
+	}
+	if c.mode != "" { // which a COPY would give them too
+		d.run("root", "/bin/sh", "-ec", makeParents, c.destination+"_", c.owner)
 	}
 	source := strings.ReplaceAll(quote(c.source), "$", `\$`)
 	d.add("COPY --from=%s --chown=%s --chmod=%s %s", c.stage, c.owner, c.mode, list(source, quote(c.destination)))

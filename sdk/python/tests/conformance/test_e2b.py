@@ -346,6 +346,16 @@ def test_a_template_copies_just_what_its_sdk_has_selected(registry: str, tmp_pat
     }
 
 
+def test_a_copys_mode_is_not_for_the_directories_above_it(registry: str, tmp_path: Path) -> None:
+    (tmp_path / "key").touch()
+    template = e2b.Template(file_context_path=tmp_path).from_image(f"{registry}/debian:test")
+    template.copy("key", "/a/b/key", mode=0o600).copy("key", "c/", mode=0o600)
+    built = e2b.Template.build(template, f"template-{uuid.uuid4()}", cpu_count=1, memory_mb=128)
+    with e2b.Sandbox.create(built.template_id) as box:
+        found = box.commands.run("stat -c %U:%a /a /a/b c /a/b/key c/key").stdout.split()
+    assert found == ["user:755"] * 3 + ["user:600"] * 2
+
+
 def test_files_with_only_busybox(registry: str) -> None:
     with e2b.Sandbox.create(f"{registry}/busybox:test") as box:
         box.files.write("/a/b", "hi")
