@@ -13,3 +13,5 @@
 **Cost.** A poll of `TCP_INFO` after each connection's end, from 1 ms to 250 ms apart. A peer that has hung holds up a drain for 30 minutes, where it was 5.
 
 **Tried.** Going by acknowledgements alone, with the 5 minutes kept, still lost the slow peer's data. `ss` showed no new acknowledgement in the two minutes that we watched, since the peer's kernel had megabytes buffered and kept its window shut. With 30 minutes it failed again: the kernel gave up on the program's own closed socket. So a sandbox that has a network also gets a higher `tcp_orphan_retries`.
+
+**The fix caused a bug**, which a model that tested it found: `hung_peer_stops_a_workers_creates`. Gateways that waited for a hung peer used up the descriptors of the worker's slots. They now borrow from the pool for connections, up to half of it (`TestUploadsToAHungPeerKeepNoLaterSandboxOut`).

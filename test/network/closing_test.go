@@ -74,3 +74,14 @@ func TestAClosedSocketInsideWaitsForAsLongAsTheGateway(t *testing.T) {
 orphan, most = (int(open("/proc/sys/net/ipv4/tcp_" + name).read()) for name in ("orphan_retries", "retries2"))
 print(orphan > most)`))
 }
+
+func TestUploadsToAHungPeerKeepNoLaterSandboxOut(t *testing.T) {
+	t.Parallel()
+	hung := serveOnHost(t, hostAddress, func(net.Conn) {})
+	c := startCluster(t, 2, hung)
+	for range 10 {
+		b := create(t, c, hung)
+		b.python(`socket.create_connection(sys.argv[1].split(":")).sendall(bytes(300000))`, hung)
+		b.refusalsInResult()
+	}
+}

@@ -18,7 +18,8 @@ const (
 // A Host is what a worker's gateways share.
 type Host struct {
 	// turns bounds the CPU that traffic can take, and the goroutines that can be ahead of a renewal of the lease.
-	turns chan struct{}
+	turns    chan struct{}
+	allPairs int
 
 	mu        sync.Mutex
 	freePairs int
@@ -27,7 +28,24 @@ type Host struct {
 
 // NewHost is given the descriptors that gateways may borrow.
 func NewHost(descriptors int64) *Host {
-	return &Host{turns: make(chan struct{}, max(1, runtime.NumCPU()/2)), freePairs: int(descriptors / 2)}
+	return &Host{turns: make(chan struct{}, max(1, runtime.NumCPU()/2)), allPairs: int(descriptors / 2), freePairs: int(descriptors / 2)}
+}
+
+// LendOwn covers the OwnDescriptors of a gateway whose sandbox has ended, so that they keep no new sandbox from its slot.
+// It returns nil if that would leave less than half for the live ones.
+func (h *Host) LendOwn() (giveBack func()) {
+	const pairs = (OwnDescriptors + 1) / 2
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.freePairs-pairs < h.allPairs/2 {
+		return nil
+	}
+	h.freePairs -= pairs
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.freePairs += pairs
+	}
 }
 
 // An account is one gateway's share of its host's descriptors.

@@ -139,9 +139,13 @@ func (p *process) openGateway(namespace *os.File, policy sandbox.NetworkPolicy) 
 	flow.gateway.Store(gateway)
 	// Its connections can outlast its place on the worker.
 	context.AfterFunc(p.live, func() {
-		e.lingeringFiles.Add(egress.OwnDescriptors)
+		if giveBack := e.gateways.LendOwn(); giveBack != nil {
+			defer giveBack()
+		} else {
+			e.lingeringFiles.Add(egress.OwnDescriptors)
+			defer e.lingeringFiles.Add(-egress.OwnDescriptors)
+		}
 		<-connected.Done()
-		e.lingeringFiles.Add(-egress.OwnDescriptors)
 	})
 	e.users.Go(func() {
 		defer disconnect()
