@@ -13,3 +13,5 @@
 **Cost.** A fork for each job that has an image and output files.
 
 **Left.** While a neighbour in the same image lives, a process in an `O_DIRECT` read keeps its slot until the store is back. The kernel does not say whose read it is, and failing it would lose the neighbour (`direct_reader_keeps_its_slot`).
+
+**The fix caused a bug**, which a model that tested it found: `short_store_outage_drops_a_sandboxs_own_output`. Every output file after one that waited was given up too, even the sandbox's own. A new clerk now sends those, up to eight times. The test now names the image's file first.

@@ -71,7 +71,7 @@ func TestAKillAndATimeoutDoNotWaitForTheStore(t *testing.T) {
 	o := startOutage(t)
 	neighbour := o.create(t, o.job("sleep 1000"))
 	req := o.job("echo out; echo 42 >/answer; sleep 1000")
-	req.OutputFiles, req.SnapshotAtExit = []string{"answer", "large"}, true
+	req.OutputFiles, req.SnapshotAtExit = []string{"large", "answer"}, true
 	killed, late, reader := o.create(t, req.CloneVT()), o.create(t, req), o.create(t, o.job("sleep 1000"))
 	reader.startDirectRead()
 	for _, s := range []session{killed, late} {

@@ -3,6 +3,7 @@
 // and then that every process is gone. It stays outside the sandbox's cgroups and keeps its
 // capabilities, so the program can neither starve nor kill it.
 #include "helper.h"
+#include <sys/mman.h>
 #include <linux/openat2.h>
 #include <sys/eventfd.h>
 
@@ -19,6 +20,11 @@ enum { FIRST_LOOK_MS = 200, LONGEST_LOOK_MS = 3200 };
 static struct iovec kept[2]; // stdout and stderr
 static size_t budget_bytes; // what is left of the result's limit
 static bool truncated;
+// Those two as a watched clerk's last whole file has left them, for the init and the next clerk.
+static struct tally {
+    size_t budget_bytes;
+    bool truncated;
+} *clerks_tally;
 
 static size_t spend(size_t bytes) {
     if (bytes > budget_bytes) {
@@ -145,27 +151,60 @@ static int send_output_file(int64_t index, const char *path) {
 
 // They are read as the sandbox's user, who could otherwise link one to a file that only root may read.
 // A sandbox that has removed its user must still have a result.
-static void send_output_files(struct request *request) {
+static void send_output_files(struct request *request, int64_t first) {
     char *user = take_string(request);
     int64_t count = take_number(request);
     if (count > 0) become_clerk(user, BE_NOBODY);
-    for (int64_t i = 0; i < count; i++) {
+    for (int64_t i = 0; i < first; i++) take_string(request);
+    for (int64_t i = first; i < count; i++) {
         int32_t error = send_output_file(i, take_string(request));
         begin_sending();
         errno = error;
         if (only_host_causes(error)) fail("read an output file");
         bool is_absent = error == ENOENT || error == ENOTDIR;
         if (error && !is_absent) send_frame(FRAME_UNREAD_FILE, i, &error, sizeof error);
+        if (clerks_tally) *clerks_tally = (struct tally){budget_bytes, truncated};
         finish_file();
     }
 }
 
-// Speaks for a clerk that waits for the store. A result that lacks files for that reason never reads as completed.
-static void end_without_files(struct program *program, enum reason reason, struct request *files, int64_t first_unread) {
-    take_string(files);
-    for (int64_t i = first_unread, count = take_number(files); i < count; i++)
-        send_frame(FRAME_UNREAD_FILE, i, &(int32_t){EREMOTEIO}, sizeof(int32_t));
-    send_ending(program, reason == COMPLETED ? KILLED : reason, truncated, kept);
+static void send_result(struct program *program, enum reason reason, struct request files, int64_t first) {
+    send_output_files(&files, first);
+    begin_sending();
+    send_ending(program, reason, truncated, kept);
+}
+
+// Gives up each file at which a clerk waits for the store, and has a new clerk send those after it. Returns the last clerk.
+// A result that lacks files for that reason never reads as completed.
+static pid_t send_watched_result(struct program *program, enum reason reason, struct request files) {
+    enum { MOST_CLERKS = 8 }; // each that is stuck delays the ending by seconds
+    struct request header = files;
+    take_string(&header);
+    int64_t count = take_number(&header), next = 0;
+    clerks_tally = mmap(NULL, sizeof *clerks_tally, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (clerks_tally == MAP_FAILED) fail("map memory");
+    *clerks_tally = (struct tally){budget_bytes, truncated};
+    pid_t clerk;
+    for (int clerks = 1;; clerks++) {
+        if ((clerk = fork_watched_clerk()) == 0) {
+            send_result(program, reason, files, next);
+            _exit(0);
+        }
+        int64_t finished = watch_clerk(clerk, reason != COMPLETED);
+        if (finished < 0) break;
+        if (reason == COMPLETED) reason = KILLED;
+        budget_bytes = clerks_tally->budget_bytes;
+        truncated = clerks_tally->truncated;
+        next += finished;
+        for (int64_t end = clerks < MOST_CLERKS ? MIN(next + 1, count) : count; next < end; next++)
+            send_frame(FRAME_UNREAD_FILE, next, &(int32_t){EREMOTEIO}, sizeof(int32_t));
+        if (next < count) continue;
+        send_ending(program, reason, truncated, kept);
+        break;
+    }
+    munmap(clerks_tally, sizeof *clerks_tally);
+    clerks_tally = NULL;
+    return clerk;
 }
 
 // Returns once every process is gone, and says whether all was so ordinary that we might stay.
@@ -199,15 +238,11 @@ static bool run_sandbox(struct request *request, const int locks[2]) {
     // A container's clerk has to enter a user namespace, which a process with threads cannot. And no clerk can stay.
     bool is_watched = in_container() && has_output_files;
     bool needs_child = is_watched || (in_container() && program.children.has_reaper) || (sandbox.may_stay && has_output_files);
-    pid_t clerk = is_watched ? fork_watched_clerk() : needs_child ? must(fork(), "fork") : 0;
+    pid_t clerk = is_watched ? send_watched_result(&program, reason, output_files) : needs_child ? must(fork(), "fork") : 0;
     if (clerk == 0) {
-        send_output_files(&output_files);
-        begin_sending();
-        send_ending(&program, reason, truncated, kept);
+        send_result(&program, reason, output_files, 0);
         if (needs_child) _exit(0);
     }
-    int64_t first_unread = is_watched ? watch_clerk(clerk, reason != COMPLETED) : -1;
-    if (first_unread >= 0) end_without_files(&program, reason, &output_files, first_unread);
 
     int clerks_status = 0;
     if (clerk && !program.children.has_reaper) waitpid(clerk, &clerks_status, 0);
