@@ -14,6 +14,20 @@ from swarmbox._directories import _unpack
 from .cluster import Cluster, eventually
 
 
+@pytest.mark.parametrize(
+    ("end", "code"),
+    [("false || exit 0", 0), ("false || exec true", 0), ("(exit 3) || exit", 3), ("exec 2>&-", 0)],
+)
+def test_saving_a_shells_state_neither_runs_a_trap_nor_needs_stderr(
+    client: swarmbox.Client, end: str, code: int
+) -> None:
+    with client.start() as box:
+        shell = box.shell()
+        done = shell.run(f"set -Eeuo pipefail; trap 'echo failed' ERR; A=1; {end}; A=2")
+        assert (done.exit_code, done.stdout, done.stderr) == (code, b"", b"")
+        assert shell.run("echo $A").stdout == (b"1\n" if "||" in end else b"2\n")
+
+
 def test_a_shell_keeps_its_state_through_failures(client: swarmbox.Client) -> None:
     with client.start() as box:
         shell = box.shell("agent")

@@ -26,6 +26,7 @@ FUNCNAME GROUPS LINENO PIPESTATUS PPID RANDOM SECONDS SHELLOPTS SRANDOM UID _
 # The state is saved by the trap on EXIT, which `exec` skips and a command may replace. So aliases
 # give `exec` and `exit` a first argument that saves it and expands to nothing. A function would
 # undo the redirections of `exec`. `trap` leaves a mark, in case the command ends in a third way.
+# `&& :` passes the last status on, without running the command's trap on ERR.
 _SCRIPT = """
 __state=$1-$EUID; printf -v __command %s "${@:2}"; set --; shopt -s expand_aliases;
 if [[ -L $__state || -e $__state && ! -O $__state ]];
@@ -54,12 +55,13 @@ __save() {
     ((BASH_SUBSHELL != $1)) || __write || echo "bash: this command's state was not saved" >&2;
     return $__status;
 };
-alias exec='exec ${__state+$({ __save 1 2>&3; } 3>&2 2>/dev/null)}'
-    exit='exit ${__state+$({ __save 1 2>/dev/null; } 2>/dev/null)}'
+alias exec='exec ${__state+$({ __save 1 2>&3 && :; } 3>&2 &>/dev/null)}'
+    exit='exit ${__state+$({ __save 1 && :; } &>/dev/null)}'
     trap='trap ${__state+$({ ((BASH_SUBSHELL > 1)) ||
         { set -C; : >"${__state/shell/unsaved}"; }; } 2>/dev/null)}';
 trap '{ [[ $- != *e* ]] || (__save 1) || :; } 2>/dev/null' ERR;
-trap '{ __save 0 2>&3; } 3>&2 2>/dev/null' EXIT; eval "$__command";
+trap '{ __save 0 2>&3 || :; } 3>&2 2>/dev/null || __save 0 2>/dev/null || :' EXIT;
+eval "$__command";
 { __status=$?; set +x; } 2>/dev/null; [[ $(builtin trap -p EXIT) == *__save* ]] || __save 0 || :;
 exit $__status
 """.replace("BASHS_OWN", "|".join(_BASHS_OWN.split())).replace("\n", " ")
