@@ -101,6 +101,8 @@ async def test_only_a_file_that_is_missing_may_fail_to_come_out(
             await trial.download_file("/none", back)
         with pytest.raises(OSError, match="No such file"):
             await trial.download_directory("/none", tmp_path)
+        assert (await trial.exec(["mkdir", "-p", "/new/app" + f"/{'d' * 200}" * 30])).ok
+        await trial.download_directory("/new/app", tmp_path / "too deep")
         assert (await trial.exec(["rm", "/usr/bin/tar"], user="root")).ok
         for call in trial.download_directory("/new", tmp_path), trial.exec(["true"]):
             with pytest.raises(SandboxLost, match="could not be copied"):

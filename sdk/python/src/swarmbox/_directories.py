@@ -1,6 +1,7 @@
 """Copies whole directories, as a stream to or from the sandbox's own tar."""
 
 import asyncio
+import errno
 import os
 import re
 import shutil
@@ -10,7 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import IO, TYPE_CHECKING
 
-from ._transfers import NoSuchDirectory, check_size, explain, receive, send
+from ._transfers import UnreadableDirectory, check_size, explain, receive, send
 
 if TYPE_CHECKING:
     from ._sandbox import AsyncSandbox
@@ -50,7 +51,7 @@ async def download(
     with tempfile.TemporaryFile() as archive:
         done, stderr = await receive(sandbox, pack, user, archive, max_bytes)
         if done.exit_code and not (done.exit_code == 1 and _TAR_SAW_A_CHANGE.search(stderr)):
-            kind = NoSuchDirectory if done.exit_code == _CANNOT_ENTER else OSError
+            kind = UnreadableDirectory if done.exit_code in (1, 2, _CANNOT_ENTER) else OSError
             raise kind(f"cannot download {source}: {explain(done, stderr)}")
         return await asyncio.to_thread(_unpack, archive, target, max_bytes)
 
@@ -66,8 +67,12 @@ def _unpack(archive: IO[bytes], target: LocalPath, max_bytes: int) -> list[str]:
         with tarfile.open(fileobj=archive, mode="r:") as tar:
             members = sorted(_members(tar, max_bytes), key=tarfile.TarInfo.issym)
             for member in members:
-                if _extract(tar, member, root, made):
-                    kept.add(member)
+                try:
+                    if _extract(tar, member, root, made):
+                        kept.add(member)
+                except OSError as error:
+                    if error.errno != errno.ENAMETOOLONG:
+                        raise
     except (tarfile.TarError, ValueError, OverflowError, RecursionError) as error:
         raise OSError(f"the sandbox sent no sound archive: {error}") from error
     finally:  # where a link leads can depend on all the others

@@ -24,8 +24,8 @@ part=${t%/*}/.swarmbox-part-$$; mkdir -p "${t%/*}/" || exit;
 """.replace("\n", " ")
 
 
-class NoSuchDirectory(OSError):
-    """The source of a download is not a directory that its user can enter."""
+class UnreadableDirectory(OSError):
+    """The source of a download is missing, or its own contents have made tar fail."""
 
 
 async def send(

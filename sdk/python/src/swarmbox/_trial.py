@@ -13,7 +13,7 @@ from ._adapters import MEMORY_WITH_NO_LIMIT_MIB, check_scorable, failure_to_star
 from ._client import AsyncClient
 from ._errors import BadRequest, Conflict, Forbidden, NotFound, SandboxLost, SwarmboxError
 from ._sandbox import AsyncSandbox, ExecOptions
-from ._transfers import NoSuchDirectory, download_file, upload_file
+from ._transfers import UnreadableDirectory, download_file, upload_file
 from ._types import MAX_FROZEN_S, ExecResult, Exit, Job
 
 MAX_OUTPUT_BYTES = 16 << 20
@@ -189,7 +189,7 @@ class Trial:
             try:
                 yield sandbox
             except OSError as error:
-                if not isinstance(error, NoSuchDirectory):
+                if not isinstance(error, UnreadableDirectory):
                     self._lose(f"{source} could not be copied out of the sandbox: {error}")
                 raise
 
