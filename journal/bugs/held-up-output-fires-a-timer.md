@@ -19,3 +19,5 @@
 **Still open.** A worker cannot tell a slow client from a stopped scheduler. A failure that prints just enough for one such wait is still excused, and one that met two stalls of like length is not.
 
 **The readers' copies.** Go's readers and the worker share one function. The Python SDK keeps four lines of the old rule, because results that were stored before the field existed must not become scorable.
+
+A model that tested that rule showed that two stalls hid each other (`two_stalls_fire_a_commands_own_timer`). Any wait of over 3 s now excuses a failure: `TestASecondStallOfItsReaderDoesNotMakeAFailureTheCommands`.

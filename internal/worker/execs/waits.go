@@ -40,8 +40,11 @@ func (w readerWaits) heldUp() time.Duration {
 	return max(w.longest, w.total-sandbox.Seconds(float64(w.printed)/outputBytesPerS))
 }
 
+// surelyAStall is longer than a client takes to empty the buffers on the way to it, unless its link is very slow.
+const surelyAStall = 3 * time.Second
+
 // excuse completes an exit, and keeps a failure that the waits may have caused from being scored. A command that failed by itself
-// is excused only by one wait that is well above all its others together. A client that reads slowly causes many long ones.
+// is excused only by one wait that is well above all its others together, or is surely a stall. A client that reads slowly causes many long ones.
 func (w readerWaits) excuse(exit *apiv1.ExecEvent_Exit) {
 	if exit == nil {
 		return
@@ -49,7 +52,7 @@ func (w readerWaits) excuse(exit *apiv1.ExecEvent_Exit) {
 	var wait time.Duration
 	if exit.Reason == apiv1.Reason_timeout {
 		wait = w.heldUp()
-	} else if sandbox.FailedByItself(exit) && w.longest > w.total-w.longest+sandbox.MaxFrozen {
+	} else if sandbox.FailedByItself(exit) && w.longest > min(w.total-w.longest+sandbox.MaxFrozen, surelyAStall) {
 		wait = w.longest
 	}
 	if wait > 0 {

@@ -62,3 +62,9 @@ func TestAClientThatAlwaysReadsSlowlyExcusesNoFailure(t *testing.T) {
 	readerWaits{longest: 2 * time.Second, total: 10 * time.Second}.excuse(exit)
 	require.Empty(t, exit.Unscorable)
 }
+
+func TestASecondStallOfItsReaderDoesNotMakeAFailureTheCommands(t *testing.T) {
+	exit := &apiv1.ExecEvent_Exit{Reason: apiv1.Reason_completed, ExitCode: 124}
+	readerWaits{longest: 4 * time.Second, total: 8 * time.Second}.excuse(exit)
+	require.Equal(t, 4.0, exit.Usage.GetFrozenS())
+}
