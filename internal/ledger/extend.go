@@ -34,7 +34,7 @@ type extensions struct {
 	read map[*byte]state.Suspicions
 }
 
-func (l *ledger) Extend(ctx context.Context, req *nodev1.PublishRequest) (*apiv1.Empty, error) {
+func (l *ledger) Extend(ctx context.Context, req *nodev1.PublishRequest) (*nodev1.Moment, error) {
 	if !l.shares.takePublish(wire.PeerOf(ctx)) {
 		return nil, errOverShare
 	}
@@ -53,7 +53,7 @@ func (l *ledger) Extend(ctx context.Context, req *nodev1.PublishRequest) (*apiv1
 	if !peek(l, func(s *state.State) bool { return s.Extends(req) }) {
 		return nil, errNotExtended
 	}
-	return &apiv1.Empty{}, nil
+	return l.Clock(ctx, &apiv1.Empty{})
 }
 
 func (l *ledger) clearExtensions(ctx context.Context, asked []*extension) error {

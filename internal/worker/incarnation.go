@@ -5,16 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/topology"
 	"github.com/swarmbox/swarmbox/internal/worker/lease"
+	"github.com/swarmbox/swarmbox/internal/worker/renewal"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/snapshots"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -25,8 +24,6 @@ const (
 	// News is published at once, up to this rate.
 	publishesPerS, publishBurst = 4, 4
 	joinTimeout                 = timing.FenceWithin
-	// A publish that overlaps another asks the replicas in quick succession, since any may be the cause.
-	overlapPatience = 20 * time.Millisecond
 	// leaveTimeout bounds each step of a shutdown: shipping what is recorded, and saying goodbye.
 	leaveTimeout = time.Second
 )
@@ -38,19 +35,18 @@ var (
 
 // An incarnation is one unbroken lease, and the sandboxes that live under it.
 type incarnation struct {
-	number     uint32
-	life       uint64          // of the cell that it joined
-	ctx        context.Context // ends with it
-	lease      *lease.Lease
-	enclosure  runtime.Enclosure // nil until the first renewal
-	boxes      map[uint64]*box
-	lost       map[uint64]bool // the sandboxes that its host has lost
-	kills      kills
-	pauses     runPauses
-	snapshots  *snapshots.Table
-	published  atomic.Uint64 // the number of its latest publish
-	heardClock atomic.Int64  // the latest answer to listen
-	steadyMs   int64         // the latest time that an acknowledgement gave
+	number    uint32
+	life      uint64          // of the cell that it joined
+	ctx       context.Context // ends with it
+	lease     *lease.Lease
+	enclosure runtime.Enclosure // nil until the first renewal
+	boxes     map[uint64]*box
+	lost      map[uint64]bool // the sandboxes that its host has lost
+	kills     kills
+	pauses    runPauses
+	snapshots *snapshots.Table
+	caller    *renewal.Caller
+	steadyMs  int64 // the latest time that an acknowledgement gave
 }
 
 // live runs one incarnation after another. It returns nil when ctx ends, and errDrained once the worker has drained.
@@ -77,7 +73,7 @@ func (w *worker) live(ctx context.Context) error {
 
 		incCtx, end := context.WithCancel(ctx)
 		inc := &incarnation{number: previous, ctx: incCtx, lease: lease.New(w.cfg.Name, joined), boxes: map[uint64]*box{}, lost: map[uint64]bool{}, kills: newKills()}
-		inc.life = joined.Panel.GetLife()
+		inc.life, inc.caller = joined.Panel.GetLife(), renewal.New(incCtx, w.cfg.Network.Env(), w.ledger)
 		inc.snapshots = w.newSnapshots(incCtx, joined)
 		go w.reportLosses(inc)
 		err = w.keepLease(inc)
@@ -108,10 +104,9 @@ func (w *worker) join(ctx context.Context, previous uint32, mayLive bool) (*node
 	req.Secret, req.Suspects, req.NewDirectory = w.secret, w.disk.suspects.list(), w.disk.cellID == ""
 	req.PreviousExits = w.lastExits
 	w.keeper.Introduce(req)
-	for {
+	for began := time.Now(); ; {
 		tryCtx, cancel := context.WithTimeout(ctx, joinTimeout)
-		// It asks every replica, so that none has yet to be dialled when the lease depends on it.
-		joined, err := ledgerclient.Insist(tryCtx, w.ledger, 0, nodev1.LedgerClient.Join, req)
+		joined, err := renewal.Join(tryCtx, w.cfg.Network.Env(), w.ledger, req, began)
 		cancel()
 		switch {
 		case err == nil || ctx.Err() != nil:
@@ -143,9 +138,9 @@ func (w *worker) keepLease(inc *incarnation) error {
 		if deadline := inc.lease.Deadline(); !deadline.IsZero() {
 			expiry.Reset(time.Until(deadline))
 		}
-		news, patience := w.news, ledgerclient.Patience
+		news := w.news
 		if inc.lease.Unanswered() {
-			news, patience = nil, overlapPatience
+			news = nil
 		}
 		select {
 		case <-inc.ctx.Done():
@@ -168,9 +163,9 @@ func (w *worker) keepLease(inc *incarnation) error {
 				return err
 			}
 		}
-		if inc.lease.Unanswered() {
-			w.listen(inc)
-			w.askToExtend(inc, extensions)
+		patience := renewal.Patience(inc.lease, time.Now())
+		if inc.lease.InDanger(time.Now()) {
+			inc.caller.AskToExtend(inc.lease, func(askedAt time.Time) { deliver(inc, extensions, askedAt) })
 		}
 		if req := w.nextPublish(inc, inc.lease.NextOrBare); req.Bulk {
 			go w.publishBulk(inc, req, answers)
@@ -219,28 +214,22 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	req.Stalled = req.StartsLate || stalled
 	w.keeper.Report(req)
 	req.DiskFailing = req.DiskFailing || !w.spool.Healthy() // an idle witness would not notice
-	req.HeardClockMs, req.Receipt = inc.heardClock.Load(), w.disk.receipt()
-	inc.published.Store(req.Number)
+	req.Receipt = w.disk.receipt()
+	inc.caller.Stamp(req)
 	return req
 }
 
-// publish waits for an answer for as long as one could renew the lease. Once there is a later
-// publish it leaves the repeating to that.
 func (w *worker) publish(inc *incarnation, req *nodev1.PublishRequest, patience time.Duration, answers chan<- answer) {
-	ctx, cancel := context.WithTimeout(inc.ctx, timing.Lease)
-	defer cancel()
-	send := func(replica nodev1.LedgerClient, ctx context.Context, req *nodev1.PublishRequest, _ ...grpc.CallOption) (*nodev1.PublishResponse, error) {
-		if req.Number < inc.published.Load() {
-			<-ctx.Done()
-			return nil, ctx.Err()
-		}
-		return replica.Publish(ctx, req)
+	if resp, err := inc.caller.Publish(req, patience); resp != nil || err != nil {
+		deliver(inc, answers, answer{req, resp, err})
 	}
-	if resp, err := ledgerclient.Insist(ctx, w.ledger, patience, send, req); ctx.Err() == nil {
-		select {
-		case answers <- answer{req, resp, err}:
-		case <-ctx.Done():
-		}
+}
+
+// deliver hands something to keepLease, unless that is over.
+func deliver[T any](inc *incarnation, to chan<- T, news T) {
+	select {
+	case to <- news:
+	case <-inc.ctx.Done():
 	}
 }
 
@@ -250,42 +239,7 @@ func (w *worker) publishBulk(inc *incarnation, req *nodev1.PublishRequest, answe
 	ctx, cancel := context.WithTimeout(inc.ctx, timing.BulkTimeout)
 	defer cancel()
 	resp, err := ledgerclient.Insist(ctx, w.bulkLedger, ledgerclient.Patience, nodev1.LedgerClient.Publish, req)
-	select {
-	case answers <- answer{req, resp, err}:
-	case <-inc.ctx.Done():
-	}
-}
-
-// listen gets proof that the worker can hear its ledger. On a slow network that comes seconds before
-// the acknowledgement, which has to wait for a commit.
-func (w *worker) listen(inc *incarnation) {
-	for _, replica := range w.ledger.ByPreference() {
-		go func() {
-			ctx, cancel := context.WithTimeout(inc.ctx, timing.EchoAge)
-			defer cancel()
-			if now, err := replica.Clock(ctx, &apiv1.Empty{}); err == nil && now.ClockMs > inc.heardClock.Load() {
-				inc.heardClock.Store(now.ClockMs)
-			}
-		}()
-	}
-}
-
-// askToExtend sends the time of its request for each replica that grants it. It asks them all, since one that has not heard
-// from the worker makes it a suspect.
-func (w *worker) askToExtend(inc *incarnation, extensions chan<- time.Time) {
-	req, askedAt := inc.lease.ExtensionRequest(inc.heardClock.Load()), time.Now()
-	for _, replica := range w.ledger.ByPreference() {
-		go func() {
-			ctx, cancel := context.WithTimeout(inc.ctx, timing.Extension)
-			defer cancel()
-			if _, err := replica.Extend(ctx, req); err == nil {
-				select {
-				case extensions <- askedAt:
-				case <-ctx.Done():
-				}
-			}
-		}()
-	}
+	deliver(inc, answers, answer{req, resp, err})
 }
 
 // extend acts on an extension, and returns an error if the incarnation is over.

@@ -77,6 +77,9 @@ func (conn) Close() error { return nil }
 
 func (c conn) NewStream(ctx context.Context, _ *grpc.StreamDesc, name string, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	dated := slices.Contains(options, grpc.CallOption(wire.Dated{}))
+	if w, ok := c.from.serves.(*worker); ok {
+		w.countCall(name)
+	}
 	return &call{conn: c, ctx: ctx, method: methods[name], dated: dated}, ctx.Err()
 }
 

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/claim"
 	"github.com/swarmbox/swarmbox/internal/claim/witness"
@@ -18,6 +16,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/wal/waltest"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/lease"
+	"github.com/swarmbox/swarmbox/internal/worker/renewal"
 	"github.com/swarmbox/swarmbox/internal/worker/spool"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -26,8 +25,7 @@ import (
 const (
 	maxLifetime = 30 * time.Second
 	// publishPace is the least time between publishes.
-	publishPace     = 200 * time.Millisecond
-	overlapPatience = 20 * time.Millisecond
+	publishPace = 200 * time.Millisecond
 )
 
 var capacity = sandbox.Resources{Slots: 12, CPUMillis: 12, MemoryMiB: 12}
@@ -84,19 +82,20 @@ type worker struct {
 	draining bool
 	stopping bool
 	news     bool
+
+	leaseCalls []time.Duration // when it made the latest of those that countCall counts
 }
 
 type incarnation struct {
-	worker    *worker
-	number    uint32
-	life      uint64          // of the cell that it joined
-	ctx       context.Context // ends with it
-	published uint64          // the number of its latest publish
-	lease     *lease.Lease
+	worker *worker
+	number uint32
+	life   uint64          // of the cell that it joined
+	ctx    context.Context // ends with it
+	caller *renewal.Caller
+	lease  *lease.Lease
 	// In true time: when the kernel kills its sandboxes, and when it last heard from its ledger.
 	fenceAt, heardAt time.Duration
 	expiresAt        time.Duration // when it stops publishing
-	heardClockMs     int64
 	answers          []answer
 }
 
@@ -136,7 +135,7 @@ func (h *host) runWorker(p *process) {
 	for {
 		inc := w.join()
 		ctx, end := context.WithCancel(forever)
-		inc.ctx = ctx
+		inc.ctx, inc.caller = ctx, renewal.New(ctx, w.env, w.ledger)
 		leaving := w.keepLease(inc)
 		end()
 		w.current, inc.fenceAt = nil, min(inc.fenceAt, w.now)
@@ -167,9 +166,9 @@ func (w *worker) join() *incarnation {
 		req.Nonce, req.Receipt = req.Nonce%(1<<30), nil
 	}
 	w.keeper.Introduce(req)
-	for {
+	for began := w.clock(); ; {
 		ctx, cancel := w.env.WithTimeout(forever, timing.FenceWithin)
-		joined, err := ledgerclient.Insist(ctx, w.ledger, 0, nodev1.LedgerClient.Join, req)
+		joined, err := renewal.Join(ctx, w.env, w.ledger, req, began)
 		cancel()
 		if err == nil {
 			w.host.previous, w.life = joined.Incarnation, joined.Panel.Life
@@ -243,7 +242,8 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	req.Draining, req.Stalled = w.draining, w.spool.Stalled()
 	req.EarlierNews = w.spool.HasEarlier()
 	w.keeper.Report(req)
-	req.HeardClockMs, inc.published, w.news = inc.heardClockMs, req.Number, false
+	inc.caller.Stamp(req)
+	w.news = false
 	if w.Plant != SameLife {
 		req.Receipt = w.host.receipt
 	}
@@ -252,28 +252,17 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 
 // publish does not wait for the answer, nor for those to earlier publishes.
 func (w *worker) publish(inc *incarnation) {
-	patience := ledgerclient.Patience
-	if inc.lease.Unanswered() {
-		patience = overlapPatience
-		w.listen(inc)
-		w.askToExtend(inc)
+	patience := renewal.Patience(inc.lease, w.clock())
+	if inc.lease.InDanger(w.clock()) {
+		inc.caller.AskToExtend(inc.lease, func(askedAt time.Time) { w.extend(inc, askedAt) })
 	}
 	req := w.nextPublish(inc, inc.lease.NextOrBare)
 	if req.Bulk {
 		w.Go(func() { w.publishBulk(inc, req) })
 		return
 	}
-	sendIfLatest := func(replica nodev1.LedgerClient, ctx context.Context, req *nodev1.PublishRequest, _ ...grpc.CallOption) (*nodev1.PublishResponse, error) {
-		if req.Number < inc.published {
-			w.env.Sleep(ctx, timing.Lease)
-			return nil, context.Canceled
-		}
-		return replica.Publish(ctx, req)
-	}
 	w.Go(func() {
-		ctx, cancel := w.env.WithTimeout(inc.ctx, timing.Lease)
-		defer cancel()
-		if resp, err := ledgerclient.Insist(ctx, w.ledger, patience, sendIfLatest, req); err == nil {
+		if resp, _ := inc.caller.Publish(req, patience); resp != nil {
 			inc.answers = append(inc.answers, answer{req, resp})
 		}
 	})
@@ -294,36 +283,32 @@ func (w *worker) publishBulk(inc *incarnation, req *nodev1.PublishRequest) {
 	inc.answers = append(inc.answers, answer{req, resp})
 }
 
-// listen gets proof that the worker can hear its ledger.
-func (w *worker) listen(inc *incarnation) {
-	for _, replica := range w.ledger.ByPreference() {
-		w.Go(func() {
-			ctx, cancel := w.env.WithTimeout(inc.ctx, timing.EchoAge)
-			defer cancel()
-			now, _ := replica.Clock(ctx, &apiv1.Empty{})
-			inc.heardClockMs = max(inc.heardClockMs, now.GetClockMs())
-		})
+func (w *worker) extend(inc *incarnation, askedAt time.Time) {
+	if w.current != inc || !inc.enclosed() {
+		return
 	}
+	before := inc.lease.Deadline()
+	inc.lease.Extended(askedAt, w.clock())
+	inc.heardAt = w.now
+	if inc.lease.Deadline().After(before) {
+		w.note("extended", "%s", w.name)
+	}
+	w.moveFence(inc, before)
 }
 
-func (w *worker) askToExtend(inc *incarnation) {
-	req, askedAt := inc.lease.ExtensionRequest(inc.heardClockMs), w.clock()
-	for _, replica := range w.ledger.ByPreference() {
-		w.Go(func() {
-			ctx, cancel := w.env.WithTimeout(inc.ctx, timing.Extension)
-			defer cancel()
-			if _, err := replica.Extend(ctx, req); err != nil || w.current != inc || !inc.enclosed() {
-				return
-			}
-			before := inc.lease.Deadline()
-			inc.lease.Extended(askedAt, w.clock())
-			inc.heardAt = w.now
-			if inc.lease.Deadline().After(before) {
-				w.note("extended", "%s", w.name)
-			}
-			w.moveFence(inc, before)
-		})
+// countCall bounds what a worker adds to its publishes while its ledger stalls, or a ledger that fell behind would stay behind.
+func (w *worker) countCall(method string) {
+	const seconds = 10
+	if !w.OnlyLedgerDisksStall || method != nodev1.Ledger_Extend_FullMethodName && method != nodev1.Ledger_Clock_FullMethodName &&
+		(method != nodev1.Ledger_Publish_FullMethodName || w.current == nil || !w.current.lease.InDanger(w.clock())) {
+		return
 	}
+	w.leaseCalls = append(w.leaseCalls, w.now)
+	for w.now-w.leaseCalls[0] > seconds*time.Second {
+		w.leaseCalls = w.leaseCalls[1:]
+	}
+	most := 2 * seconds * (1 + len(w.ledger.Addresses()))
+	w.require(len(w.leaseCalls) <= most, "P8", "%s made %d calls for its lease in %d s", w.name, len(w.leaseCalls), seconds)
 }
 
 func (w *worker) drained(inc *incarnation) bool {

@@ -108,6 +108,9 @@ func (c *Cell) Replica(i int) nodev1.LedgerClient {
 	return nodev1.NewLedgerClient(c.conns[i])
 }
 
+// Preferred returns the replica that answered last.
+func (c *Cell) Preferred() int { return int(c.preferred.Load()) }
+
 // ByPreference returns clients of all replicas, starting with the one that answered last.
 func (c *Cell) ByPreference() []nodev1.LedgerClient {
 	replicas := make([]nodev1.LedgerClient, len(c.addresses))
@@ -138,12 +141,21 @@ func Call[Req, Resp any](ctx context.Context, c *Cell, method Method[Req, Resp],
 // throttle allows. It returns the first answer or final error, and otherwise keeps trying until ctx ends.
 // The request may be carried out more than once, and must not be changed afterwards.
 func Hedge[Req, Resp any](ctx context.Context, c *Cell, patience time.Duration, method Method[Req, Resp], req Req) (Resp, error) {
-	return ask(ctx, c, patience, c.takeToken, method, req)
+	return ask(ctx, c, patience, c.takeToken, method.with(c, req))
 }
 
 // Insist is Hedge with no throttle. It is for calls that come at a fixed rate and must get through, as a lease's do.
 func Insist[Req, Resp any](ctx context.Context, c *Cell, patience time.Duration, method Method[Req, Resp], req Req) (Resp, error) {
-	return ask(ctx, c, patience, func() bool { return true }, method, req)
+	return InsistOn(ctx, c, patience, method.with(c, req))
+}
+
+// InsistOn is Insist for a caller that needs to know which replica it is asking.
+func InsistOn[Resp any](ctx context.Context, c *Cell, patience time.Duration, call func(ctx context.Context, replica int) (Resp, error)) (Resp, error) {
+	return ask(ctx, c, patience, func() bool { return true }, call)
+}
+
+func (m Method[Req, Resp]) with(c *Cell, req Req) func(context.Context, int) (Resp, error) {
+	return func(ctx context.Context, replica int) (Resp, error) { return m(c.Replica(replica), ctx, req) }
 }
 
 func (c *Cell) takeToken() bool {
@@ -158,7 +170,7 @@ func (c *Cell) succeeded() {
 	c.throttle.Earn(c.env.Now(), 1)
 }
 
-func ask[Req, Resp any](ctx context.Context, c *Cell, patience time.Duration, mayHedge func() bool, method Method[Req, Resp], req Req) (Resp, error) {
+func ask[Resp any](ctx context.Context, c *Cell, patience time.Duration, mayHedge func() bool, call func(context.Context, int) (Resp, error)) (Resp, error) {
 	type reply struct {
 		replica int
 		resp    Resp
@@ -179,7 +191,7 @@ func ask[Req, Resp any](ctx context.Context, c *Cell, patience time.Duration, ma
 			if !asking[i] {
 				asking[i] = true
 				c.env.Go(func() {
-					resp, err := method(c.Replica(i), ctx, req)
+					resp, err := call(ctx, i)
 					replies <- reply{i, resp, err}
 				})
 				return true

@@ -54,6 +54,7 @@ type Lease struct {
 	sent         []sent   // the publishes up to number that a lease could still be counted from
 	sentNs       []uint32 // as in the latest publish, which shares them
 	answeredAt   time.Time
+	roundTrip    time.Duration // of the publish that was answered then
 	due          time.Time
 	bulk         sent // the bulk publish that is on its way, if one is
 
@@ -200,6 +201,14 @@ func (l *Lease) BulkOnItsWay() bool { return l.bulk.number != 0 }
 // Unanswered reports whether the latest publish is still on its way. News should wait for it.
 func (l *Lease) Unanswered() bool { return l.echo < l.number }
 
+// RoundTrip is how long the latest answer took.
+func (l *Lease) RoundTrip() time.Duration { return l.roundTrip }
+
+// InDanger reports whether publishes alone may not keep the lease: their answers have stopped, or come so late that little of it is left.
+func (l *Lease) InDanger(now time.Time) bool {
+	return l.Unanswered() && (now.Sub(l.answeredAt) > longSilence || l.deadline.Sub(now) < timing.Extension-longSilence)
+}
+
 // Due is when to publish again, news or not, and answered or not.
 func (l *Lease) Due() time.Time { return l.due }
 
@@ -283,7 +292,7 @@ func (l *Lease) Extended(askedAt, now time.Time) {
 	}
 }
 
-// ExtensionRequest is to be sent while a publish is unanswered.
+// ExtensionRequest is to be sent while the lease is in danger.
 func (l *Lease) ExtensionRequest(heardClockMs int64) *nodev1.PublishRequest {
 	return &nodev1.PublishRequest{Incarnation: l.incarnation, Name: l.name, Number: l.number, Echo: l.echo, SentNs: l.sentNs, HeardClockMs: heardClockMs}
 }
@@ -331,10 +340,12 @@ func (l *Lease) Acknowledged(resp *nodev1.PublishResponse, now time.Time) bool {
 		return true
 	}
 
-	if !resp.Renewed || !l.answeredAt.IsZero() && now.Sub(l.answeredAt) > longSilence {
+	silence := now.Sub(l.answeredAt)
+	inBurst := resp.Number < l.number && silence < timing.PublishEvery/2 // whose first answer has been echoed
+	if !resp.Renewed && !inBurst || !l.answeredAt.IsZero() && silence > longSilence {
 		l.due = now // there is a fresh acknowledgement to echo
 	}
-	l.echo, l.answeredAt = resp.Number, now
+	l.echo, l.answeredAt, l.roundTrip = resp.Number, now, now.Sub(asked.at)
 	return true
 }
 

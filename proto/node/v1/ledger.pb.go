@@ -5079,11 +5079,11 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
 	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
 	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
-	"\x04ends\x18\a \x03(\rR\x04ends2\xa5\x16\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends2\xab\x16\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
-	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12>\n" +
-	"\x06Extend\x12 .swarmbox.node.v1.PublishRequest\x1a\x12.swarmbox.v1.Empty\x125\n" +
+	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12D\n" +
+	"\x06Extend\x12 .swarmbox.node.v1.PublishRequest\x1a\x18.swarmbox.node.v1.Moment\x125\n" +
 	"\x05Clock\x12\x12.swarmbox.v1.Empty\x1a\x18.swarmbox.node.v1.Moment\x12C\n" +
 	"\x05Watch\x12\x1e.swarmbox.node.v1.WatchRequest\x1a\x18.swarmbox.node.v1.Digest0\x01\x12E\n" +
 	"\x04Meet\x12\x1d.swarmbox.node.v1.MeetRequest\x1a\x1e.swarmbox.node.v1.MeetResponse\x12K\n" +
@@ -5337,7 +5337,7 @@ var file_node_v1_ledger_proto_depIdxs = []int32{
 	69,  // 113: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
 	3,   // 114: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
 	5,   // 115: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	69,  // 116: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
+	23,  // 116: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.node.v1.Moment
 	23,  // 117: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
 	12,  // 118: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
 	10,  // 119: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse

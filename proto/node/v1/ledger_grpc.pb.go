@@ -75,8 +75,8 @@ type LedgerClient interface {
 	// Publish reports a worker's changes. Its acknowledgement is the lease.
 	Publish(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (*PublishResponse, error)
 	// Extend lengthens a lease while a publish is unanswered, and waits for no disk. Of the request it reads only the
-	// incarnation, the name and what the worker has heard.
-	Extend(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (*v1.Empty, error)
+	// incarnation, the name and what the worker has heard. It answers as Clock does.
+	Extend(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (*Moment, error)
 	// Clock reads the cell's clock on one replica, without waiting for the others.
 	Clock(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*Moment, error)
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Digest], error)
@@ -179,9 +179,9 @@ func (c *ledgerClient) Publish(ctx context.Context, in *PublishRequest, opts ...
 	return out, nil
 }
 
-func (c *ledgerClient) Extend(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (*v1.Empty, error) {
+func (c *ledgerClient) Extend(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (*Moment, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(v1.Empty)
+	out := new(Moment)
 	err := c.cc.Invoke(ctx, Ledger_Extend_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -597,8 +597,8 @@ type LedgerServer interface {
 	// Publish reports a worker's changes. Its acknowledgement is the lease.
 	Publish(context.Context, *PublishRequest) (*PublishResponse, error)
 	// Extend lengthens a lease while a publish is unanswered, and waits for no disk. Of the request it reads only the
-	// incarnation, the name and what the worker has heard.
-	Extend(context.Context, *PublishRequest) (*v1.Empty, error)
+	// incarnation, the name and what the worker has heard. It answers as Clock does.
+	Extend(context.Context, *PublishRequest) (*Moment, error)
 	// Clock reads the cell's clock on one replica, without waiting for the others.
 	Clock(context.Context, *v1.Empty) (*Moment, error)
 	Watch(*WatchRequest, grpc.ServerStreamingServer[Digest]) error
@@ -687,7 +687,7 @@ func (UnimplementedLedgerServer) Join(context.Context, *JoinRequest) (*JoinRespo
 func (UnimplementedLedgerServer) Publish(context.Context, *PublishRequest) (*PublishResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Publish not implemented")
 }
-func (UnimplementedLedgerServer) Extend(context.Context, *PublishRequest) (*v1.Empty, error) {
+func (UnimplementedLedgerServer) Extend(context.Context, *PublishRequest) (*Moment, error) {
 	return nil, status.Error(codes.Unimplemented, "method Extend not implemented")
 }
 func (UnimplementedLedgerServer) Clock(context.Context, *v1.Empty) (*Moment, error) {
