@@ -15,18 +15,33 @@ const (
 	keptFraction, minKeptBytes = 16, 4 << 20
 	// chunkBytes is what a chunk takes besides its data.
 	chunkBytes = 96
+	// Small pieces of output are joined, up to this size.
+	joinedBytes = 16 << 10
 )
 
-// A chunk is what a command printed to one stream at one time.
+// A chunk is what a command printed at one time, or in several small pieces.
 type chunk struct {
-	data     []byte
-	offset   uint64
-	number   uint64 // in the order of all the sandbox's chunks
-	isStderr bool
+	data   []byte
+	offset uint64
+	number uint64   // of its last piece, in the order of all the sandbox's
+	turns  []uint16 // the places in data where the stream changes, from stdout at first
 }
 
-func (c chunk) cost() int   { return len(c.data) + chunkBytes }
+func (c chunk) cost() int   { return len(c.data) + 2*len(c.turns) + chunkBytes }
 func (c chunk) end() uint64 { return c.offset + uint64(len(c.data)) }
+
+// eventAt returns what follows an offset in one stream.
+func (c chunk) eventAt(offset uint64) *apiv1.ExecEvent {
+	from, to := int(offset-c.offset), len(c.data)
+	turns := sort.Search(len(c.turns), func(i int) bool { return int(c.turns[i]) > from })
+	if turns < len(c.turns) {
+		to = int(c.turns[turns])
+	}
+	if turns%2 == 1 {
+		return &apiv1.ExecEvent{Stderr: c.data[from:to:to]}
+	}
+	return &apiv1.ExecEvent{Stdout: c.data[from:to:to]}
+}
 
 // An output is what is kept of one command's.
 type output struct {
@@ -46,7 +61,7 @@ type output struct {
 
 // An outputLog bounds the output of a sandbox's commands together.
 //
-// When it is full, it drops the oldest chunk that has been sent or whose output is not active. Unsent chunks of active
+// When it is full, it drops the oldest chunk that has been sent, or that no reader is expected for. Unsent chunks of active
 // outputs may fill only half of the log, and then the commands that print must wait. So the other half holds the chunks
 // that were sent last, which a reader whose call broke will ask for again.
 type outputLog struct {
@@ -86,11 +101,33 @@ func (l *outputLog) mustWait(o *output) bool {
 }
 
 func (l *outputLog) append(o *output, data []byte, isStderr bool) {
-	c := chunk{data: data, offset: o.end, number: l.chunks, isStderr: isStderr}
+	c := l.reopen(o, len(data))
+	if isStderr != (len(c.turns)%2 == 1) {
+		c.turns = append(c.turns, uint16(len(c.data)))
+	}
+	if c.number = l.chunks; c.data == nil {
+		c.data = slices.Clip(data)
+	} else {
+		c.data = append(c.data, data...)
+	}
 	o.chunks, o.unsent, o.end = append(o.chunks, c), o.unsent+1, c.end()
 	l.chunks, l.keptBytes, l.unsentBytes = l.chunks+1, l.keptBytes+c.cost(), l.unsentBytes+c.cost()
 	l.trim()
 	o.changed.raise()
+}
+
+// reopen takes an output's last chunk out of the log, if so many bytes can join it. Otherwise it returns an empty one.
+func (l *outputLog) reopen(o *output, bytes int) chunk {
+	last := len(o.chunks) - 1
+	if last < 0 || len(o.chunks[last].data)+bytes > joinedBytes {
+		return chunk{offset: o.end}
+	}
+	c := o.chunks[last]
+	o.chunks, l.keptBytes = o.chunks[:last], l.keptBytes-c.cost()
+	if o.unsent > 0 {
+		o.unsent, l.unsentBytes = o.unsent-1, l.unsentBytes-c.cost()
+	}
+	return c
 }
 
 func (l *outputLog) trim() {
@@ -105,13 +142,14 @@ func (l *outputLog) dropOldest() bool {
 	}
 	for _, e := range l.active {
 		o := &e.output
-		if len(o.chunks) > o.unsent && (oldest == nil || o.chunks[0].number < oldest.chunks[0].number) {
+		if (len(o.chunks) > o.unsent || o.unsent > 0 && o.unwanted()) && (oldest == nil || o.chunks[0].number < oldest.chunks[0].number) {
 			oldest = o
 		}
 	}
 	if oldest == nil {
 		return false
 	}
+	l.markSent(oldest, 1)
 	l.keptBytes -= oldest.chunks[0].cost()
 	oldest.chunks[0], oldest.chunks = chunk{}, oldest.chunks[1:]
 	if len(oldest.chunks) == 0 && !oldest.active {
@@ -163,7 +201,9 @@ func (t *Table) record(e *exec, command runtime.Command) {
 
 // droppable reports whether the command goes on when the log is full, at the cost of output that was never sent.
 // One that has been killed usually has little more to print.
-func (o *output) droppable() bool { return o.killed || o.dropUnread && o.readers == 0 }
+func (o *output) droppable() bool { return o.killed || o.unwanted() }
+
+func (o *output) unwanted() bool { return o.dropUnread && o.readers == 0 }
 
 // keep waits for room, unless the output is droppable.
 func (t *Table) keep(o *output, data []byte, isStderr bool) {
@@ -276,13 +316,13 @@ func (t *Table) read(e *exec, offset uint64) (event *apiv1.ExecEvent, changed <-
 	}
 
 	index := sort.Search(len(o.chunks), func(i int) bool { return o.chunks[i].end() > offset })
-	t.log.markSent(o, index+1)
-	c := o.chunks[index]
-	event = &apiv1.ExecEvent{Stdout: c.data[offset-c.offset:]}
-	if c.isStderr {
-		event.Stdout, event.Stderr = nil, event.Stdout
+	event = o.chunks[index].eventAt(offset)
+	offset += uint64(len(event.Stdout) + len(event.Stderr))
+	if offset == o.chunks[index].end() {
+		index++
 	}
-	if c.end() == o.end {
+	t.log.markSent(o, index)
+	if offset == o.end {
 		event.Exit = e.exit
 	}
 	return event, nil, nil
