@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -33,6 +34,8 @@ type command struct {
 	stopBudget   func()
 	stdin        channel       // to the visitor, if the command has any input
 	fed          chan struct{} // closed once the request's own stdin has been written
+	// visitorTaken is set by a kill, which hangs up on the visitor, or by the keeping of it for the next command. Only the first happens.
+	visitorTaken atomic.Bool
 }
 
 // Exec writes what serve_exec reads, in helper/src/visitor.c.
@@ -210,7 +213,7 @@ func (c *command) forwardOutput(emit func(*apiv1.ExecEvent) error) (*apiv1.ExecE
 	if err != nil {
 		return nil, err
 	}
-	if c.cpuBudget == nil { // whose kill could reach the next command
+	if c.cpuBudget == nil && !c.visitorTaken.Swap(true) { // a budget's kill could reach the next command
 		c.keepVisitor()
 	}
 	return c.parseExit(f)
@@ -312,10 +315,10 @@ func writeUntil(ctx context.Context, file *os.File, data []byte) (int, error) {
 // An order that cannot be sent is for a command that has ended.
 
 func (c *command) Signal(signal int) {
-	if signal == sandbox.SIGKILL {
-		c.hangUp()
-	} else {
+	if signal != sandbox.SIGKILL {
 		_ = c.order(orderSignal, int64(signal))
+	} else if !c.visitorTaken.Swap(true) {
+		c.hangUp()
 	}
 }
 

@@ -291,3 +291,18 @@ func TestAKillReachesALeanCommandsDescendants(t *testing.T) {
 	require.Equal(t, apiv1.Reason_killed, exitOf(t, command).Reason)
 	awaitSleepers(t, mark, 0)
 }
+
+func TestAKillThatComesAsItsCommandEndsSparesTheNext(t *testing.T) {
+	t.Parallel()
+	s := liveSandbox(t)
+	for range 3 {
+		command, err := s.Process.Exec(t.Context(), shell("true"))
+		require.NoError(t, err)
+		require.NoError(t, command.Follow(func(*apiv1.ExecEvent) error { // the exit is its only event
+			time.Sleep(50 * time.Millisecond) // in which its visitor offers to stay
+			command.Signal(sandbox.SIGKILL)
+			return nil
+		}))
+		converse(t, s, shell("true")).requireEnding(apiv1.Reason_completed, 0)
+	}
+}
