@@ -190,6 +190,7 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	}
 	req := next(time.Now())
 	req.Draining = w.draining
+	w.resumeWaiting(inc) // nothing tells it when a neighbour frees CPU
 	req.Pauses = inc.pauses.progress()
 	if !req.Bare {
 		req.KillingRuns = inc.kills.runs()

@@ -126,7 +126,7 @@ func (w *worker) settlePause(inc *incarnation, b *box) {
 	case wanted:
 		p.changing = true
 		go w.changePause(inc, b, true, func() error { return freeze(inc.ctx, b.process) })
-	case w.desk.Resume(b.ticket):
+	case w.desk.Resume(w.conditions(), b.ticket):
 		p.changing, p.heldUp = true, nil
 		go w.changePause(inc, b, false, func() error { b.process.Resume(); return nil })
 	default:
@@ -189,13 +189,13 @@ func (w *worker) notePause(inc *incarnation, b *box, paused bool, err error) {
 	}
 }
 
-// resumeWaiting is called with mu held, when CPU has been freed.
+// resumeWaiting is called with mu held, when CPU may have been freed.
 func (w *worker) resumeWaiting(inc *incarnation) {
 	if inc == nil || !w.desk.AnyAwaitsCPU() {
 		return
 	}
 	for b := range inc.pauses.unsettled {
-		if b.pause.awaitsCPU() && w.desk.Resume(b.ticket) {
+		if b.pause.awaitsCPU() && w.desk.Resume(w.conditions(), b.ticket) {
 			w.settlePause(inc, b)
 		}
 	}

@@ -79,17 +79,18 @@ type Ticket struct {
 	// Void says that it holds no room, and that its sandbox is to end as killed without being started.
 	Void bool
 
-	lease       *lease.Lease
-	decideBy    time.Time
-	shape       sandbox.Resources
-	pausedCPU   int64 // what it has given back of its shape
-	awaitsCPU   bool
-	class       sandbox.Class
-	use         *use // nil unless it has won
-	resultBytes int64
-	needs       Supplies
-	admittedAt  time.Time
-	waitsSince  time.Time // as its host counts it; zero unless it is starting
+	lease         *lease.Lease
+	decideBy      time.Time
+	shape         sandbox.Resources
+	pausedCPU     int64 // what it has given back of its shape
+	pausedHostCPU int64 // and of its needs
+	awaitsCPU     bool
+	class         sandbox.Class
+	use           *use // nil unless it has won
+	resultBytes   int64
+	needs         Supplies
+	admittedAt    time.Time
+	waitsSince    time.Time // as its host counts it; zero unless it is starting
 }
 
 // New returns the desk of an empty worker.
@@ -272,7 +273,7 @@ func (d *Desk) Started(now time.Time, t *Ticket) {
 
 // Release gives a ticket's room back.
 func (d *Desk) Release(t *Ticket) {
-	d.stopAwaitingCPU(t)
+	d.setAwaitsCPU(t, false)
 	t.use.release(t)
 	d.used, d.resultBytes = d.used.Minus(t.shape), d.resultBytes-t.resultBytes
 	d.promised = d.promised.minus(t.needs)
@@ -301,6 +302,7 @@ func (d *Desk) Reply(c Conditions, resp *nodev1.PlaceResponse) {
 func (d *Desk) Report(c Conditions, req *nodev1.PublishRequest) {
 	req.Free, req.Wanted, req.ShortOf = d.free(c, true).Proto(), d.wanted.recent(c.Now), d.shortOf(c)
 	d.cfg.Host.promise(d.promised) // in place of what the row's last worker left
+	d.cfg.Host.awaitCPU(d.awaitedCPU)
 	d.cfg.Host.renewPromises(c.Now)
 	// A host forgets old starts in case their worker has died. This one has not, so count its stuck starts again.
 	for _, t := range d.starting {

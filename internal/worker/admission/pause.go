@@ -5,30 +5,43 @@ package admission
 
 // Pause gives back a ticket's CPU, or ends its wait for that.
 func (d *Desk) Pause(t *Ticket) {
-	d.stopAwaitingCPU(t)
-	d.used.CPUMillis -= t.shape.CPUMillis
+	d.setAwaitsCPU(t, false)
+	d.used.CPUMillis, d.promised.CPUMillis = d.used.CPUMillis-t.shape.CPUMillis, d.promised.CPUMillis-t.needs.CPUMillis
 	t.use.addPaused(t.shape.CPUMillis)
 	t.pausedCPU, t.shape.CPUMillis = t.pausedCPU+t.shape.CPUMillis, 0
+	t.pausedHostCPU, t.needs.CPUMillis = t.pausedHostCPU+t.needs.CPUMillis, 0
+	d.cfg.Host.promise(d.promised)
 }
 
-// Resume reports whether a ticket has its CPU again. If not it waits, and Resume must be called again when room has been freed.
-func (d *Desk) Resume(t *Ticket) bool {
+// Resume reports whether a ticket has its CPU again. If not it waits, and Resume must be called again when room has been freed,
+// here or by another worker of the host.
+func (d *Desk) Resume(c Conditions, t *Ticket) bool {
 	if t.pausedCPU > 0 {
-		d.used.CPUMillis, d.awaitedCPU = d.used.CPUMillis+t.pausedCPU, d.awaitedCPU+t.pausedCPU
-		t.shape.CPUMillis, t.pausedCPU, t.awaitsCPU = t.pausedCPU, 0, true
+		t.use.addPaused(-t.pausedCPU)
+		d.used.CPUMillis, d.promised.CPUMillis = d.used.CPUMillis+t.pausedCPU, d.promised.CPUMillis+t.pausedHostCPU
+		t.shape.CPUMillis, t.needs.CPUMillis, t.pausedCPU, t.pausedHostCPU = t.pausedCPU, t.pausedHostCPU, 0, 0
+		d.cfg.Host.promise(d.promised)
+	} else if !t.awaitsCPU {
+		return true
 	}
-	if d.used.CPUMillis-d.awaitedCPU+t.shape.CPUMillis <= d.cfg.Capacity.CPUMillis {
-		d.stopAwaitingCPU(t)
-	}
+	d.setAwaitsCPU(t, false) // before the look, so of two workers that want the same room at least one sees the other
+	onHost := d.promised.CPUMillis - d.awaitedCPU + d.cfg.Host.cpuInUseByOthers(c.Now)
+	d.setAwaitsCPU(t, d.used.CPUMillis-d.awaitedCPU > d.cfg.Capacity.CPUMillis || onHost > c.Supplies.CPUMillis)
 	return !t.awaitsCPU
 }
 
 // AnyAwaitsCPU reports whether some ticket is waiting to resume.
 func (d *Desk) AnyAwaitsCPU() bool { return d.awaitedCPU > 0 }
 
-func (d *Desk) stopAwaitingCPU(t *Ticket) {
-	if t.awaitsCPU {
-		t.use.addPaused(-t.shape.CPUMillis)
-		d.awaitedCPU, t.awaitsCPU = d.awaitedCPU-t.shape.CPUMillis, false
+func (d *Desk) setAwaitsCPU(t *Ticket, awaits bool) {
+	if awaits == t.awaitsCPU {
+		return
 	}
+	change := t.shape.CPUMillis
+	if !awaits {
+		change = -change
+	}
+	t.use.addPaused(change)
+	d.awaitedCPU, t.awaitsCPU = d.awaitedCPU+change, awaits
+	d.cfg.Host.awaitCPU(d.awaitedCPU)
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"iter"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ const promisesLast = timing.LostAfter
 type Promises struct {
 	rowsUsed atomic.Int64
 	rows     [MaxWorkers]row
+	// awaitedCPU is the part of each row's CPU that is for sandboxes which wait to resume. It comes last, since older builds lack it.
+	awaitedCPU [MaxWorkers]atomic.Int64
 }
 
 type row struct {
@@ -82,20 +85,43 @@ func (h Host) promisedByOthers(now time.Time) (sum Supplies) {
 	if h.Strangers != nil {
 		sum = h.Strangers.Promised()
 	}
-	if h.Promises == nil {
-		return sum
-	}
-	own, thisTick := &h.Promises.rows[h.Row], h.tickAt(now)
-	for i := range h.Promises.rowsUsed.Load() {
-		other := &h.Promises.rows[i]
-		if other != own && other.untilTick.Load() >= thisTick {
-			sum.CPUMillis += other.cpu.sharedWith(&own.cpu)
-			sum.DiskMiB += other.disk.sharedWith(&own.disk)
-			sum.MemoryMiB += other.memory.sharedWith(&own.memory)
-			sum.Processes += other.processes.sharedWith(&own.processes)
-		}
+	for _, other := range h.others(now) {
+		own := &h.Promises.rows[h.Row]
+		sum.CPUMillis += other.cpu.sharedWith(&own.cpu)
+		sum.DiskMiB += other.disk.sharedWith(&own.disk)
+		sum.MemoryMiB += other.memory.sharedWith(&own.memory)
+		sum.Processes += other.processes.sharedWith(&own.processes)
 	}
 	return sum
+}
+
+func (h Host) awaitCPU(millis int64) {
+	if h.Promises != nil {
+		h.Promises.awaitedCPU[h.Row].Store(millis)
+	}
+}
+
+// cpuInUseByOthers leaves out what they await, or two resumes could each wait for the other.
+func (h Host) cpuInUseByOthers(now time.Time) (millis int64) {
+	for i, other := range h.others(now) {
+		millis += max(other.cpu.sharedWith(&h.Promises.rows[h.Row].cpu)-h.Promises.awaitedCPU[i].Load(), 0)
+	}
+	return millis
+}
+
+// others yields the rows of the host's other live workers.
+func (h Host) others(now time.Time) iter.Seq2[int, *row] {
+	return func(yield func(int, *row) bool) {
+		if h.Promises == nil {
+			return
+		}
+		thisTick := h.tickAt(now)
+		for i := range int(h.Promises.rowsUsed.Load()) {
+			if other := &h.Promises.rows[i]; i != h.Row && other.untilTick.Load() >= thisTick && !yield(i, other) {
+				return
+			}
+		}
+	}
 }
 
 func (p *promise) sharedWith(own *promise) int64 {

@@ -41,7 +41,7 @@ func TestPausedCPUIsPublishedUntilItsSandboxResumesOrEnds(t *testing.T) {
 		w.Pause(ticket)
 	}
 	require.EqualValues(t, 3, w.Uses(boot)[0].PausedCpuMillis)
-	require.True(t, w.Resume(tickets[0]))
+	require.True(t, w.Resume(w.Conditions, tickets[0]))
 	w.Release(tickets[1])
 	require.EqualValues(t, 1, w.Uses(boot)[0].PausedCpuMillis)
 }
