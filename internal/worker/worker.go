@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/claim"
@@ -108,6 +109,9 @@ type worker struct {
 
 	lateReservations atomic.Int64 // see reserveDisk
 
+	requestBytes atomic.Int64 // see holdRequest
+	collections  rate.Sometimes
+
 	// mu guards what follows, and the incarnation with its lease and sandboxes. It is never held
 	// over I/O.
 	mu            sync.Mutex
@@ -125,7 +129,8 @@ type worker struct {
 // A drain that is given up is an error.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.SpoolBytes = cmp.Or(cfg.SpoolBytes, cfg.Capacity.Slots*sandbox.DefaultResultBytes+backlogBytes)
-	w := &worker{cfg: cfg, secret: []byte(cryptorand.Text()), execs: execs.NewStore(), news: make(chan struct{}, 1)}
+	w := &worker{cfg: cfg, secret: []byte(cryptorand.Text()), news: make(chan struct{}, 1)}
+	w.execs, w.collections.Interval = execs.NewStore(w), time.Second
 	w.collectors.Store(new([]string))
 	w.clusterMap = ledgerclient.NewMapFollower(topology.NewNewest(cfg.Ledgers, cfg.AddedCells))
 	var err error
@@ -139,6 +144,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("opening the runtime: %w", err)
 	}
 	defer w.runtime.Close()
+	w.runtime.BorrowFrom(w)
 	w.spool, err = spool.Open(wal.OS, filepath.Join(cfg.Dir, "spool"))
 	if err != nil {
 		return fmt.Errorf("opening the spool: %w", err)
@@ -212,6 +218,7 @@ func openRuntime(ctx context.Context, cfg Config) (runtime.Runtime, error) {
 func (w *worker) serve(ctx context.Context) error {
 	w.startedAt = time.Now()
 	w.server = w.cfg.Network.NewServer(w.cfg.Cell)
+	w.server.HoldLarge = w.holdRequest
 	nodev1.RegisterWorkerServer(w.server, w)
 	nodev1.RegisterWitnessServer(w.server, w.keeper)
 	metrics.SetReadiness(w.ready)

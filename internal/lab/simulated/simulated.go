@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -45,6 +46,10 @@ func (simulator) Host() admission.Host {
 func (s simulator) ExitWait() time.Duration { return s.exits.LongestWait() }
 
 func (simulator) Ready() bool { return true }
+
+func (simulator) SpareMemoryBytes() int64 { return math.MaxInt64 }
+
+func (simulator) BorrowFrom(runtime.Lender) {}
 
 func (simulator) Supplies() admission.Supplies { return admission.Supplies{} }
 

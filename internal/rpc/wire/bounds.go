@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"context"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -33,6 +34,8 @@ const (
 	includedBacklogBytes = 8 << 10
 	// A trusted peer's request of this size is not counted. It could not decode to much.
 	uncountedBytes = 256
+	// Config.HoldLarge is asked about a message of over this size.
+	largeBytes = 1 << 20
 )
 
 // A witness has a connection from every worker, and a machine may have hundreds of workers. The grace allows for their
@@ -68,6 +71,18 @@ func (c *call) draw(bytes int64) error {
 		return errBusy
 	}
 	return nil
+}
+
+// holdIfLarge reports whether the node's host has room for a message, and holds that until the call ends.
+func (c *call) holdIfLarge(size int) bool {
+	if c.link.HoldLarge == nil || size <= largeBytes {
+		return true
+	}
+	release := c.link.HoldLarge(size)
+	if release != nil {
+		context.AfterFunc(c.ctx, release)
+	}
+	return release != nil
 }
 
 // arrivalBytes is the charge for a message until it has been decoded. A stream's small messages are free, or a stream that

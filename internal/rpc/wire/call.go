@@ -125,6 +125,8 @@ func (c *call) wants(bytes int) bool {
 		err = status.Error(codes.Internal, "a message came that was not asked for")
 	case bytes > c.link.MaxMessageBytes:
 		err = c.link.tooLarge(bytes)
+	case !c.holdIfLarge(bytes):
+		err = errBusy
 	default:
 		err = c.draw(c.arrivalBytes(bytes))
 	}

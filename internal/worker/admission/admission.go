@@ -64,6 +64,7 @@ type Desk struct {
 	awaitedCPU  int64             // likewise; see pause.go
 	resultBytes int64
 	promised    Supplies
+	borrowedMiB int64     // a part of promised; see loans.go
 	starting    []*Ticket // in the order that they won; the first has yet to start
 	wanted      wanted
 	lacked      lack

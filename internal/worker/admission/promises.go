@@ -124,25 +124,29 @@ func (h Host) others(now time.Time) iter.Seq2[int, *row] {
 	}
 }
 
-func (p *promise) sharedWith(own *promise) int64 {
+func (p *promise) hasSourceOf(own *promise) bool {
 	source := own.source.Load()
-	if source == 0 || source != p.source.Load() {
+	return source != 0 && source == p.source.Load()
+}
+
+func (p *promise) sharedWith(own *promise) int64 {
+	if !p.hasSourceOf(own) {
 		return 0
 	}
 	return p.amount.Load()
 }
 
-// SharingProcesses counts the host's workers that draw processes from this one's source, itself included.
-func (h Host) SharingProcesses(now time.Time) int64 {
-	own, thisTick, workers := &h.Promises.rows[h.Row], h.tickAt(now), int64(1)
-	source := own.processes.source.Load()
-	if source == 0 {
-		return workers
-	}
-	for i := range h.Promises.rowsUsed.Load() {
-		if other := &h.Promises.rows[i]; other != own && other.untilTick.Load() >= thisTick && other.processes.source.Load() == source {
-			workers++
+// Sharing counts the host's workers that draw memory, and processes, from this one's source, itself included.
+func (h Host) Sharing(now time.Time) (memory, processes int64) {
+	memory, processes = 1, 1
+	for _, other := range h.others(now) {
+		own := &h.Promises.rows[h.Row]
+		if other.memory.hasSourceOf(&own.memory) {
+			memory++
+		}
+		if other.processes.hasSourceOf(&own.processes) {
+			processes++
 		}
 	}
-	return workers
+	return memory, processes
 }

@@ -59,7 +59,7 @@ func (d *Desk) lacks(c Conditions, needs Supplies) string {
 		return DiskRefusal
 	case all.CPUMillis > c.Supplies.CPUMillis:
 		return cpuPromised
-	case all.MemoryMiB > c.Supplies.MemoryMiB:
+	case all.MemoryMiB-min(d.borrowedMiB, lendableMiB(c.Supplies)) > c.Supplies.MemoryMiB:
 		return memoryPromised
 	case needs.Descriptors > 0 && all.Descriptors > c.Supplies.Descriptors:
 		return descriptorsPromised

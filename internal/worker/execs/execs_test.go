@@ -66,12 +66,13 @@ type bench struct {
 	starts  atomic.Int32
 	refusal error
 	fakes   sync.Map
+	host    host
 }
 
 func run(t *testing.T, test func(*testing.T, *bench)) {
 	synctest.Test(t, func(t *testing.T) {
 		b := &bench{t: t}
-		b.Table = NewStore().NewTable(func(_ context.Context, req *apiv1.ExecRequest) (runtime.Command, error) {
+		b.Table = NewStore(&b.host).NewTable(func(_ context.Context, req *apiv1.ExecRequest) (runtime.Command, error) {
 			time.Sleep(time.Millisecond)
 			if b.refusal != nil {
 				return nil, b.refusal

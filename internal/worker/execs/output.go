@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A sandbox keeps output up to this fraction of its memory, and at least minKeptBytes.
+	// A sandbox keeps output up to this fraction of its memory if the host has room, and at least minKeptBytes.
 	keptFraction, minKeptBytes = 16, 4 << 20
 	// chunkBytes is what a chunk takes besides its data.
 	chunkBytes = 96
@@ -66,6 +66,7 @@ type output struct {
 // that were sent last, which a reader whose call broke will ask for again.
 type outputLog struct {
 	limitBytes, keptBytes, unsentBytes int
+	mostBytes                          int     // how far loans may raise the limit
 	chunks                             uint64  // how many there have been
 	active                             []*exec // in order of start
 	settled                            []*exec // the others that still have chunks, oldest first
@@ -210,6 +211,7 @@ func (t *Table) keep(o *output, data []byte, isStderr bool) {
 	if len(data) == 0 {
 		return
 	}
+	t.borrowFor(len(data))
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for t.log.mustWait(o) && !o.droppable() {

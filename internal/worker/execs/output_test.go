@@ -2,11 +2,15 @@ package execs
 
 import (
 	"bytes"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -49,4 +53,27 @@ func TestOldOutputThatMayBeDroppedUnreadGoesBeforeNewerOutput(t *testing.T) {
 			require.Len(t, output, 8*pieceBytes)
 		}
 	})
+}
+
+type host struct{ freeMiB atomic.Int64 }
+
+func (h *host) Repay(loan admission.Supplies) { h.freeMiB.Add(loan.MemoryMiB) }
+
+func (h *host) Borrow(loan admission.Supplies) bool {
+	return h.freeMiB.Load() >= loan.MemoryMiB && h.freeMiB.Add(-loan.MemoryMiB) >= 0
+}
+
+func TestOutputIsKeptOnlyAsFarAsTheHostHasRoom(t *testing.T) {
+	for freeMiB, keptMiB := range map[int64]int{0: 4, 4: 8, 100: 16} {
+		run(t, func(t *testing.T, b *bench) {
+			b.Table = b.store.NewTable(b.start, 16*keptFraction)
+			b.host.freeMiB.Store(freeMiB)
+			b.fake("k").flood(20 << 20 / pieceBytes)
+			require.NoError(t, b.Exec(t.Context(), request("k"), func(*apiv1.ExecEvent) error { return nil }))
+			require.InDelta(t, keptMiB<<20, b.log.keptBytes, 2*pieceBytes)
+			b.store.Retire(sandbox.ID{}, b.Table)
+			time.Sleep(keptAfterEnd + time.Second)
+			require.Equal(t, freeMiB, b.host.freeMiB.Load())
+		})
+	}
 }

@@ -8,6 +8,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 )
 
 const (
@@ -17,11 +19,13 @@ const (
 	maxEndedBytes = 128 << 20
 	// A request's stdin outlives its call, so a worker has a budget for those over smallStdinBytes.
 	maxStdinBytes, smallStdinBytes = 4 * sandbox.MaxFileBytes, 64 << 10
+	borrowAgainAfter               = 100 * time.Millisecond
 )
 
 // A Store makes a worker's tables, and keeps those of sandboxes that have lately ended.
 type Store struct {
-	stdin *semaphore.Weighted
+	stdin  *semaphore.Weighted
+	lender runtime.Lender
 
 	mu         sync.Mutex
 	ended      []*endedTable // oldest first
@@ -35,13 +39,15 @@ type endedTable struct {
 	expiry *time.Timer
 }
 
-// NewStore returns an empty store.
-func NewStore() *Store { return &Store{stdin: semaphore.NewWeighted(maxStdinBytes)} }
+// NewStore returns an empty store, which borrows the memory for output. It calls the lender with no lock held.
+func NewStore(lender runtime.Lender) *Store {
+	return &Store{stdin: semaphore.NewWeighted(maxStdinBytes), lender: lender}
+}
 
 // NewTable returns the table for a live sandbox.
 func (s *Store) NewTable(start Starter, memoryMiB uint32) *Table {
-	limit := max(int(memoryMiB)<<20/keptFraction, minKeptBytes)
-	return &Table{store: s, start: start, byKey: map[digest]*exec{}, sessions: map[digest]*session{}, log: outputLog{limitBytes: limit}}
+	log := outputLog{limitBytes: minKeptBytes, mostBytes: int(memoryMiB) << 20 / keptFraction}
+	return &Table{store: s, start: start, byKey: map[digest]*exec{}, sessions: map[digest]*session{}, log: log}
 }
 
 func (s *Store) holdStdin(bytes int) (release func(), err error) {
@@ -54,10 +60,44 @@ func (s *Store) holdStdin(bytes int) (release func(), err error) {
 	return func() { s.stdin.Release(int64(bytes)) }, nil
 }
 
+// borrowFor raises the log's limit before more output would make a command wait or drop the oldest, if the host has the memory.
+func (t *Table) borrowFor(bytes int) {
+	t.borrowing.Lock()
+	defer t.borrowing.Unlock()
+	t.mu.Lock()
+	l := &t.log
+	step, isNeeded := min(minKeptBytes, l.mostBytes-l.limitBytes), max(l.keptBytes, 2*l.unsentBytes)+2*(bytes+chunkBytes) > l.limitBytes
+	t.mu.Unlock()
+	loan := admission.Supplies{MemoryMiB: int64(step+1<<20-1) >> 20}
+	if step <= 0 || !isNeeded || time.Since(t.refusedAt) < borrowAgainAfter {
+		return
+	}
+	if !t.store.lender.Borrow(loan) {
+		t.refusedAt = time.Now()
+		return
+	}
+	t.loan.MemoryMiB += loan.MemoryMiB
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l.limitBytes += step
+	l.room.raise()
+}
+
+// repay is for a table that has been forgotten.
+func (t *Table) repay() {
+	t.borrowing.Lock()
+	defer t.borrowing.Unlock()
+	if t.loan.MemoryMiB > 0 {
+		t.store.lender.Repay(t.loan)
+	}
+	t.loan, t.log.mostBytes = admission.Supplies{}, 0
+}
+
 // Retire is for the table of a sandbox that has ended.
 func (s *Store) Retire(id sandbox.ID, t *Table) {
 	ended := &endedTable{Table: t, id: id, bytes: t.close()}
 	if ended.bytes > maxEndedBytes {
+		go t.repay()
 		return
 	}
 	s.mu.Lock()
@@ -77,6 +117,7 @@ func (s *Store) Retire(id sandbox.ID, t *Table) {
 func (s *Store) forget(ended *endedTable) {
 	if i := slices.Index(s.ended, ended); i >= 0 {
 		ended.expiry.Stop()
+		go ended.repay()
 		s.ended, s.endedBytes = slices.Delete(s.ended, i, i+1), s.endedBytes-ended.bytes
 	}
 }

@@ -13,8 +13,10 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -35,6 +37,10 @@ type Starter func(context.Context, *apiv1.ExecRequest) (runtime.Command, error)
 type Table struct {
 	store *Store
 	start Starter
+
+	borrowing sync.Mutex // guards these two and the log's mostBytes; taken before mu
+	loan      admission.Supplies
+	refusedAt time.Time
 
 	mu       sync.Mutex
 	byKey    map[digest]*exec

@@ -53,6 +53,10 @@ type Runtime interface {
 	// Needs is the most that one of them can draw.
 	Supplies() admission.Supplies
 	Needs(*sandbox.Spec) admission.Supplies
+	// SpareMemoryBytes is how much more memory the worker could take at this moment, with no harm to a sandbox.
+	SpareMemoryBytes() int64
+	// BorrowFrom is called before the first start. It says where to get what a sandbox's helpers take beyond its Needs.
+	BorrowFrom(Lender)
 	// DiskMiB is the most that its disk could ever hold for sandboxes, or 0 if that has no bound.
 	DiskMiB() int64
 	// ShareDisk has it take its room from an account that others use too.
@@ -180,4 +184,10 @@ const (
 // FailedToStart is the result of a program that never ran. It has the code that a shell would give.
 func FailedToStart(why error) *apiv1.Result {
 	return &apiv1.Result{Reason: apiv1.Reason_failed_to_start, ExitCode: 127, Stderr: []byte(why.Error() + "\n"), EndedUs: time.Now().UnixMicro(), Usage: &apiv1.Usage{}}
+}
+
+// A Lender has the room for what a worker holds outside its sandboxes' limits, as admission.Desk does. It is safe for concurrent use.
+type Lender interface {
+	Borrow(admission.Supplies) bool
+	Repay(admission.Supplies)
 }

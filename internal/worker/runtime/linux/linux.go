@@ -113,6 +113,8 @@ type linuxRuntime struct {
 	gateways         *egress.Host
 	lingeringFiles   atomic.Int64 // of the connections of sandboxes that have ended
 	diskMiB          atomic.Int64
+	workersMiB       atomic.Int64   // what the host's workers take beyond its margin
+	lender           runtime.Lender // may be nil
 	processLimit     atomic.Int64
 	defaultProcesses atomic.Int64
 	cpuMillis        int64

@@ -16,6 +16,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/egress"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 )
 
 const (
@@ -24,8 +25,10 @@ const (
 
 	// processesPerSandbox is the least that a sandbox of the default shape needs.
 	processesPerSandbox = leastDefaultProcesses + helperProcesses
-	// ownProcesses are left for the worker's threads and its spawners.
+	// ownProcesses are left for workers' threads and their spawners.
 	ownProcesses = 128
+	// Those, and the margin of memory, are enough for fewWorkers. Each further worker takes this much, and a MiB for every few of its spare slots.
+	fewWorkers, processesPerWorker, memoryPerWorkerMiB, sparesPerMiB = 4, 16, 14, 3
 
 	filesPerDisk      = 5 // its file, its loop device, its root, and two in /sys
 	filesPerContainer = filesPerDisk + filesPerBase + 1
@@ -50,7 +53,7 @@ func (f spareFiles) connections(maxLive int) int64 {
 
 func (r *linuxRuntime) Needs(spec *sandbox.Spec) admission.Supplies {
 	needs := admission.Supplies{
-		CPUMillis: int64(sandbox.CPURequestMillis(spec)), MemoryMiB: int64(sandbox.MemoryRequestMiB(spec)),
+		CPUMillis: int64(sandbox.CPURequestMillis(spec)), MemoryMiB: r.memoryNeededMiB(spec),
 		Processes: r.maxProcesses(spec) + helperProcesses,
 	}
 	if len(spec.AllowNetwork) > 0 {
@@ -63,11 +66,25 @@ func (r *linuxRuntime) Needs(spec *sandbox.Spec) admission.Supplies {
 	return needs
 }
 
+// memoryNeededMiB counts the result, which an init keeps outside the sandbox's cgroup. The margin has room for one of the default
+// size, and for that of a sandbox which has the host to itself.
+func (r *linuxRuntime) memoryNeededMiB(spec *sandbox.Spec) int64 {
+	request, result := int64(sandbox.MemoryRequestMiB(spec)), (int64(spec.MaxResultBytes)-sandbox.DefaultResultBytes)>>20
+	return max(request, min(request+result, r.memoryMiB))
+}
+
+func (r *linuxRuntime) BorrowFrom(lender runtime.Lender) { r.lender = lender }
+
+func (r *linuxRuntime) SpareMemoryBytes() int64 {
+	room := r.memory.hostHeadroom() // of whose margin the worker itself may use much
+	return room.freeBytes - room.marginBytes/4
+}
+
 func (r *linuxRuntime) Supplies() admission.Supplies {
 	return admission.Supplies{
 		CPUMillis:   r.cpuMillis,
 		DiskMiB:     r.diskMiB.Load(),
-		MemoryMiB:   r.memoryMiB,
+		MemoryMiB:   r.memoryMiB - r.workersMiB.Load(),
 		Descriptors: r.spareFiles.sandboxes() - r.spareFiles.connections(r.slots.maxLive) - r.lingeringFiles.Load(),
 		Processes:   r.processLimit.Load() - ownProcesses,
 		Exhausted:   r.exhausted(),
@@ -139,8 +156,7 @@ func identify(path string) string {
 func (e *enclosure) measureKernelLimits() {
 	e.totals.measure()
 	e.memory.findLimits()
-	room := e.memory.hostHeadroom() // of whose margin the worker itself may use much
-	e.hostLacksMemory.Store(room.freeBytes < room.marginBytes/4)
+	e.hostLacksMemory.Store(e.SpareMemoryBytes() < 0)
 	e.forks.locate()
 	limit, cgroup := e.forks.limit()
 	sources := e.sources
@@ -149,8 +165,11 @@ func (e *enclosure) measureKernelLimits() {
 		e.strangers.processes.drawFrom("pids " + identify(cgroup))
 	}
 	e.host.DrawFrom(sources)
+	shareMemory, shareProcesses := e.host.Sharing(time.Now()) // the others are taken to be of this worker's size
+	e.workersMiB.Store(max(shareMemory-fewWorkers, 0) * int64(memoryPerWorkerMiB+min(e.spareSlots, e.slots.maxLive)/sparesPerMiB))
+	limit -= max(shareProcesses-fewWorkers, 0) * processesPerWorker
 	e.processLimit.Store(limit)
-	maxLive := int64(e.slots.maxLive) * e.host.SharingProcesses(time.Now()) // taking the others to be of this worker's size
+	maxLive := int64(e.slots.maxLive) * shareProcesses
 	e.defaultProcesses.Store(defaultProcesses(limit-ownProcesses, maxLive, e.forks.hostLimit()))
 }
 

@@ -1,19 +1,27 @@
 package linux_test
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 func TestTheDiskThatCanBePromisedIsWhatIsFreeOrAlreadyASandboxes(t *testing.T) {
@@ -104,4 +112,57 @@ print(sum(c.recv(2) == b"hi" for c in kept[:%s]), flush=True), time.sleep(1000)`
 	}
 	require.False(t, sandbox.Scorable(usageOf(t, execute(t, last, "sleep 2"))), "its other connections have waited for the platform")
 	h.Output(runtimetest.Command("true"))
+}
+
+func TestASandboxNeedsMemoryForALargeResult(t *testing.T) {
+	t.Parallel()
+	r := open(t, linux.Config{Slots: 1, MemoryMiB: 1000})
+	needs := func(memoryMiB uint32) int64 {
+		return r.Needs(&sandbox.Spec{MemoryMib: memoryMiB, MaxResultBytes: sandbox.MaxResultBytes}).MemoryMiB
+	}
+	require.EqualValues(t, 64+15, needs(64))
+	require.EqualValues(t, 1000, needs(1000), "the largest sandbox must still fit")
+}
+
+func TestWorkersDoNotPromiseWhatTheyUseThemselves(t *testing.T) {
+	t.Parallel()
+	const workers, hostMiB = 6, 1000
+	var last runtime.Runtime
+	for range workers {
+		last = open(t, linux.Config{Slots: 1, MemoryMiB: hostMiB, Cluster: fmt.Sprint(t.Name(), os.Getpid())})
+		runtimetest.Enclose(t, last, runtimetest.Patience*10)
+		desk := admission.New(admission.Config{Host: last.Host()})
+		reporting, stop := context.WithCancel(t.Context())
+		var reports sync.WaitGroup
+		defer reports.Wait()
+		defer stop()
+		reports.Go(func() {
+			for range ctxtime.Ticks(reporting, pollInterval) {
+				desk.Report(admission.Conditions{Now: time.Now()}, new(nodev1.PublishRequest))
+			}
+		})
+	}
+	require.Eventually(t, func() bool { return last.Supplies().MemoryMiB < hostMiB }, runtimetest.Patience, pollInterval)
+}
+
+// A hostOfProcesses lends so many.
+type hostOfProcesses struct{ *semaphore.Weighted }
+
+func (h hostOfProcesses) Borrow(loan admission.Supplies) bool { return h.TryAcquire(loan.Processes) }
+func (h hostOfProcesses) Repay(loan admission.Supplies)       { h.Release(loan.Processes) }
+
+func TestCommandsAreRefusedOnceTheHostHasNoProcessesForTheirHelpers(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	r, host := open(t, linux.Config{Slots: 1}), hostOfProcesses{semaphore.NewWeighted(4)}
+	r.BorrowFrom(host)
+	s := runtimetest.Enclose(t, r, runtimetest.Patience*10).Begin(&sandbox.Spec{Idle: true, MaxProcesses: 16})
+	sleep := &apiv1.ExecRequest{Command: []string{"sleep", "1000"}}
+	for range 5 {
+		converse(t, s, sleep)
+	}
+	_, err := s.Process.Exec(t.Context(), sleep)
+	require.Equal(t, apiv1.Error_refused, apiv1.ErrorOf(err).GetCode())
+	s.Process.Kill()
+	require.Eventually(t, func() bool { return host.TryAcquire(4) }, runtimetest.Patience, pollInterval)
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 )
 
@@ -25,6 +26,9 @@ const (
 // maxVisits bounds the calls in progress in one sandbox, each of which is a process outside its limits.
 const maxVisits = 128
 
+// A visitor has two threads, and about half a MiB. A sandbox's needs include a few.
+const processesPerVisit, includedVisits = 2, 3
+
 var errTooManyCalls = sandbox.Refused("the worker has all the calls in progress that its ulimit -n allows")
 
 // A visit is the worker's end of one visitor.
@@ -33,6 +37,7 @@ type visit struct {
 	process *process
 	ctx     context.Context
 	undo    [2]func() bool
+	release func()
 }
 
 // visit makes a visitor, which ends with ctx or the sandbox. The caller must call end.
@@ -48,27 +53,53 @@ func (p *process) visitBy(ctx context.Context, visitor channel) (_ *visit, err e
 	if p.enclosure.fenced() {
 		return nil, p.explain(runtime.ErrFenced)
 	}
-	if p.visits.Add(1) > maxVisits {
-		p.visits.Add(-1)
-		return nil, sandbox.Refused("the sandbox has %d calls in progress", maxVisits)
-	}
-	if !p.enclosure.calls.TryAcquire(1) {
-		p.visits.Add(-1)
-		return nil, errTooManyCalls
+	release, err := p.reserveVisit()
+	if err != nil {
+		return nil, err
 	}
 	if visitor.File == nil {
 		visitor, err = p.branch(orderBranch, 0)
 	}
 	if err != nil {
-		p.enclosure.calls.Release(1)
-		p.visits.Add(-1)
+		release()
 		return nil, err
 	}
 	p.visitsEver.Add(1)
-	return &visit{channel: visitor, process: p, ctx: ctx, undo: [2]func() bool{
+	return &visit{channel: visitor, process: p, ctx: ctx, release: release, undo: [2]func() bool{
 		context.AfterFunc(ctx, func() { visitor.Close() }),
 		context.AfterFunc(p.live, visitor.stopListening),
 	}}, nil
+}
+
+// reserveVisit takes what one more visitor needs of the worker and its host.
+func (p *process) reserveVisit() (release func(), err error) {
+	e, visits := p.enclosure, int64(p.visits.Add(1))
+	var loan admission.Supplies
+	leave := func() {
+		if p.visits.Add(-1); loan.Processes > 0 {
+			e.lender.Repay(loan)
+		}
+	}
+	switch wanted := (admission.Supplies{Processes: processesPerVisit, MemoryMiB: visits % 2}); {
+	case visits > maxVisits:
+		err = sandbox.Refused("the sandbox has %d calls in progress", maxVisits)
+	case visits <= includedVisits || e.lender == nil:
+	case e.lender.Borrow(wanted):
+		loan = wanted
+	case p.slot.cgroups.isFull(p.maxProcesses/2 - visits*processesPerVisit): // or else it takes some that the sandbox is far from using
+		err = sandbox.Refused("the worker's host has no room for more than the sandbox's %d calls in progress", visits-1)
+	}
+	if err == nil && !e.calls.TryAcquire(1) {
+		err = errTooManyCalls
+	}
+	if err != nil {
+		leave()
+		return nil, err
+	}
+	return func() {
+		e.calls.Release(1)
+		leave()
+	}, nil
 }
 
 // branch sends the init an order with a new channel.
@@ -85,8 +116,7 @@ func (v *visit) end() {
 	v.undo[0]()
 	v.undo[1]()
 	v.Close()
-	v.process.enclosure.calls.Release(1)
-	v.process.visits.Add(-1)
+	v.release()
 }
 
 // ask sends the request, and closes it.

@@ -1,0 +1,48 @@
+package worker
+
+import (
+	"runtime/debug"
+
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
+)
+
+const (
+	// A request is held as it arrived, decoded, and in the sandbox that it is for.
+	requestCopies = 3
+	// Requests may take this much whatever is free, since the host's margin has room for it.
+	marginRequestBytes = 32 << 20
+)
+
+// Borrow implements runtime.Lender.
+func (w *worker) Borrow(loan admission.Supplies) bool {
+	if loan.MemoryMiB > 0 && loan.MemoryMiB<<20 > w.runtime.SpareMemoryBytes() { // the books lack what others use, and all of --memory-mib
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.desk.Borrow(w.conditions(), loan)
+}
+
+// Repay implements runtime.Lender.
+func (w *worker) Repay(loan admission.Supplies) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.desk.Repay(loan)
+}
+
+// holdRequest finds room for a large request, such as a file, before it is received. That goes by what is free, and not by the books,
+// or a worker that is full of idle sandboxes could never be sent one. It returns nil if there is none.
+func (w *worker) holdRequest(size int) (release func()) {
+	bytes := requestCopies * int64(size)
+	if all := w.requestBytes.Add(bytes); all > marginRequestBytes && all > w.runtime.SpareMemoryBytes() {
+		w.requestBytes.Add(-bytes)
+		go w.collections.Do(debug.FreeOSMemory) // earlier requests may be what fills it
+		return nil
+	}
+	return func() {
+		if bytes > marginRequestBytes { // an idle worker would keep it for minutes
+			debug.FreeOSMemory()
+		}
+		w.requestBytes.Add(-bytes)
+	}
+}
