@@ -143,6 +143,9 @@ func (h Host) isSlow(now time.Time, c census) bool {
 	return wasSlow || c.justDone > 0 && many(c.lagging, c.done) && c.lagging > c.done
 }
 
+// Lagging reports whether some start has been waiting for over a tick.
+func (h Host) Lagging(now time.Time) bool { return h.count(now).lagging > 0 }
+
 // Idle reports whether no start is waiting, and none has ended for idleAfter.
 func (h Host) Idle(now time.Time) bool {
 	for age, last := int64(0), h.tickAt(now); age < ticks; age++ {

@@ -119,9 +119,23 @@ func cgroupsAt(memory, cpu string) (*cgroups, error) {
 	return c, nil
 }
 
+var knownCgroupMounts atomic.Pointer[[]*mountinfo.Info]
+
+// findCgroupMounts reads the table of mounts only once, since that takes a lock which every start on the host needs.
+func findCgroupMounts() ([]*mountinfo.Info, error) {
+	if known := knownCgroupMounts.Load(); known != nil {
+		return *known, nil
+	}
+	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("cgroup", "cgroup2"))
+	if err == nil {
+		knownCgroupMounts.Store(&mounts)
+	}
+	return mounts, err
+}
+
 // cgroupDir returns a process's directory for a v1 controller, or else for v2, from the text of its /proc/PID/cgroup.
 func cgroupDir(own, controller string) (string, error) {
-	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("cgroup", "cgroup2"))
+	mounts, err := findCgroupMounts()
 	if err != nil {
 		return "", err
 	}

@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -196,15 +197,30 @@ func (d *dock) clear(patience time.Duration) error {
 	if _, err := d.file.WriteAt([]byte(strings.Repeat("-", len(owner))), 0); err != nil {
 		return err
 	}
+	remove := d.politeRemover()
 	for _, dir := range dirs {
 		if unix.Access(dir+"/memory.stat", unix.F_OK) == nil && !d.removeSlots(dir) {
 			return os.WriteFile(filepath.Join(filepath.Dir(d.file.Name()), unclearedName), nil, 0o600)
 		}
-		if err := removeCgroups(dir); err != nil {
+		if err := cmp.Or(eachSlot(dir, remove), removeCgroups(dir)); err != nil {
 			return err
 		}
 	}
 	return d.file.Truncate(0)
+}
+
+// politeRemover is for the hierarchies other than memory's, whose cgroups take the same lock but leave the kernel less to do afterwards.
+// It rests while starts are late, for a second at most, or always in a sweep that nobody waits for.
+func (d *dock) politeRemover() func(dir string) error {
+	patience := time.Second
+	return func(dir string) error {
+		began := time.Now()
+		if d.host != nil && (patience < 0 || !d.host.Lagging(began)) {
+			return removeCgroup(dir)
+		}
+		defer func() { patience -= time.Since(began) }()
+		return removeAndRest(dir)
+	}
 }
 
 // unclearedName is a file that asks the host's workers for a sweep.

@@ -353,3 +353,39 @@ func TestAWorkerWithManyCgroupsLeavesThemWhileItsHostIsBusy(t *testing.T) {
 	(&linuxRuntime{hostDir: h.dir, host: *d.host}).sweepIfAsked()
 	require.Eventually(t, func() bool { return !exists(all) }, time.Minute, 10*time.Millisecond)
 }
+
+func TestSparesGiveWayToStartsThatAreLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const spares = 5
+		r := &linuxRuntime{lean: true, spareSlots: spares, slots: newSlotPool(2*spares, nil, &dock{}), stockGate: &gate{shared: new(sharedGate)}}
+		r.host = admission.Host{Starts: &admission.Starts{}, Boot: time.Now()}
+		e := &enclosure{linuxRuntime: r, broken: t.Context(), deadline: time.Now().Add(time.Hour)}
+		restock := func() time.Duration {
+			began := time.Now()
+			e.restock(t.Context())
+			require.Equal(t, r.spareSlots, r.slots.freeCount())
+			return time.Since(began)
+		}
+		require.Zero(t, restock())
+		r.host.Wait(time.Now(), 1)
+		time.Sleep(time.Second)
+		r.spareSlots += spares
+		require.Equal(t, spares*restockDelay, restock())
+	})
+}
+
+func TestASweepRestsBetweenTheCgroupsOfEveryHierarchy(t *testing.T) {
+	h := newTestHost(t)
+	killed, first := h.join("a")
+	const slots = 50
+	for number := range slots {
+		require.NoError(t, os.Mkdir(fmt.Sprint(filepath.Dir(first.cgroups.cpuDir()), "/", 1+number), 0o755))
+	}
+	h.abandon(killed)
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		sweepDocks(h.dir, nil)
+		require.GreaterOrEqual(t, time.Since(began), slots*time.Millisecond)
+	})
+	require.NoDirExists(t, first.cgroups.cpuDir())
+}

@@ -75,25 +75,26 @@ const reservedFiles = 512
 const filesPerCall = 4
 
 type linuxRuntime struct {
-	rootless bool
-	lean     bool
-	logger   *slog.Logger
-	hostDir  string
-	dirLock  *os.File
-	dock     *dock
-	ids      *idRanges
-	gate     *gate
-	calls    *semaphore.Weighted // those in progress in all its sandboxes
-	host     admission.Host
-	exits    runtime.ExitQueue
-	program  *os.File   // the helper's executable
-	lastPID  *os.File   // see openLastPID
-	stocked  *enclosure // see takeStocked
-	slots    *slotPool
-	networks chan *os.File // namespaces that are as good as new
-	views    keptViews
-	roots    map[string]*root
-	undo     []func() error
+	rootless  bool
+	lean      bool
+	logger    *slog.Logger
+	hostDir   string
+	dirLock   *os.File
+	dock      *dock
+	ids       *idRanges
+	gate      *gate
+	stockGate *gate               // see inSpareTime
+	calls     *semaphore.Weighted // those in progress in all its sandboxes
+	host      admission.Host
+	exits     runtime.ExitQueue
+	program   *os.File   // the helper's executable
+	lastPID   *os.File   // see openLastPID
+	stocked   *enclosure // see takeStocked
+	slots     *slotPool
+	networks  chan *os.File // namespaces that are as good as new
+	views     keptViews
+	roots     map[string]*root
+	undo      []func() error
 
 	keptVisitors *semaphore.Weighted
 
@@ -230,6 +231,11 @@ func (r *linuxRuntime) joinHost(hostDir, dir string) (err error) {
 		return err
 	}
 	r.gate, err = openGate(hostDir)
+	if err != nil {
+		return err
+	}
+	r.stockGate = &gate{}
+	r.stockGate.shared, err = mapShared[sharedGate](filepath.Join(hostDir, "stock-gate"))
 	if err != nil {
 		return err
 	}

@@ -226,6 +226,13 @@ func (p *slotPool) freeCount() int {
 	return p.idle
 }
 
+// lacksSpares reports whether fewer than so many are free, and more may be made.
+func (p *slotPool) lacksSpares(wanted int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.idle < wanted && p.made < p.maxLive
+}
+
 // withoutInit counts the free slots that would need a network namespace.
 func (p *slotPool) withoutInit() int {
 	p.mu.Lock()

@@ -150,15 +150,29 @@ func (e *enclosure) keepSpares() {
 }
 
 func (e *enclosure) restock(ctx context.Context) {
-	for e.slots.freeCount() < e.spareSlots && ctx.Err() == nil && !e.fenced() && e.slots.addSpare() {
+	for e.slots.lacksSpares(e.spareSlots) && e.inSpareTime(ctx, e.slots.addSpare) {
 	}
-	for !e.lean && len(e.networks) < min(e.spareNetworks, e.slots.withoutInit()) && ctx.Err() == nil && !e.fenced() {
-		network := e.makeNetwork()
-		if network == nil {
-			return
-		}
-		e.giveNetwork(network)
+	for !e.lean && len(e.networks) < min(e.spareNetworks, e.slots.withoutInit()) && e.inSpareTime(ctx, e.addNetwork) {
 	}
+}
+
+// inSpareTime makes one spare, and reports whether it has. The kernel serves its locks in order, so a start would wait behind every
+// worker that is making spares, at each of its steps. So only a few do at once, and they give way to starts that are late.
+func (e *enclosure) inSpareTime(ctx context.Context, add func() bool) bool {
+	if e.host.Lagging(time.Now()) {
+		ctxtime.Sleep(ctx, restockDelay)
+	}
+	if ctx.Err() != nil || e.fenced() {
+		return false
+	}
+	defer e.stockGate.leave(e.stockGate.enterAmong(sparePasses, imagePassTime))
+	return add()
+}
+
+func (e *enclosure) addNetwork() bool {
+	network := e.makeNetwork()
+	e.giveNetwork(network)
+	return network != nil
 }
 
 func (r *linuxRuntime) closeNetworks() error {
