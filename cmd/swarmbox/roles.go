@@ -214,7 +214,7 @@ func workerCommand() *cobra.Command {
 		cfg.Advertise, cfg.SpoolBytes, cfg.ImageCacheBytes = n.advertised(cfg.Advertise), spoolMiB<<20, imageCacheMiB<<20
 		cfg.OpenRuntime = func(dir string) (runtime.Runtime, error) {
 			sandboxes.Dir, sandboxes.Slots, sandboxes.Logger = dir, int(c.Slots), n.logger
-			sandboxes.CapacityMiB = c.MemoryMiB
+			sandboxes.CapacityMiB, sandboxes.OwnsProcess = c.MemoryMiB, true
 			sandboxes.Cluster = fmt.Sprint(n.ledgers)
 			return openRuntime(runtimeName, sandboxes, killTime)
 		}

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
@@ -300,4 +301,24 @@ func cgroupOf(pid int, controller string) string {
 		return "/sys/fs/cgroup/" + controller + v1[1]
 	}
 	return "/sys/fs/cgroup" + strings.TrimSpace(strings.TrimPrefix(lines, "0::"))
+}
+
+func TestAWorkerWhoseRenewalIsLateGoesBeforeItsHelpers(t *testing.T) {
+	needRoot(t)
+	if !inOwnProcess(t) {
+		return
+	}
+	priority := func() int {
+		now, _ := syscall.Getpriority(syscall.PRIO_PROCESS, os.Getpid())
+		return now
+	}
+	usual := priority()
+	e, err := open(t, linux.Config{Slots: 1, OwnsProcess: true}).Enclose(time.Now().Add(timing.Lease))
+	require.NoError(t, err)
+	defer e.Close()
+	require.Eventually(t, func() bool {
+		return e.Extend(time.Now().Add(timing.Lease-timing.QuietAfter)) == nil && priority() > usual
+	}, runtimetest.Patience, pollInterval)
+	require.NoError(t, e.Extend(time.Now().Add(time.Hour)))
+	require.Eventually(t, func() bool { return priority() == usual }, runtimetest.Patience, pollInterval)
 }

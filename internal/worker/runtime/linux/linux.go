@@ -60,6 +60,8 @@ type Config struct {
 	CapacityMiB int64
 	// Cluster names the worker's cluster. The workers of one count each other's promises of CPU, disk, memory and processes.
 	Cluster string
+	// OwnsProcess lets it raise its process's priority while its lease is running out. Another runtime's sandboxes could inherit that.
+	OwnsProcess bool
 	// Logger is told why sandboxes were lost. The default is slog's.
 	Logger *slog.Logger
 	// AllowNoLimits lets a user who is not root, and cannot make cgroups, run sandboxes with no limit on memory or CPU.
@@ -75,26 +77,27 @@ const reservedFiles = 512
 const filesPerCall = 4
 
 type linuxRuntime struct {
-	rootless  bool
-	lean      bool
-	logger    *slog.Logger
-	hostDir   string
-	dirLock   *os.File
-	dock      *dock
-	ids       *idRanges
-	gate      *gate
-	stockGate *gate               // see inSpareTime
-	calls     *semaphore.Weighted // those in progress in all its sandboxes
-	host      admission.Host
-	exits     runtime.ExitQueue
-	program   *os.File   // the helper's executable
-	lastPID   *os.File   // see openLastPID
-	stocked   *enclosure // see takeStocked
-	slots     *slotPool
-	networks  chan *os.File // namespaces that are as good as new
-	views     keptViews
-	roots     map[string]*root
-	undo      []func() error
+	rootless    bool
+	lean        bool
+	ownsProcess bool
+	logger      *slog.Logger
+	hostDir     string
+	dirLock     *os.File
+	dock        *dock
+	ids         *idRanges
+	gate        *gate
+	stockGate   *gate               // see inSpareTime
+	calls       *semaphore.Weighted // those in progress in all its sandboxes
+	host        admission.Host
+	exits       runtime.ExitQueue
+	program     *os.File   // the helper's executable
+	lastPID     *os.File   // see openLastPID
+	stocked     *enclosure // see takeStocked
+	slots       *slotPool
+	networks    chan *os.File // namespaces that are as good as new
+	views       keptViews
+	roots       map[string]*root
+	undo        []func() error
 
 	keptVisitors *semaphore.Weighted
 
@@ -134,7 +137,7 @@ type linuxRuntime struct {
 // Open prepares to run sandboxes. As root it enforces every limit or fails. As any other user it
 // works through user namespaces, and Unenforced says what that costs.
 func Open(config Config) (runtime.Runtime, error) {
-	r := &linuxRuntime{rootless: os.Geteuid() != 0, lean: config.Lean, logger: cmp.Or(config.Logger, slog.Default())}
+	r := &linuxRuntime{rootless: os.Geteuid() != 0, lean: config.Lean, ownsProcess: config.OwnsProcess, logger: cmp.Or(config.Logger, slog.Default())}
 	r.spareSlots, r.spareNetworks = cmp.Or(config.Spares, defaultSpareSlots), cmp.Or(config.Spares, defaultSpareNetworks)
 	if err := r.open(config); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the linux runtime: %w", err), r.Close())

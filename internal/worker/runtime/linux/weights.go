@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	goruntime "runtime"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -73,10 +74,36 @@ func (e *enclosure) favourLateRenewals() {
 		if untilLate() > 0 {
 			continue
 		}
-		undo := autogroup.BoostSelf()
+		undoSession, undoThreads := autogroup.BoostSelf(), func() {}
+		if e.ownsProcess {
+			undoThreads = boostThreads()
+		}
 		for untilLate() <= 0 && ctxtime.Sleep(e.broken, timing.PublishEvery) {
 		}
-		undo()
+		undoThreads()
+		undoSession()
+	}
+}
+
+// boostThreads is for wherever the kernel does not group sessions, as in a pod or a service. There each of a worker's threads
+// weighs no more than one of the thousands of helpers that a wave of exits wakes. It needs root.
+func boostThreads() (undo func()) {
+	const boostedNice = -15
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, os.Getpid()) // it cannot fail
+	usualNice := 20 - priority
+	reniceThreads(min(boostedNice, usualNice))
+	return func() { reniceThreads(usualNice) }
+}
+
+// reniceThreads goes round twice, since a new thread takes after the one that made it.
+func reniceThreads(nice int) {
+	for range 2 {
+		threads, _ := os.ReadDir("/proc/self/task")
+		for _, thread := range threads {
+			if id, err := strconv.Atoi(thread.Name()); err == nil {
+				_ = unix.Setpriority(unix.PRIO_PROCESS, id, nice)
+			}
+		}
 	}
 }
 
