@@ -163,6 +163,9 @@ func (w *worker) keepLease(inc *incarnation) error {
 				return err
 			}
 		}
+		if err := w.spool.Failed(); err != nil { // with its lease, it would keep every reader waiting for those results
+			return fmt.Errorf("its disk has failed. Keep %s, whose results are shipped if it can be read again: %w", w.cfg.Dir, err)
+		}
 		patience := renewal.Patience(inc.lease, time.Now())
 		if inc.lease.InDanger(time.Now()) {
 			inc.caller.AskToExtend(inc.lease, func(askedAt time.Time) { deliver(inc, extensions, askedAt) })

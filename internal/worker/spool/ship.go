@@ -243,7 +243,7 @@ func (s *Spool) readBatch(buffer []byte, maxBytes int) (batch, error) {
 				b.shipments, b.positions = append(b.shipments, sh), append(b.positions, at)
 			}
 		})
-		if err != nil {
+		if s.note(&s.reads, err); err != nil {
 			return batch{}, err
 		}
 		buffer, b.end = buffer[min(int(next-b.end), len(buffer)):], next

@@ -62,6 +62,7 @@ type Spool struct {
 	ends          []endMark
 	freeCheckedAt time.Time
 	checkingFree  bool
+	writes, reads failure
 	// The worker's present incarnation, and the position before which the results of its earlier ones are.
 	incarnation uint32
 	earlierEnd  wal.Pos
@@ -223,6 +224,7 @@ func (s *Spool) write() (ok bool) {
 	s.mu.Unlock()
 
 	err := s.log.Sync()
+	s.note(&s.writes, err)
 	wasFailing := s.writeFailing.Swap(err != nil)
 	if err != nil {
 		if !wasFailing {
