@@ -46,7 +46,7 @@ func (w *worker) drained(inc *incarnation) bool {
 	w.mu.Lock()
 	empty := w.desk.Used().Slots == 0 && len(inc.boxes) == 0 && inc.lease.AllTaken() && !w.hasEarlierNews(inc)
 	w.mu.Unlock()
-	return empty && !inc.enclosure.Connected() && w.spool.Bytes() == 0 && inc.snapshots.Pending() == 0 && !w.keeper.Needed()
+	return empty && !w.execs.Awaited() && !inc.enclosure.Connected() && w.spool.Bytes() == 0 && inc.snapshots.Pending() == 0 && !w.keeper.Needed()
 }
 
 // liveUntilDrained is live, cut short if a drain that Config.Terminated began cannot finish.

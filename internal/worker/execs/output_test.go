@@ -77,3 +77,21 @@ func TestOutputIsKeptOnlyAsFarAsTheHostHasRoom(t *testing.T) {
 		})
 	}
 }
+
+func TestOutputIsAwaitedUntilItHasBeenSentOrHasExpired(t *testing.T) {
+	for _, isRead := range []bool{true, false} {
+		run(t, func(t *testing.T, b *bench) {
+			b.launch("k").flood(1)
+			b.store.Retire(sandbox.ID{}, b.Table)
+			time.Sleep(keptAfterEnd - time.Second)
+			require.True(t, b.store.Awaited())
+			if isRead {
+				_, err := b.readAll("k", 0)
+				require.NoError(t, err)
+			} else {
+				time.Sleep(2 * time.Second)
+			}
+			require.False(t, b.store.Awaited())
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 )
@@ -37,6 +38,7 @@ type endedTable struct {
 	id     sandbox.ID
 	bytes  int
 	expiry *time.Timer
+	at     time.Time
 }
 
 // NewStore returns an empty store, which borrows the memory for output. It calls the lender with no lock held.
@@ -95,7 +97,7 @@ func (t *Table) repay() {
 
 // Retire is for the table of a sandbox that has ended.
 func (s *Store) Retire(id sandbox.ID, t *Table) {
-	ended := &endedTable{Table: t, id: id, bytes: t.close()}
+	ended := &endedTable{Table: t, id: id, bytes: t.close(), at: time.Now()}
 	if ended.bytes > maxEndedBytes {
 		go t.repay()
 		return
@@ -130,6 +132,18 @@ func (s *Store) Ended(id sandbox.ID) *Table {
 		return s.ended[i].Table
 	}
 	return nil
+}
+
+// Awaited reports whether a client may yet come for the output of a sandbox that has ended: because some command's exit has been
+// sent to nobody, or because the call that was sent it may only just have broken.
+func (s *Store) Awaited() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.ended, func(ended *endedTable) bool {
+		ended.mu.Lock()
+		defer ended.mu.Unlock()
+		return ended.unsentEnds > 0 || len(ended.byKey) > 0 && time.Since(ended.at) < timing.HarmlessCut
+	})
 }
 
 // close lets the commands of a sandbox that has ended finish unread, and returns the table's size.

@@ -46,6 +46,8 @@ type Table struct {
 	byKey    map[digest]*exec
 	sessions map[digest]*session
 	log      outputLog
+	// unsentEnds counts the execs that have endUnsent.
+	unsentEnds int
 }
 
 type digest [16]byte
@@ -66,6 +68,8 @@ type exec struct {
 	// One of these is set at the end. An error means that the platform cannot say how it ended.
 	exit *apiv1.ExecEvent_Exit
 	err  error
+	// endUnsent is set from the start until a call has been given one of those.
+	endUnsent bool
 }
 
 // refused reports whether the host has turned out to have no room for a command that seemed to have started. It never
@@ -179,6 +183,7 @@ func (t *Table) run(key digest, e *exec, req *apiv1.ExecRequest) {
 	}
 	e.pid, e.running.command = command.Pid(), command
 	t.log.open(e)
+	e.endUnsent, t.unsentEnds = true, t.unsentEnds+1
 	go func() {
 		defer release()
 		t.record(e, command)
