@@ -48,6 +48,9 @@ func digestOfRequest(req Request) digest {
 		id, offset, follower, call := r.Id, r.Offset, r.Follower, r.Call
 		bulk, r.Id, r.Offset, r.Follower, r.Stdin, r.Call = r.Stdin, "", 0, "", nil, nil
 		defer func() { r.Id, r.Offset, r.Follower, r.Stdin, r.Call = id, offset, follower, bulk, call }()
+	case *apiv1.SetNetworkRequest: // whose scheduler looks the version up for each attempt
+		r = r.CloneVT()
+		req, r.IfVersion = r, nil
 	case *apiv1.WriteFileRequest:
 		bulk, r.File.Content = r.File.Content, nil
 		defer func() { r.File.Content = bulk }()

@@ -148,3 +148,12 @@ func TestACallsNumberIsNotForAnotherRequest(t *testing.T) {
 		})
 	}
 }
+
+func TestARetriedChangeOfTheNetworkMayNameALaterVersion(t *testing.T) {
+	run(t, func(t *testing.T, b *bench) {
+		req := &apiv1.SetNetworkRequest{Call: callID("a", 1), IfVersion: new(uint32(1))}
+		require.NoError(t, b.Once(t.Context(), req, func() error { return nil }))
+		*req.IfVersion++
+		require.NoError(t, b.Once(t.Context(), req, func() error { return errBroken }))
+	})
+}
