@@ -2,6 +2,8 @@ package worker
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -19,6 +21,9 @@ func (w *worker) find(text string) (*box, error) {
 		return nil, err
 	}
 	if w.current == nil || w.current.number != id.Incarnation || id.Cell != uint32(w.cfg.Cell) {
+		if slices.ContainsFunc(w.losses, func(l loss) bool { return sandbox.IDOf(l.binding.Id) == id && l.lease.Overdue(time.Now()) }) {
+			return nil, sandbox.Lost("sandbox %s was lost", id) // as Fenced says
+		}
 		return nil, sandbox.Unavailable("the worker of sandbox %s has lost its lease or restarted", id)
 	}
 	if b := w.current.boxes[id.Seq]; b != nil {

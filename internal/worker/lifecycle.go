@@ -131,6 +131,9 @@ func (w *worker) dropHold(b *box) {
 func (w *worker) decide(inc *incarnation, b *box, winner *nodev1.Binding) *nodev1.Placement {
 	w.mu.Lock()
 	placed := w.desk.Decide(w.conditions(), b.ticket, winner)
+	if !placed.Fresh && (placed.Winner == nil || placed.Winner.Expired || placed.Winner.Doubtful) { // it is abandoned, and a client may have its ID
+		inc.lost[b.id.Seq] = true
+	}
 	w.mu.Unlock()
 	switch {
 	case placed.Fresh && b.ticket.Void:
@@ -184,6 +187,9 @@ func (w *worker) start(inc *incarnation, b *box) {
 		w.pauseAtStart(ctx, inc, b, process)
 	}
 	b.stopStart, killed = nil, b.killedUs != 0
+	if errors.Is(err, runtime.ErrFenced) {
+		inc.lost[b.id.Seq] = true
+	}
 	if process != nil && b.stage < released {
 		b.process = process
 		b.advance(running)
