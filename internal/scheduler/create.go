@@ -147,6 +147,8 @@ func (s *Scheduler) placeAsPinned(ctx context.Context, creates []*dispatch.Creat
 
 // answerAll sends the answers of so many creates, as they end.
 func (s *Scheduler) answerAll(ctx context.Context, deadline time.Time, ended <-chan *create, left int, send func(*apiv1.SomeAnswers) error) error {
+	inTime, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
 	var unfit []*create
 	for left > 0 {
 		var ready, retries []*create
@@ -162,7 +164,7 @@ func (s *Scheduler) answerAll(ctx context.Context, deadline time.Time, ended <-c
 				ready = append(ready, c)
 			}
 		}
-		if err := cmp.Or(ctx.Err(), sendAnswers(ready, send), sendAnswers(s.findStates(ctx, retries), send)); err != nil {
+		if err := cmp.Or(ctx.Err(), sendAnswers(ready, send), sendAnswers(s.findStates(inTime, retries), send)); err != nil {
 			return err
 		}
 	}

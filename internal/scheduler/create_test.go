@@ -102,3 +102,16 @@ func TestADoubtfulWinnerIsNotGivenOutWhileItsWorkersNewsIsHeldUp(t *testing.T) {
 	}, time.Minute, time.Millisecond)
 	require.Equal(t, apiv1.Error_unavailable, retries[0].answer.Error.GetCode())
 }
+
+func TestARetryWaitsForNoLedgerBeyondItsDeadline(t *testing.T) {
+	s := New(Config{Ledgers: topology.Ledgers{{rpctest.Serve(t, &nodev1.Ledger_ServiceDesc, pendingLedger{})}}})
+	defer s.ledgers().Close()
+	ended := make(chan *create, 2)
+	for seq := range uint64(cap(ended)) {
+		c := &create{Create: dispatch.Create{Spec: &apiv1.CreateRequest{}}}
+		c.Winner = &nodev1.Binding{Id: &nodev1.ID{Incarnation: 1, Seq: seq + 1}, SpecHash: sandbox.SpecHash(c.Spec), Doubtful: true}
+		ended <- c
+		defer func() { require.Contains(t, c.answer.Error.GetMessage(), "its ledger did not answer") }()
+	}
+	require.NoError(t, s.answerAll(t.Context(), time.Now(), ended, cap(ended), func(*apiv1.SomeAnswers) error { return nil }))
+}
