@@ -1,0 +1,15 @@
+# A drain threw commands' output away
+
+**Found by** a model that tested the operator's tools, and one that tested the core, with `drain_drops_kept_output`, `drain_drops_command_output`.
+
+**How it showed.** Seconds after a sandbox ended on a draining worker, its keyed commands got 409.
+
+**Cause.** A drain did not look at the output of sandboxes that had ended.
+
+**Fix.** It waits out the minute of any command whose exit has been sent to nobody. For the others it waits 5 s, which is for a call that broke just then.
+
+**Test.** `TestOutputIsAwaitedUntilItHasBeenSentOrHasExpired`.
+
+**Cost.** A drain takes 5 to 60 s longer.
+
+**What remains.** A second reading of an exit can still get 409 within the minute, which is a known issue. To wait for that would add a minute to each worker of a rolling restart.
