@@ -62,6 +62,7 @@ type collector struct {
 	ctx     context.Context
 	refuse  context.CancelCauseFunc // ends Run with an error
 	ledger  *ledgerclient.Cell
+	cells   *ledgerclient.Directory
 	server  *wire.Server
 	store   *guardedStore
 	library *library.Library
@@ -122,7 +123,7 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	defer stop()
 	context.AfterFunc(unfit, stop)
 
-	c := &collector{Config: config, ctx: ctx, refuse: refuse, ledger: cells.Cell(uint32(config.Cell)), turns: newTurns(), reads: newReads(), sizes: newSizes()}
+	c := &collector{Config: config, ctx: ctx, refuse: refuse, cells: cells, ledger: cells.Cell(uint32(config.Cell)), turns: newTurns(), reads: newReads(), sizes: newSizes()}
 	c.store = &guardedStore{Store: objects, folder: c.folder(), cellID: c.cellID, foreign: c.storeFailed}
 	c.library = c.newLibrary()
 	c.receiptKeeper.readAgain = make(chan struct{}, 1)
@@ -239,7 +240,9 @@ func (c *collector) folderAndClock() (folder uint64, clockMs int64, err error) {
 }
 
 // folder names the cell's folder in the store.
-func (c *collector) folder() string { return fmt.Sprint("cell-", c.Cell) }
+func (c *collector) folder() string { return folderOf(c.Cell) }
+
+func folderOf(cell int) string { return fmt.Sprint("cell-", cell) }
 
 func (c *collector) unavailable(why any) error {
 	return sandbox.Unavailable("the collector at %s is unavailable: %v", c.Advertise, why)

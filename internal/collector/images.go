@@ -3,6 +3,7 @@ package collector
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"time"
 
@@ -10,7 +11,9 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/images/library"
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/store"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -28,6 +31,10 @@ func (s imageStore) Put(ctx context.Context, folder, name string, data []byte) e
 	}
 	return err
 }
+
+func (s imageStore) Check(ctx context.Context) error { return s.check(ctx) }
+
+func (s imageStore) Unguarded() store.Store { return s.Store }
 
 // deleteOldImages deletes those that 0.4.0 kept in the cell's folder. It waits, in case the upgrade is undone.
 func (c *collector) deleteOldImages() {
@@ -81,6 +88,15 @@ func (c *collector) ReadLayer(ctx context.Context, req *nodev1.ReadLayerRequest)
 
 func (c *collector) UseImage(ctx context.Context, req *nodev1.UseImageRequest) (*nodev1.UseImageResponse, error) {
 	return c.library.UseImage(ctx, req)
+}
+
+func (c *collector) FindCollectors(ctx context.Context, req *nodev1.CellCollectors) (*nodev1.CellCollectors, error) {
+	cells := c.cells.Cells()
+	if int(req.Cell) >= len(cells) {
+		return nil, c.unavailable(fmt.Sprintf("it knows no cell %d", req.Cell))
+	}
+	replica, err := ledgerclient.Hedge(ctx, cells[req.Cell], announceEvery, nodev1.LedgerClient.Identify, &apiv1.Empty{})
+	return &nodev1.CellCollectors{Cell: req.Cell, Addresses: replica.GetCollectors()}, err
 }
 
 func (c *collector) KeepImage(ctx context.Context, req *nodev1.KeepImageRequest) (*nodev1.KeepImageResponse, error) {

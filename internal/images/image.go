@@ -82,6 +82,12 @@ func derive(parent *nodev1.Image, file *nodev1.ImageFile, config *apiv1.ImageCon
 	}
 	return &nodev1.Image{
 		Digest: fmt.Sprintf("sha256:%x", sha256.Sum256(both)), Config: config, File: file,
-		Cell: parent.Cell, Collectors: parent.Collectors, HighNames: parent.HighNames, Point: parent.Point, Puller: puller,
+		Cell: parent.Cell, SourceCells: parent.SourceCells, Collectors: parent.Collectors, HighNames: parent.HighNames, Point: parent.Point, Puller: puller,
 	}
 }
+
+// SnapshotPageToken puts the roots of snapshots in the order of their lists. It is a hash, so that it names nobody's snapshot.
+func SnapshotPageToken(root string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(root))) }
+
+// SnapshotsInPage is the most that a page of such a list has.
+const SnapshotsInPage = 2000

@@ -75,6 +75,7 @@ func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*node
 	}
 	resp := peek(l, func(s *state.State) *nodev1.PublishResponse { return s.Published(req) })
 	resp.Collectors, resp.Receipt = l.collectors.list(), receipt
+	resp.ResultRetentionMs = peek(l, (*state.State).ResultRetention).Milliseconds()
 	resp.Suspects = peek(l, func(s *state.State) []uint32 { return s.SuspectsFor(req.Incarnation) })
 	m := peek(l, (*state.State).Map)
 	resp.FeatureLevel, resp.MapVersion = m.GetFeatureLevel(), m.GetVersion()

@@ -112,18 +112,12 @@ func (s *Scheduler) lookUpSnapshot(name string, isTag bool) (*knownSnapshot, <-c
 	return k, k.asking
 }
 
-// findForForks goes by the worker's word if the store is slow, since that worker can run forks without it.
 func (s *Scheduler) findForForks(name string) (*nodev1.FoundSnapshot, error) {
 	if sandbox.IsBuiltRoot(name) {
 		return s.findBuilt(context.Background(), name)
 	}
 	found, err := s.findSnapshot(context.Background(), name)
-	if found.GetState() == apiv1.Snapshot_stored {
-		ctx, cancel := context.WithTimeout(context.Background(), holderPatience)
-		defer cancel()
-		found, _ = s.confirm(ctx, name, found)
-	}
-	return found, err
+	return s.confirmWithin(holderPatience, name, found), err
 }
 
 // isMadeHere reports whether an image is in no registry.
@@ -197,6 +191,9 @@ func (s *Scheduler) pinSnapshot(ctx context.Context, k *knownSnapshot, spec *san
 	image := found.Image.CloneVT()
 	if id, err := sandbox.ParseSnapshot(spec.Image); err == nil {
 		image.Cell = id.Cell
+		if found.State == apiv1.Snapshot_stored {
+			image.SourceCells = nil
+		}
 		if _, address := s.view.Owner(id); address == "" && found.State == apiv1.Snapshot_stored {
 			image.Maker = nil
 		}

@@ -15,7 +15,7 @@ func (s *Scheduler) newImageCache() *names.Cache {
 	dial := func(cell uint32, address string) nodev1.CollectorClient {
 		return nodev1.NewCollectorClient(s.peers.Conn(rpc.Target{Address: address, Cell: cell}))
 	}
-	return names.New(names.Fleet{Cells: s.directory.CellCount, Collectors: s.view.Collectors, Dial: dial})
+	return names.New(names.Fleet{Cells: s.directory.CellCount, Collectors: s.view.Collectors, IsAbsent: s.isAbsent, Dial: dial})
 }
 
 func (s *Scheduler) PrepareImage(ctx context.Context, req *apiv1.PrepareImageRequest) (*apiv1.Image, error) {

@@ -1,8 +1,16 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swarmbox/swarmbox/internal/images"
+	"github.com/swarmbox/swarmbox/internal/images/names"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/tenants"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -12,23 +20,56 @@ import (
 // removalWaitS is how long a removal waits for a pending snapshot.
 const removalWaitS = 10
 
-// ListSnapshots implements the API.
+// A page of a list waits for one collector for listPatience before it also asks another.
+const listPatience, listTimeout = 5 * time.Second, 30 * time.Second
+
+// ListSnapshots implements the API. Each cell may have a store of its own, so a page joins a page of each.
 func (s *Scheduler) ListSnapshots(ctx context.Context, req *apiv1.ListSnapshotsRequest) (*apiv1.ListSnapshotsResponse, error) {
-	if _, err := s.parseID(req.Sandbox); req.Sandbox != "" && err != nil {
+	id, err := s.parseID(req.Sandbox)
+	if req.Sandbox != "" && err != nil {
 		return nil, err
 	}
-	var stored *nodev1.StoredSnapshots
-	err := s.images.CallAny(ctx, req.Sandbox, func(ctx context.Context, collector nodev1.CollectorClient) (err error) {
-		stored, err = collector.ListSnapshots(ctx, req)
-		return err
-	})
-	page := &apiv1.ListSnapshotsResponse{NextPageToken: stored.GetNextPageToken()}
-	for name, image := range stored.GetImages() {
-		if snapshot, expired := describeSnapshot(name, &nodev1.FoundSnapshot{Image: image}); expired == nil && image.Tenant == tenants.Of(ctx) {
-			page.Snapshots = append(page.Snapshots, snapshot)
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	pages := make([]*nodev1.StoredSnapshots, s.directory.CellCount())
+	group, ctx := errgroup.WithContext(ctx)
+	for cell := range uint32(len(pages)) {
+		if req.Sandbox == "" || cell == id.Cell {
+			group.Go(func() (err error) {
+				ofCell := &nodev1.StoredSnapshotsRequest{Sandbox: req.Sandbox, PageToken: req.PageToken, Cell: cell}
+				pages[cell], err = names.Hedge(ctx, s.images, s.collectorsFor(cell), listPatience, nodev1.CollectorClient.ListSnapshots, ofCell)
+				return err
+			})
 		}
 	}
-	return page, err
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return joinSnapshotPages(pages, tenants.Of(ctx)), nil
+}
+
+// joinSnapshotPages ends where the first of some pages ends, since the next begins there in every cell. Some may be nil.
+func joinSnapshotPages(pages []*nodev1.StoredSnapshots, tenant string) *apiv1.ListSnapshotsResponse {
+	joined, byToken := &apiv1.ListSnapshotsResponse{}, map[string]*apiv1.Snapshot{}
+	for _, page := range pages {
+		if next := page.GetNextPageToken(); next != "" {
+			joined.NextPageToken = min(next, cmp.Or(joined.NextPageToken, next))
+		}
+		for name, image := range page.GetImages() {
+			if snapshot, expired := describeSnapshot(name, &nodev1.FoundSnapshot{Image: image}); expired == nil && image.Tenant == tenant {
+				byToken[images.SnapshotPageToken(sandbox.SnapshotRoot(name))] = snapshot
+			}
+		}
+	}
+	for _, token := range slices.Sorted(maps.Keys(byToken)) {
+		if joined.NextPageToken != "" && token > joined.NextPageToken {
+			break
+		}
+		if joined.Snapshots = append(joined.Snapshots, byToken[token]); len(joined.Snapshots) == images.SnapshotsInPage {
+			joined.NextPageToken = token
+		}
+	}
+	return joined
 }
 
 // removeSnapshot succeeds for one that is gone already, so it can be retried.
@@ -43,5 +84,10 @@ func (s *Scheduler) removeSnapshot(ctx context.Context, name string) error {
 	id, _ := sandbox.ParseSnapshot(name) // it has been found
 	found, err = s.askStore(ctx, id.Cell, &nodev1.FindSnapshotRequest{Name: name, Abandoned: true, Remove: true})
 	s.noteSnapshot(name, found, err)
+	if err == nil { // other schedulers go by its worker's word while the store is slow
+		ctx, cancel := context.WithTimeout(ctx, holderPatience)
+		defer cancel()
+		_, _ = s.askHolder(ctx, id, &nodev1.FindSnapshotRequest{Name: name, Remove: true}) // or else they hear from the store
+	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/images/names"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -80,11 +81,35 @@ func (s *Scheduler) confirm(ctx context.Context, name string, held *nodev1.Found
 	return stored, nil
 }
 
+// confirmWithin goes by a worker's word that a snapshot is stored if the store is slow or down, since that worker can run forks without it.
+// The store's answer still counts for later forks when it comes.
+func (s *Scheduler) confirmWithin(patience time.Duration, name string, held *nodev1.FoundSnapshot) *nodev1.FoundSnapshot {
+	if held.GetState() != apiv1.Snapshot_stored {
+		return held
+	}
+	answer := make(chan *nodev1.FoundSnapshot, 1)
+	go func() {
+		found, _ := s.confirm(context.Background(), name, held)
+		if found.Error != nil {
+			s.noteSnapshot(name, found, nil)
+		}
+		answer <- found
+	}()
+	select {
+	case found := <-answer:
+		return found
+	case <-time.After(patience):
+		return held
+	}
+}
+
 func (s *Scheduler) prepareSnapshot(ctx context.Context, req *apiv1.PrepareImageRequest) (*apiv1.Image, error) {
 	found, err := s.pollSnapshot(ctx, req.Image, req.WaitS, isTaken)
 	if err != nil {
 		return nil, err
 	}
+	found = s.confirmWithin(callTimeout, req.Image, found)
+	s.noteSnapshot(req.Image, found, nil)
 	if err := whyUnusable(req.Image, found); err != nil {
 		return nil, err
 	}
@@ -127,9 +152,6 @@ func (s *Scheduler) pollSnapshot(ctx context.Context, name string, waitS float64
 		final := err == nil && wanted(found) || err != nil && !apiv1.ErrorOf(err).Retryable
 		left := sandbox.Seconds(waitS) - time.Since(began)
 		if final || left <= 0 || !ctxtime.Sleep(ctx, min(max(time.Since(began)/8, minPoll), maxPoll, left)) {
-			if err == nil {
-				s.noteSnapshot(name, found, nil)
-			}
 			return found, err
 		}
 	}
@@ -224,33 +246,26 @@ func (s *Scheduler) askStore(ctx context.Context, cell uint32, req *nodev1.FindS
 	return s.askCollectors(ctx, cell, &nodev1.FindSnapshotRequest{Name: req.Name, NoOtherMender: true})
 }
 
-// askCollectors asks one more of a cell's collectors whenever one has failed or is slow.
+// collectorsFor returns a few of a cell's collectors. While it has none or is silent, those of other cells follow, which may share its store.
+func (s *Scheduler) collectorsFor(cell uint32) []*nodev1.Peer {
+	own := s.images.Collectors(func(c uint32) bool { return c == cell })
+	var others []*nodev1.Peer
+	if len(own) == 0 || s.isAbsent(cell) {
+		others = s.images.Collectors(func(c uint32) bool { return c != cell && !s.isAbsent(c) })
+	}
+	few := func(all []*nodev1.Peer) []*nodev1.Peer {
+		rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+		return all[:min(snapshotCollectors, len(all))]
+	}
+	return append(few(own), few(others)...)
+}
+
 func (s *Scheduler) askCollectors(ctx context.Context, cell uint32, req *nodev1.FindSnapshotRequest) (*nodev1.FoundSnapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	collectors := s.view.Collectors(cell)
-	order := rand.Perm(len(collectors))[:min(snapshotCollectors, len(collectors))]
-	answers, failures := make(chan *nodev1.FoundSnapshot, len(order)), make(chan error, len(order))
-	why := "no collector is known"
-	for waiting := 0; waiting+len(order) > 0; {
-		if len(order) > 0 {
-			conn := s.peers.Conn(rpc.Target{Address: collectors[order[0]], Cell: cell})
-			order, waiting = order[1:], waiting+1
-			go func() {
-				if found, err := nodev1.NewCollectorClient(conn).FindSnapshot(ctx, req); err == nil {
-					answers <- found
-				} else {
-					failures <- err
-				}
-			}()
-		}
-		select {
-		case found := <-answers:
-			return found, nil
-		case err := <-failures:
-			why, waiting = apiv1.ErrorOf(err).Message, waiting-1
-		case <-time.After(readPatience):
-		}
+	found, err := names.Hedge(ctx, s.images, s.collectorsFor(cell), readPatience, nodev1.CollectorClient.FindSnapshot, req)
+	if err != nil {
+		return nil, sandbox.Unavailable("%s cannot be looked up now: %s", req.Name, apiv1.ErrorOf(err).Message)
 	}
-	return nil, sandbox.Unavailable("%s cannot be looked up now: %s", req.Name, why)
+	return found, nil
 }

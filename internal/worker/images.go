@@ -23,9 +23,10 @@ func (w *worker) openImages(peers *rpc.Peers) (*cache.Cache, error) {
 	images, err := cache.Open(cache.Config{
 		Dir: filepath.Join(w.cfg.Dir, "images"), MaxBytes: cmp.Or(w.cfg.ImageCacheBytes, cache.DefaultMaxBytes),
 		Mount: w.runtime.MountImage, Logger: w.cfg.Logger,
-		Self:      &nodev1.Peer{Cell: uint32(w.cfg.Cell), Address: w.info.Address},
-		Collector: func(p *nodev1.Peer) nodev1.CollectorClient { return nodev1.NewCollectorClient(dial(p)) },
-		Worker:    func(p *nodev1.Peer) nodev1.WorkerClient { return nodev1.NewWorkerClient(dial(p)) },
+		Self:       &nodev1.Peer{Cell: uint32(w.cfg.Cell), Address: w.info.Address},
+		Collectors: func() []string { return *w.collectors.Load() },
+		Collector:  func(p *nodev1.Peer) nodev1.CollectorClient { return nodev1.NewCollectorClient(dial(p)) },
+		Worker:     func(p *nodev1.Peer) nodev1.WorkerClient { return nodev1.NewWorkerClient(dial(p)) },
 	})
 	if err == nil {
 		w.runtime.ShareDisk(images.Disk)

@@ -287,6 +287,7 @@ func (w *worker) hear(inc *incarnation, a answer) error {
 	w.hearPanel(a.resp.Panel)
 	w.hearMapVersion(a.resp.MapVersion)
 	w.lingerMs.Store(a.resp.LingerMs)
+	inc.snapshots.SetDefaultKeep(time.Duration(a.resp.ResultRetentionMs) * time.Millisecond)
 	if len(a.resp.Collectors) > 0 {
 		w.collectors.Store(&a.resp.Collectors)
 	}

@@ -13,7 +13,6 @@ import (
 func (w *worker) newSnapshots(ctx context.Context, joined *nodev1.JoinResponse) *snapshots.Table {
 	return snapshots.NewTable(ctx, snapshots.Config{
 		Dir: w.cfg.Dir, Images: w.images, Logger: w.cfg.Logger, DefaultKeep: time.Duration(joined.ResultRetentionMs) * time.Millisecond,
-		Collectors: func() []string { return *w.collectors.Load() },
 	})
 }
 
@@ -61,6 +60,9 @@ func (w *worker) FindSnapshot(_ context.Context, req *nodev1.FindSnapshotRequest
 	table, source, err := w.snapshotsOf(id)
 	if err != nil {
 		return nil, err
+	}
+	if req.Remove {
+		table.NoteDeletion(source, req.Name)
 	}
 	found := table.Find(source, req.Name)
 	if found.State == apiv1.Snapshot_state_unspecified && source != nil { // and it may yet be, so it is not lost

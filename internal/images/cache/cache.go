@@ -2,7 +2,7 @@
 // image once. An image is ready when its indexes and its start-up set are on the disk. Other chunks are fetched as they are read.
 //
 // cache.go answers creates, load.go mounts an image, and program.go fetches what a start reads. layer.go is a layer's file,
-// fetch.go fills it from the sources of sources.go, and room.go bounds the disk. tend.go works in the background, and made.go
+// fetch.go fills it from the sources of sources.go and collectors.go, and room.go bounds the disk. tend.go works in the background, and made.go
 // is for the layers that this worker makes. abandon.go ends reads that nobody needs.
 package cache
 
@@ -45,10 +45,12 @@ type Config struct {
 	// Mount makes an image ready for sandboxes.
 	Mount func(*server.Source) (*server.Mount, error)
 	// Self is where other workers reach this one.
-	Self      *nodev1.Peer
-	Collector func(*nodev1.Peer) nodev1.CollectorClient
-	Worker    func(*nodev1.Peer) nodev1.WorkerClient
-	Logger    *slog.Logger
+	Self *nodev1.Peer
+	// Collectors returns those of its cell, as its ledger last listed them.
+	Collectors func() []string
+	Collector  func(*nodev1.Peer) nodev1.CollectorClient
+	Worker     func(*nodev1.Peer) nodev1.WorkerClient
+	Logger     *slog.Logger
 }
 
 // A Cache is safe for concurrent use. Locks are taken in the order evicting, mu, and then a layer's.
@@ -64,7 +66,8 @@ type Cache struct {
 	sending    *rate.Limiter
 	failures   images.Failures
 	collectors atomic.Pointer[[]*nodev1.Peer] // all of the cluster's; nil until one has said
-	neededAt   atomic.Pointer[time.Time]      // when a sandbox last waited for a fetch
+	otherCells otherCells
+	neededAt   atomic.Pointer[time.Time] // when a sandbox last waited for a fetch
 	evicting   sync.Mutex
 
 	mu      sync.Mutex

@@ -20,7 +20,8 @@ import (
 )
 
 // A collector has keepTimeout to write a root or take a piece of a layer. To store one it also has the time of its bytes at a slow store's rate.
-const keepTimeout, slowStoreBytesPerS = 10 * time.Second, 2 << 20
+// That doubles whenever it runs out, so that a slow store only costs time.
+const keepTimeout, longestKeepTimeout, slowStoreBytesPerS = 10 * time.Second, 80 * time.Second, 2 << 20
 
 // A RoomTaker calls write once the disk has room for so many bytes. It may call it again if the disk was full after all.
 type RoomTaker func(bytes int64, write func() error) error
@@ -174,31 +175,35 @@ func (c *Cache) inheritNeeds(e *entry) {
 	}
 }
 
-// Store puts the layers of an image in the store, and then a root that keeps them there until some time.
+// Store puts the layers of an image in the store of the worker's cell, and then a root that keeps them there until some time.
 // It goes on trying until ctx ends, unless the request is at fault. It calls beforeRoot whenever the root is about to be written.
 func (c *Cache) Store(ctx context.Context, image *nodev1.Image, root string, until time.Time, beforeRoot func()) error {
 	req := &nodev1.KeepImageRequest{Root: root, Image: image, UntilS: until.Unix()}
+	patience := keepTimeout
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		collectors := joined(collectorsOf(image), c.ranked(c.Self.Address, ownCollectors))
-		err := c.callAny(ctx, collectors, sandbox.MaxTimeout, func(ctx context.Context, collector nodev1.CollectorClient) error {
-			return c.storeThrough(ctx, collector, req, beforeRoot)
+		began := time.Now()
+		err := c.callAny(ctx, c.cellCollectors(), sandbox.MaxTimeout, func(ctx context.Context, collector nodev1.CollectorClient) error {
+			return c.storeThrough(ctx, collector, req, patience, beforeRoot)
 		})
+		if time.Since(began) >= patience {
+			patience = min(2*patience, longestKeepTimeout)
+		}
 		if err == nil || codeOf(err) == apiv1.Error_bad_request || !ctxtime.Sleep(ctx, pause/2+rand.N(pause)) {
 			return err
 		}
 	}
 }
 
-func (c *Cache) storeThrough(ctx context.Context, collector nodev1.CollectorClient, req *nodev1.KeepImageRequest, beforeRoot func()) error {
+func (c *Cache) storeThrough(ctx context.Context, collector nodev1.CollectorClient, req *nodev1.KeepImageRequest, patience time.Duration, beforeRoot func()) error {
 	keep := func(dryRun bool) ([]*nodev1.ImageLayer, error) {
-		ctx, cancel := context.WithTimeout(ctx, keepTimeout)
+		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		resp, err := collector.KeepImage(ctx, &nodev1.KeepImageRequest{Root: req.Root, Image: req.Image, UntilS: req.UntilS, DryRun: dryRun})
 		return resp.GetMissing(), err
 	}
 	missing, err := keep(true)
 	for i := 0; err == nil && i < len(missing); i++ {
-		err = c.upload(ctx, collector, missing[i], req.Image)
+		err = c.upload(ctx, collector, missing[i], req.Image, patience)
 	}
 	if err != nil {
 		return err
@@ -211,7 +216,7 @@ func (c *Cache) storeThrough(ctx context.Context, collector nodev1.CollectorClie
 }
 
 // upload first fetches whatever this worker lacks of the layer, which may be of a snapshot that another made.
-func (c *Cache) upload(ctx context.Context, collector nodev1.CollectorClient, name *nodev1.ImageLayer, image *nodev1.Image) (err error) {
+func (c *Cache) upload(ctx context.Context, collector nodev1.CollectorClient, name *nodev1.ImageLayer, image *nodev1.Image, patience time.Duration) (err error) {
 	l, release, err := c.pinLayer(name)
 	if err != nil {
 		return err
@@ -229,7 +234,7 @@ func (c *Cache) upload(ctx context.Context, collector nodev1.CollectorClient, na
 	if err := l.fetchAll(ctx, l.all(), fetchesAtOnce, &progress{}); err != nil {
 		return err
 	}
-	return l.send(ctx, collector)
+	return l.send(ctx, collector, patience)
 }
 
 // isBeyondRepair checks the file of a layer that the store lacks, and has other workers asked for what is damaged.
@@ -247,11 +252,11 @@ func (l *layer) isBeyondRepair(ctx context.Context) bool {
 	return isDamaged && l.lostReports.Load() >= maxLostReports
 }
 
-func (l *layer) send(ctx context.Context, collector nodev1.CollectorClient) error {
+func (l *layer) send(ctx context.Context, collector nodev1.CollectorClient, patience time.Duration) error {
 	name := l.name
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	silence := time.AfterFunc(keepTimeout, cancel)
+	silence := time.AfterFunc(patience, cancel)
 	defer silence.Stop()
 	stream, err := collector.StoreLayer(ctx)
 	if err != nil {
@@ -265,9 +270,9 @@ func (l *layer) send(ctx context.Context, collector nodev1.CollectorClient) erro
 		if stream.Send(piece) != nil {
 			break // and the answer says why
 		}
-		silence.Reset(keepTimeout)
+		silence.Reset(patience)
 	}
-	silence.Reset(keepTimeout + time.Duration(images.FileBytes(name)/slowStoreBytesPerS)*time.Second)
+	silence.Reset(patience + time.Duration(images.FileBytes(name)/slowStoreBytesPerS)*time.Second)
 	if _, err = stream.CloseAndRecv(); err == nil {
 		l.isStored.Store(true)
 	}

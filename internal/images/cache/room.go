@@ -31,7 +31,7 @@ type file struct {
 	open   *layer // nil unless it is
 }
 
-// findFiles removes whatever is not a layer.
+// findFiles removes only the cache's own temporary files, since the directory may also be a store's folder of images.
 func (c *Cache) findFiles() error {
 	found, err := os.ReadDir(c.Dir)
 	if errors.Is(err, os.ErrNotExist) {
@@ -41,7 +41,7 @@ func (c *Cache) findFiles() error {
 		if info, err := entry.Info(); err == nil && strings.HasSuffix(entry.Name(), suffix) {
 			c.files[entry.Name()] = &file{bytes: bytesOnDisk(info, nil), usedAt: info.ModTime()}
 			c.bytes += bytesOnDisk(info, nil)
-		} else {
+		} else if strings.HasPrefix(entry.Name(), temporaryPrefix) {
 			_ = os.Remove(filepath.Join(c.Dir, entry.Name())) // it only takes room
 		}
 	}

@@ -40,71 +40,13 @@ type source struct {
 	isWorker bool
 }
 
-func collectorsOf(image *nodev1.Image) (collectors []*nodev1.Peer) {
-	for _, address := range image.GetCollectors() {
-		collectors = append(collectors, &nodev1.Peer{Cell: image.Cell, Address: address})
-	}
-	return collectors
-}
-
-// ranked returns nothing until a collector has named the others.
-func (c *Cache) ranked(key string, few int) []*nodev1.Peer {
-	if all := c.collectors.Load(); all != nil {
-		return images.Rank(*all, key, few)
-	}
-	return nil
-}
-
-// joined has each collector once.
-func joined(first, second []*nodev1.Peer) []*nodev1.Peer {
-	for _, peer := range second {
-		if !slices.ContainsFunc(first, func(other *nodev1.Peer) bool { return other.Address == peer.Address }) {
-			first = append(first, peer)
-		}
-	}
-	return first
-}
-
-// callAny tries collectors in turn, and those that have failed lately last.
-func (c *Cache) callAny(ctx context.Context, collectors []*nodev1.Peer, timeout time.Duration, call func(context.Context, nodev1.CollectorClient) error) error {
-	slices.SortStableFunc(collectors, func(a, b *nodev1.Peer) int { return c.failures.Compare(a.Address, b.Address) })
-	err := errors.New("no collector is known")
-	for _, collector := range collectors {
-		callCtx, cancel := context.WithTimeout(ctx, timeout)
-		err = call(callCtx, c.Collector(collector))
-		cancel()
-		if err == nil || ctx.Err() != nil || codeOf(err) == apiv1.Error_bad_request {
-			break
-		}
-		c.failures.Note(collector.Address, avoidFailedFor)
-	}
-	return err
-}
-
-func codeOf(err error) apiv1.Error_Code { return apiv1.ErrorOf(err).GetCode() }
-
-// useImage reports whether a collector has answered.
-func (c *Cache) useImage(ctx context.Context, image *nodev1.Image, req *nodev1.UseImageRequest) bool {
-	timeout := collectorTimeout
-	if req.File == nil { // it only asks for the collectors
-		timeout = findTimeout
-	}
-	collectors := joined(collectorsOf(image), c.ranked(c.Self.Address, ownCollectors))
-	return c.callAny(ctx, collectors, timeout, func(ctx context.Context, collector nodev1.CollectorClient) error {
-		resp, err := collector.UseImage(ctx, req)
-		if len(resp.GetCollectors()) > 0 {
-			c.collectors.Store(&resp.Collectors)
-		}
-		return err
-	}) == nil
-}
-
 // track returns nil if no tracker answers. The store then has more to send.
 func (l *layer) track(ctx context.Context, req *nodev1.FindLayerRequest) (resp *nodev1.FindLayerResponse) {
 	req.Sha256 = l.name.Sha256
 	collectors := l.cache.ranked(hex.EncodeToString(req.Sha256), trackers)
-	if len(collectors) == 0 {
-		collectors = images.Rank(collectorsOf(l.image.Load()), hex.EncodeToString(req.Sha256), trackers)
+	if !slices.ContainsFunc(collectors, func(p *nodev1.Peer) bool { return !l.cache.failures.Has(p.Address) }) {
+		image := l.image.Load()
+		collectors = images.Rank(l.cache.collectorsIn(image.GetCell(), image), hex.EncodeToString(req.Sha256), trackers)
 	}
 	_ = l.cache.callAny(ctx, collectors, findTimeout, func(ctx context.Context, collector nodev1.CollectorClient) (err error) {
 		resp, err = collector.FindLayer(ctx, req)
@@ -156,7 +98,7 @@ func (l *layer) sources() (sources []source) {
 	}
 	own := c.ranked(c.Self.Address, ownCollectors)
 	rand.Shuffle(len(own), func(i, j int) { own[i], own[j] = own[j], own[i] })
-	for _, collector := range joined(own, collectorsOf(image)) {
+	for _, collector := range joined(own, c.collectorsOf(image)) {
 		sources = append(sources, source{Peer: collector})
 	}
 	slices.SortStableFunc(sources, func(a, b source) int {
@@ -249,7 +191,7 @@ func (l *layer) isInStore(ctx context.Context) bool {
 // askStore sets isStored if the store has the layer. It fails unless the store has answered.
 func (l *layer) askStore(ctx context.Context) error {
 	end := &nodev1.ReadLayerRequest{Layer: l.name, Ranges: []*nodev1.ByteRange{{Offset: uint64(images.FileBytes(l.name)) - 1, Bytes: 1}}}
-	return l.cache.callAny(ctx, collectorsOf(l.image.Load()), findTimeout, func(ctx context.Context, collector nodev1.CollectorClient) error {
+	return l.cache.callAny(ctx, l.cache.collectorsOf(l.image.Load()), findTimeout, func(ctx context.Context, collector nodev1.CollectorClient) error {
 		_, err := collector.ReadLayer(ctx, end)
 		if err == nil {
 			l.isStored.Store(true)
@@ -274,21 +216,24 @@ func (l *layer) reportDamage(ranges []*nodev1.ByteRange) {
 		l.lostReports.Add(1)
 		return
 	}
-	c, image, isLost := l.cache, l.image.Load(), false
-	collectors := collectorsOf(image)
-	if image.GetPuller() != nil && !l.name.MadeHere {
-		collectors = joined(collectors, []*nodev1.Peer{image.Puller})
-	}
+	c, image, isLost := l.cache, l.image.Load(), true
 	req := &nodev1.UseImageRequest{Failed: &nodev1.ReadLayerRequest{Layer: l.name, Ranges: ranges}}
-	for _, collector := range collectors {
-		ctx, cancel := context.WithTimeout(c.ctx, collectorTimeout)
-		_, err := c.Collector(collector).UseImage(ctx, req)
-		cancel()
-		if err == nil {
-			l.lostReports.Store(0)
-			return
+	for _, cell := range cellsOf(image) { // it is lost only if no store has it
+		collectors, isLostInCell := c.collectorsIn(cell, image), false
+		if image.GetPuller() != nil && !l.name.MadeHere {
+			collectors = joined(collectors, []*nodev1.Peer{image.Puller})
 		}
-		isLost = isLost || codeOf(err) == apiv1.Error_lost
+		for _, collector := range collectors {
+			ctx, cancel := context.WithTimeout(c.ctx, collectorTimeout)
+			_, err := c.Collector(collector).UseImage(ctx, req)
+			cancel()
+			if err == nil {
+				l.lostReports.Store(0)
+				return
+			}
+			isLostInCell = isLostInCell || collector.Cell == cell && codeOf(err) == apiv1.Error_lost
+		}
+		isLost = isLost && isLostInCell
 	}
 	if isLost {
 		l.lostReports.Add(1)

@@ -3,8 +3,6 @@ package library
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -12,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -19,8 +18,6 @@ import (
 
 // A page is the names whose records begin with one of these, since the store can list only by prefix.
 const pageTokens = "0123456789abcdef"
-
-const snapshotsInPage = 2000
 
 // List returns a page of the names in the store.
 func (l *Library) List(ctx context.Context, req *apiv1.ListImagesRequest) (*apiv1.ListImagesResponse, error) {
@@ -51,16 +48,11 @@ func (l *Library) List(ctx context.Context, req *apiv1.ListImagesRequest) (*apiv
 
 func (s *shelf) findRecords(ctx context.Context, prefix string) (objects []string, _ error) {
 	objects, err := s.find(ctx, recordPrefix+prefix)
-	if err == nil && len(objects) == 0 { // a store that has vanished has none either, but fails a read
-		if _, err = s.readOnce(ctx, sweeperName, maxRecordBytes); err == errDamaged {
-			err = nil
-		}
-	}
 	return objects, unavailable(err)
 }
 
-// ListSnapshots goes by the hashes of their names, so that a page's token names nobody's snapshot.
-func (l *Library) ListSnapshots(ctx context.Context, req *apiv1.ListSnapshotsRequest) (*nodev1.StoredSnapshots, error) {
+// ListSnapshots returns a page of one cell's snapshots.
+func (l *Library) ListSnapshots(ctx context.Context, req *nodev1.StoredSnapshotsRequest) (*nodev1.StoredSnapshots, error) {
 	prefix := cmp.Or(req.Sandbox, "sb-")
 	objects, rootsErr := l.shelf.findRecords(ctx, rootPrefix+prefix)
 	tombstones, tombstonesErr := l.shelf.findRecords(ctx, tombstonePrefix+prefix)
@@ -69,11 +61,12 @@ func (l *Library) ListSnapshots(ctx context.Context, req *apiv1.ListSnapshotsReq
 	}
 	rootOf := func(object string) (root, token string) {
 		root = strings.TrimSuffix(object[strings.Index(object, prefix):], path.Ext(object))
-		return root, fmt.Sprintf("%x", sha256.Sum256([]byte(root)))
+		return root, images.SnapshotPageToken(root)
 	}
 	roots := map[string]string{} // by token
 	for _, object := range objects {
-		if root, token := rootOf(object); token > req.PageToken {
+		root, token := rootOf(object)
+		if id, err := sandbox.ParseSnapshot(sandbox.SnapshotOfRoot(root)); err == nil && id.Cell == req.Cell && token > req.PageToken {
 			roots[token] = root
 		}
 	}
@@ -82,20 +75,22 @@ func (l *Library) ListSnapshots(ctx context.Context, req *apiv1.ListSnapshotsReq
 		delete(roots, token)
 	}
 	page, tokens := &nodev1.StoredSnapshots{Images: map[string]*nodev1.Image{}}, slices.Sorted(maps.Keys(roots))
-	if len(tokens) > snapshotsInPage {
-		tokens, page.NextPageToken = tokens[:snapshotsInPage], tokens[snapshotsInPage-1]
+	if len(tokens) > images.SnapshotsInPage {
+		tokens, page.NextPageToken = tokens[:images.SnapshotsInPage], tokens[images.SnapshotsInPage-1]
 	}
 	var mu sync.Mutex
-	return page, each(ctx, tokens, func(ctx context.Context, token string) error {
-		record, err := l.shelf.readMark(ctx, rootPrefix+roots[token])
-		if image := record.GetImage(); image != nil {
-			mu.Lock()
-			defer mu.Unlock()
-			image.File, image.Config, image.HighNames = nil, nil, nil
-			page.Images[sandbox.SnapshotOfRoot(roots[token])] = image
-		}
-		return unavailable(err)
-	})
+	return page, unavailable(l.shelf.inOneLook(ctx, func(s *shelf) error {
+		return each(ctx, tokens, func(ctx context.Context, token string) error {
+			record, err := s.readCopies(ctx, rootPrefix+roots[token])
+			if image := record.GetImage(); image != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				image.File, image.Config, image.HighNames = nil, nil, nil
+				page.Images[sandbox.SnapshotOfRoot(roots[token])] = image
+			}
+			return err
+		})
+	}))
 }
 
 // Remove deletes the records that a pull of a name wrote. The name's own goes last, so that a call which fails can be repeated.

@@ -81,7 +81,7 @@ func (s *shelf) putLayer(ctx context.Context, layer *nodev1.ImageLayer, file io.
 			return err
 		}
 		return insist(ctx, func() error {
-			if _, err := s.get(ctx, name, 0, stored); err != errDamaged && (err != nil || bytes.Equal(data, stored)) {
+			if _, err := s.unguarded().get(ctx, name, 0, stored); err != errDamaged && (err != nil || bytes.Equal(data, stored)) {
 				return err
 			}
 			return s.put(ctx, name, data)

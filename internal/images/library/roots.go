@@ -8,9 +8,8 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -67,10 +66,8 @@ func (s *shelf) adopt(ctx context.Context, layers []*nodev1.ImageLayer) (missing
 		return nil, err
 	}
 	missing = make([]*nodev1.ImageLayer, len(layers))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(layersAtOnce)
-	for i, layer := range layers {
-		group.Go(func() error {
+	err = s.inOneLook(ctx, func(s *shelf) error {
+		return eachLayer(ctx, layers, func(ctx context.Context, i int, layer *nodev1.ImageLayer) error {
 			if err := s.checkNotDoomed(ctx, layerKey(layer)); err != nil {
 				return err
 			}
@@ -80,8 +77,7 @@ func (s *shelf) adopt(ctx context.Context, layers []*nodev1.ImageLayer) (missing
 			missing[i] = layer
 			return nil
 		})
-	}
-	err = group.Wait()
+	})
 	return slices.DeleteFunc(missing, func(layer *nodev1.ImageLayer) bool { return layer == nil }), err
 }
 
@@ -146,7 +142,9 @@ func (l *Library) KeepImage(ctx context.Context, req *nodev1.KeepImageRequest) (
 	}
 	missing, err := l.shelf.adopt(ctx, manifest.Layers)
 	if err == nil && len(missing) == 0 && !req.DryRun {
-		err = l.shelf.writeCopies(ctx, rootPrefix+req.Root, &nodev1.ImageRecord{Image: req.Image, UntilS: req.UntilS})
+		image := req.Image.CloneVT()
+		image.SourceCells = nil // this store has it all
+		err = l.shelf.writeCopies(ctx, rootPrefix+req.Root, &nodev1.ImageRecord{Image: image, UntilS: req.UntilS})
 	}
 	return &nodev1.KeepImageResponse{Missing: missing}, unavailable(err)
 }
@@ -158,6 +156,25 @@ func (s *shelf) writeCopies(ctx context.Context, name string, record *nodev1.Ima
 		}
 	}
 	return nil
+}
+
+// readCopies returns the first copy that is sound and live, or nil.
+func (s *shelf) readCopies(ctx context.Context, name string) (*nodev1.ImageRecord, error) {
+	copies, errs := make([][]byte, len(rootCopies)), make([]error, len(rootCopies))
+	var reads sync.WaitGroup
+	for i, suffix := range rootCopies {
+		reads.Go(func() { copies[i], errs[i] = s.readOnce(ctx, recordPrefix+name+suffix, maxRecordBytes) })
+	}
+	reads.Wait()
+	for i, err := range errs {
+		if err != nil && err != errDamaged {
+			return nil, err
+		}
+		if record := new(nodev1.ImageRecord); err == nil && record.UnmarshalVT(copies[i]) == nil && isLive(record) {
+			return record, nil
+		}
+	}
+	return nil, nil
 }
 
 // KeepRoot is KeepImage for an image that should be in the store already.
@@ -174,13 +191,11 @@ func (l *Library) Root(ctx context.Context, root string) (image *nodev1.Image, u
 	if !rootPattern.MatchString(root) {
 		return nil, until, nil
 	}
-	for _, suffix := range rootCopies {
-		record, err := l.shelf.readRecord(ctx, rootPrefix+root+suffix)
-		if err != nil || isLive(record) {
-			return record.GetImage(), time.Unix(record.GetUntilS(), 0), unavailable(err)
-		}
+	record, err := l.shelf.readCopies(ctx, rootPrefix+root)
+	if record == nil {
+		return nil, until, unavailable(err)
 	}
-	return nil, until, nil
+	return record.Image, time.Unix(record.UntilS, 0), nil
 }
 
 // DropRoots deletes the roots whose names have a prefix. Their layers go some hours after they were last used.

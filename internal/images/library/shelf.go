@@ -1,6 +1,7 @@
 package library
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,12 +85,16 @@ func (s *shelf) remove(ctx context.Context, name string) error {
 	return s.call(ctx, func(ctx context.Context, folder string) error { return s.store.Delete(ctx, folder, name) })
 }
 
-func (s *shelf) find(ctx context.Context, prefix string) ([]string, error) {
+func (s *shelf) find(ctx context.Context, prefix string) (names []string, _ error) {
 	folder, err := s.folder()
 	if err != nil {
 		return nil, err
 	}
-	return s.store.Find(ctx, folder, prefix)
+	err = s.inOneLook(ctx, func(s *shelf) (err error) {
+		names, err = s.store.Find(ctx, folder, prefix)
+		return err
+	})
+	return names, err
 }
 
 func (s *shelf) write(ctx context.Context, name string, data []byte) error {
@@ -128,7 +133,19 @@ func insist(ctx context.Context, write func() error) error {
 	return err
 }
 
+// readOnce is read without the probe. An object that is there takes one round trip.
 func (s *shelf) readOnce(ctx context.Context, name string, maxBytes int) ([]byte, error) {
+	checked, direct := make(chan error, 1), s.unguarded()
+	go func() { checked <- s.check(ctx) }()
+	data, err := direct.readFrame(ctx, name, maxBytes)
+	if err := cmp.Or(<-checked, err); err != errDamaged || direct == s {
+		return data, err
+	}
+	data, err = direct.readFrame(ctx, name, maxBytes) // it is missing only if it was so between two checks
+	return data, cmp.Or(s.check(ctx), err)
+}
+
+func (s *shelf) readFrame(ctx context.Context, name string, maxBytes int) ([]byte, error) {
 	const usualBytes = 16 << 10
 	frame := make([]byte, usualBytes)
 	size, err := s.get(ctx, name, 0, frame)

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -35,15 +37,47 @@ func (l *Library) FindSnapshot(ctx context.Context, req *nodev1.FindSnapshotRequ
 	return found, unavailable(err)
 }
 
-func (l *Library) findSnapshot(ctx context.Context, req *nodev1.FindSnapshotRequest, root string) (*nodev1.FoundSnapshot, error) {
-	image, _, err := l.Root(ctx, root)
-	doubt, doubtErr := l.shelf.readMark(ctx, doubtPrefix+root)
-	tombstone, tombstoneErr := l.shelf.readMark(ctx, tombstonePrefix+root)
-	switch err := errors.Join(err, doubtErr, tombstoneErr); {
+// FindSnapshotOfOtherCell changes nothing, and fails unless the store has the answer. Only a snapshot's own cell may call it lost.
+func (l *Library) FindSnapshotOfOtherCell(ctx context.Context, req *nodev1.FindSnapshotRequest) (*nodev1.FoundSnapshot, error) {
+	image, doubt, tombstone, err := l.shelf.readSnapshot(ctx, sandbox.SnapshotRoot(req.Name))
+	switch {
+	case err != nil:
+		return nil, unavailable(err)
 	case tombstone != nil:
 		return &nodev1.FoundSnapshot{State: apiv1.Snapshot_lost, Image: image, Error: tombstone.Error}, nil
-	case err != nil || image == nil && !req.Abandoned:
-		return &nodev1.FoundSnapshot{}, err
+	case image != nil && doubt == nil && !req.Remove:
+		if state, err := l.conditionOf(ctx, layersOf(image.File)); state == intact {
+			return &nodev1.FoundSnapshot{State: apiv1.Snapshot_stored, Image: image}, unavailable(err)
+		}
+	}
+	return nil, sandbox.Unavailable("no collector of its cell answers")
+}
+
+// readSnapshot reads a snapshot's root, and then what may outrank that. Each may be nil.
+func (s *shelf) readSnapshot(ctx context.Context, root string) (image *nodev1.Image, doubt, tombstone *nodev1.ImageRecord, err error) {
+	err = s.inOneLook(ctx, func(s *shelf) error {
+		record, rootErr := s.readCopies(ctx, rootPrefix+root)
+		image = record.GetImage()
+		var reads errgroup.Group
+		reads.Go(func() (err error) { doubt, err = s.readCopies(ctx, doubtPrefix+root); return err })
+		reads.Go(func() (err error) { tombstone, err = s.readCopies(ctx, tombstonePrefix+root); return err })
+		if err := errors.Join(rootErr, reads.Wait()); tombstone == nil {
+			return err
+		}
+		return nil
+	})
+	return image, doubt, tombstone, err
+}
+
+func (l *Library) findSnapshot(ctx context.Context, req *nodev1.FindSnapshotRequest, root string) (*nodev1.FoundSnapshot, error) {
+	image, doubt, tombstone, err := l.shelf.readSnapshot(ctx, root)
+	switch {
+	case err != nil:
+		return nil, err
+	case tombstone != nil:
+		return &nodev1.FoundSnapshot{State: apiv1.Snapshot_lost, Image: image, Error: tombstone.Error}, nil
+	case image == nil && !req.Abandoned:
+		return &nodev1.FoundSnapshot{}, nil
 	case image == nil:
 		return l.buryUnlessStored(ctx, root, sandbox.Lost("%s was lost with its worker, or the store has lost its record", req.Name))
 	case doubt != nil:
@@ -76,20 +110,6 @@ func (l *Library) buryUnlessStored(ctx context.Context, root string, why *apiv1.
 func (l *Library) bury(ctx context.Context, root string, image *nodev1.Image, why *apiv1.Error) (*nodev1.FoundSnapshot, error) {
 	err := l.shelf.writeCopies(ctx, tombstonePrefix+root, &nodev1.ImageRecord{Error: why, UntilS: time.Now().Add(tombstoneLasts).Unix()})
 	return &nodev1.FoundSnapshot{State: apiv1.Snapshot_lost, Image: image, Error: why}, err
-}
-
-// readMark reads a record that is usually missing, and so does not probe the store. The read of the root has shown that to be there.
-func (s *shelf) readMark(ctx context.Context, name string) (*nodev1.ImageRecord, error) {
-	for _, suffix := range rootCopies {
-		data, err := s.readOnce(ctx, recordPrefix+name+suffix, maxRecordBytes)
-		if err != nil && err != errDamaged {
-			return nil, err
-		}
-		if record := new(nodev1.ImageRecord); err == nil && record.UnmarshalVT(data) == nil && isLive(record) {
-			return record, nil
-		}
-	}
-	return nil, nil
 }
 
 // buriedRoots returns those of some records' objects that are roots with tombstones.

@@ -94,11 +94,8 @@ func (l *Library) joinStep(req *nodev1.BuildStepRequest) (*step, error) {
 }
 
 func (l *Library) findStep(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev1.BuildStepResponse, error) {
-	record, err := l.shelf.readMark(ctx, rootPrefix+req.Root)
+	record, err := l.shelf.readCopies(ctx, rootPrefix+req.Root)
 	image, until := record.GetImage(), time.Unix(record.GetUntilS(), 0)
-	if err == nil && image == nil && req.IsNamed {
-		image, until, err = l.Root(ctx, req.Root)
-	}
 	if image == nil {
 		return &nodev1.BuildStepResponse{}, unavailable(err)
 	}

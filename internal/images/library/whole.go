@@ -20,32 +20,61 @@ const (
 	beyondRepair
 )
 
+const smallReadsAtOnce = 128
+
+// eachLayer is for small reads, and stops at the first error.
+func eachLayer(ctx context.Context, layers []*nodev1.ImageLayer, do func(context.Context, int, *nodev1.ImageLayer) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(smallReadsAtOnce)
+	for i, layer := range layers {
+		group.Go(func() error { return do(ctx, i, layer) })
+	}
+	return group.Wait()
+}
+
+// A suspect is a layer whose end is missing, or of which a worker has failed to read some ranges.
+type suspect = nodev1.ReadLayerRequest
+
+// suspects is only a hint, so it needs no guard.
+func (s *shelf) suspects(ctx context.Context, layers []*nodev1.ImageLayer) ([]*suspect, error) {
+	found, direct := make([]*suspect, len(layers)), s.unguarded()
+	err := eachLayer(ctx, layers, func(ctx context.Context, i int, layer *nodev1.ImageLayer) error {
+		failed, err := direct.failedRead(ctx, layer)
+		if err != nil {
+			return err
+		}
+		if err := direct.checkEnd(ctx, layer); err != errDamaged && failed == nil {
+			return err
+		}
+		found[i] = &suspect{Layer: layer, Ranges: failed}
+		return nil
+	})
+	return slices.DeleteFunc(found, func(s *suspect) bool { return s == nil }), err
+}
+
 // conditionOf fails if the store is down. It reads only the chunks that a worker has failed to.
 func (l *Library) conditionOf(ctx context.Context, layers []*nodev1.ImageLayer) (condition, error) {
-	conditions := make([]condition, len(layers))
+	suspects, err := l.shelf.suspects(ctx, layers)
+	if err != nil {
+		return intact, err
+	}
+	conditions := make([]condition, len(suspects))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(layersAtOnce)
-	for i, layer := range layers {
+	for i, s := range suspects {
 		group.Go(func() error {
-			failed, err := l.shelf.failedRead(ctx, layer)
-			if err != nil {
-				return err
-			}
-			if err := l.shelf.checkEnd(ctx, layer); err != errDamaged && failed == nil {
-				return err
-			}
-			switch err := l.verify(ctx, layer, failed); {
+			switch err := l.verify(ctx, s.Layer, s.Ranges); {
 			case err != errDamaged:
 				return err
-			case layer.MadeHere:
+			case s.Layer.MadeHere:
 				conditions[i] = beyondRepair
-			case !l.repair(layer):
+			case !l.repair(s.Layer):
 				conditions[i] = needsMender
 			}
 			return nil
 		})
 	}
-	err := group.Wait()
+	err = group.Wait()
 	return slices.Max(append(conditions, intact)), err
 }
 

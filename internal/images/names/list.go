@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -55,19 +57,31 @@ func (c *Cache) CallAny(ctx context.Context, image string, call func(context.Con
 func (c *Cache) FindBuilt(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev1.BuildStepResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	peers := c.choose(c.collectors(), req.Root)
-	answers, failures := make(chan *nodev1.BuildStepResponse, len(peers)), make(chan error, len(peers))
+	return Hedge(ctx, c, c.choose(c.collectors(), req.Root), readPatience, nodev1.CollectorClient.BuildStep, req)
+}
+
+// Hedge returns the first answer of some collectors. It asks one more whenever one has failed, or has been silent for some time.
+func Hedge[Req, Resp any](ctx context.Context, c *Cache, peers []*nodev1.Peer, patience time.Duration,
+	method func(nodev1.CollectorClient, context.Context, Req, ...grpc.CallOption) (*Resp, error), req Req,
+) (*Resp, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, failures := make(chan *Resp, len(peers)), make(chan error, len(peers))
 	var err error = sandbox.Unavailable("no collector is known")
 	for waiting := 0; waiting+len(peers) > 0; {
 		if len(peers) > 0 {
-			collector := c.fleet.Dial(peers[0].Cell, peers[0].Address)
+			peer := peers[0]
 			peers, waiting = peers[1:], waiting+1
 			go func() {
-				if resp, err := collector.BuildStep(ctx, req); err == nil {
+				resp, err := method(c.fleet.Dial(peer.Cell, peer.Address), ctx, req)
+				if err == nil {
 					answers <- resp
-				} else {
-					failures <- err
+					return
 				}
+				if ctx.Err() != context.Canceled && apiv1.ErrorOf(err).Retryable {
+					c.failures.Note(peer.Address, avoidFor)
+				}
+				failures <- err
 			}()
 		}
 		select {
@@ -75,7 +89,7 @@ func (c *Cache) FindBuilt(ctx context.Context, req *nodev1.BuildStepRequest) (*n
 			return resp, nil
 		case err = <-failures:
 			waiting--
-		case <-time.After(readPatience):
+		case <-time.After(patience):
 		}
 	}
 	return nil, err

@@ -45,7 +45,9 @@ const (
 type Fleet struct {
 	Cells      func() int
 	Collectors func(cell uint32) []string
-	Dial       func(cell uint32, address string) nodev1.CollectorClient
+	// IsAbsent, if set, reports whether a cell has been silent, so that its collectors are likely to be down too.
+	IsAbsent func(cell uint32) bool
+	Dial     func(cell uint32, address string) nodev1.CollectorClient
 }
 
 // A Cache is safe for concurrent use.
@@ -347,8 +349,24 @@ func (c *Cache) choose(all []*nodev1.Peer, image string) []*nodev1.Peer {
 	return ranked[:min(collectorsAsked, len(ranked))]
 }
 
-func (c *Cache) collectors() (all []*nodev1.Peer) {
+// collectors leaves out those of a silent cell that have failed, since no ledger is there to strike them off.
+func (c *Cache) collectors() []*nodev1.Peer {
+	all := c.Collectors(func(uint32) bool { return true })
+	likely := slices.DeleteFunc(slices.Clone(all), func(p *nodev1.Peer) bool {
+		return c.failures.Has(p.Address) && c.fleet.IsAbsent != nil && c.fleet.IsAbsent(p.Cell)
+	})
+	if len(likely) == 0 {
+		return all
+	}
+	return likely
+}
+
+// Collectors returns those of some cells.
+func (c *Cache) Collectors(wanted func(cell uint32) bool) (all []*nodev1.Peer) {
 	for cell := range uint32(c.fleet.Cells()) {
+		if !wanted(cell) {
+			continue
+		}
 		for _, address := range c.fleet.Collectors(cell) {
 			all = append(all, &nodev1.Peer{Cell: cell, Address: address})
 		}

@@ -6,6 +6,7 @@
 package snapshots
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -41,8 +42,7 @@ type Config struct {
 	// Dir has the copies that are being made into layers.
 	Dir         string
 	Images      *cache.Cache
-	DefaultKeep time.Duration
-	Collectors  func() []string
+	DefaultKeep time.Duration // guarded by the table's mu
 	Logger      *slog.Logger
 }
 
@@ -100,17 +100,44 @@ func (t *Table) Wait() {
 	t.busy.Wait()
 }
 
+// SetDefaultKeep applies to the snapshots that are taken from now on. Zero changes nothing.
+func (t *Table) SetDefaultKeep(keep time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.DefaultKeep = cmp.Or(keep, t.DefaultKeep)
+}
+
+func (t *Table) defaultKeep() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.DefaultKeep
+}
+
 // Find takes a source that may be nil.
 func (t *Table) Find(source *Source, name string) *nodev1.FoundSnapshot {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if s := t.named[name]; s != nil {
+	if s := t.find(source, name); s != nil {
 		return s.found()
 	}
-	if source != nil && source.snapshots[name] != nil {
-		return source.snapshots[name].found()
-	}
 	return &nodev1.FoundSnapshot{}
+}
+
+// NoteDeletion keeps the worker from vouching for a snapshot that has been deleted from the store.
+func (t *Table) NoteDeletion(source *Source, name string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if s := t.find(source, name); s != nil && s.state == apiv1.Snapshot_stored {
+		s.state, s.err = apiv1.Snapshot_lost, sandbox.Expired("%s has been deleted", name)
+	}
+}
+
+// find is called with mu held.
+func (t *Table) find(source *Source, name string) *snapshot {
+	if s := t.named[name]; s != nil || source == nil {
+		return s
+	}
+	return source.snapshots[name]
 }
 
 // Take returns once sandboxes can be created in the snapshot. The work goes on if ctx ends, and a retry joins it.

@@ -150,7 +150,7 @@ func (t *Table) take(s *snapshot, source *Source, read func(*Source) (newLayer, 
 		t.pending.Add(-1)
 		return err
 	}
-	expires := time.Now().Add(cmp.Or(s.keep, t.DefaultKeep))
+	expires := time.Now().Add(cmp.Or(s.keep, t.defaultKeep()))
 	image.ExpiresUs, image.Tenant = expires.UnixMicro(), parent.Tenant
 	t.mu.Lock()
 	s.image = image
@@ -183,7 +183,7 @@ func (t *Table) makeImage(s *snapshot, source *Source, read func(*Source) (newLa
 	if image, err = images.Compose(source.parent, layer.name); err != nil {
 		err = sandbox.BadRequest("%v", err)
 	} else {
-		image.Maker, image.Cell, image.Collectors = t.Images.Self, t.Images.Self.Cell, t.Collectors()
+		t.Images.SetMaker(image)
 		err = t.mount(image, s.isPromised)
 	}
 	if err != nil {

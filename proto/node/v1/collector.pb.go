@@ -1119,13 +1119,13 @@ const file_node_v1_collector_proto_rawDesc = "" +
 	"\rRecallRequest\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.swarmbox.node.v1.ExtentR\aextents\"$\n" +
 	"\x0eRecallResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x03(\fR\x04data2\x9e\n" +
+	"\x04data\x18\x01 \x03(\fR\x04data2\xfb\n" +
 	"\n" +
 	"\tCollector\x12E\n" +
 	"\x04Ship\x12\x1d.swarmbox.node.v1.ShipRequest\x1a\x1e.swarmbox.node.v1.ShipResponse\x12@\n" +
 	"\x04Read\x12\x18.swarmbox.node.v1.Extent\x1a\x1e.swarmbox.node.v1.ReadResponse\x12V\n" +
-	"\fFindSnapshot\x12%.swarmbox.node.v1.FindSnapshotRequest\x1a\x1f.swarmbox.node.v1.FoundSnapshot\x12U\n" +
-	"\rListSnapshots\x12!.swarmbox.v1.ListSnapshotsRequest\x1a!.swarmbox.node.v1.StoredSnapshots\x12K\n" +
+	"\fFindSnapshot\x12%.swarmbox.node.v1.FindSnapshotRequest\x1a\x1f.swarmbox.node.v1.FoundSnapshot\x12\\\n" +
+	"\rListSnapshots\x12(.swarmbox.node.v1.StoredSnapshotsRequest\x1a!.swarmbox.node.v1.StoredSnapshots\x12K\n" +
 	"\x06Recall\x12\x1f.swarmbox.node.v1.RecallRequest\x1a .swarmbox.node.v1.RecallResponse\x12]\n" +
 	"\fPrepareImage\x12%.swarmbox.node.v1.PrepareImageRequest\x1a&.swarmbox.node.v1.PrepareImageResponse\x12M\n" +
 	"\n" +
@@ -1134,7 +1134,8 @@ const file_node_v1_collector_proto_rawDesc = "" +
 	"\fConvertLayer\x12%.swarmbox.node.v1.ConvertLayerRequest\x1a&.swarmbox.node.v1.ConvertLayerProgress0\x01\x12T\n" +
 	"\tFindLayer\x12\".swarmbox.node.v1.FindLayerRequest\x1a#.swarmbox.node.v1.FindLayerResponse\x12T\n" +
 	"\tReadLayer\x12\".swarmbox.node.v1.ReadLayerRequest\x1a#.swarmbox.node.v1.ReadLayerResponse\x12Q\n" +
-	"\bUseImage\x12!.swarmbox.node.v1.UseImageRequest\x1a\".swarmbox.node.v1.UseImageResponse\x12G\n" +
+	"\bUseImage\x12!.swarmbox.node.v1.UseImageRequest\x1a\".swarmbox.node.v1.UseImageResponse\x12T\n" +
+	"\x0eFindCollectors\x12 .swarmbox.node.v1.CellCollectors\x1a .swarmbox.node.v1.CellCollectors\x12G\n" +
 	"\n" +
 	"StoreLayer\x12#.swarmbox.node.v1.StoreLayerRequest\x1a\x12.swarmbox.v1.Empty(\x01\x12T\n" +
 	"\tKeepImage\x12\".swarmbox.node.v1.KeepImageRequest\x1a#.swarmbox.node.v1.KeepImageResponse\x12T\n" +
@@ -1156,47 +1157,48 @@ func file_node_v1_collector_proto_rawDescGZIP() []byte {
 
 var file_node_v1_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_node_v1_collector_proto_goTypes = []any{
-	(*Shipment)(nil),                // 0: swarmbox.node.v1.Shipment
-	(*ShipRequest)(nil),             // 1: swarmbox.node.v1.ShipRequest
-	(*ShipResponse)(nil),            // 2: swarmbox.node.v1.ShipResponse
-	(*Segment)(nil),                 // 3: swarmbox.node.v1.Segment
-	(*Notes)(nil),                   // 4: swarmbox.node.v1.Notes
-	(*SeqSet)(nil),                  // 5: swarmbox.node.v1.SeqSet
-	(*Segments)(nil),                // 6: swarmbox.node.v1.Segments
-	(*Extent)(nil),                  // 7: swarmbox.node.v1.Extent
-	(*ReadResponse)(nil),            // 8: swarmbox.node.v1.ReadResponse
-	(*RecallRequest)(nil),           // 9: swarmbox.node.v1.RecallRequest
-	(*RecallResponse)(nil),          // 10: swarmbox.node.v1.RecallResponse
-	(*Notes_Incarnation)(nil),       // 11: swarmbox.node.v1.Notes.Incarnation
-	(*Notes_Pauses)(nil),            // 12: swarmbox.node.v1.Notes.Pauses
-	(*Notes_Pauses_Call)(nil),       // 13: swarmbox.node.v1.Notes.Pauses.Call
-	(*Change)(nil),                  // 14: swarmbox.node.v1.Change
-	(*Panel)(nil),                   // 15: swarmbox.node.v1.Panel
-	(*ClusterMap)(nil),              // 16: swarmbox.node.v1.ClusterMap
-	(*FindSnapshotRequest)(nil),     // 17: swarmbox.node.v1.FindSnapshotRequest
-	(*v1.ListSnapshotsRequest)(nil), // 18: swarmbox.v1.ListSnapshotsRequest
-	(*PrepareImageRequest)(nil),     // 19: swarmbox.node.v1.PrepareImageRequest
-	(*v1.ListImagesRequest)(nil),    // 20: swarmbox.v1.ListImagesRequest
-	(*v1.RemoveImageRequest)(nil),   // 21: swarmbox.v1.RemoveImageRequest
-	(*ConvertLayerRequest)(nil),     // 22: swarmbox.node.v1.ConvertLayerRequest
-	(*FindLayerRequest)(nil),        // 23: swarmbox.node.v1.FindLayerRequest
-	(*ReadLayerRequest)(nil),        // 24: swarmbox.node.v1.ReadLayerRequest
-	(*UseImageRequest)(nil),         // 25: swarmbox.node.v1.UseImageRequest
-	(*StoreLayerRequest)(nil),       // 26: swarmbox.node.v1.StoreLayerRequest
-	(*KeepImageRequest)(nil),        // 27: swarmbox.node.v1.KeepImageRequest
-	(*BuildStepRequest)(nil),        // 28: swarmbox.node.v1.BuildStepRequest
-	(*StorePieceRequest)(nil),       // 29: swarmbox.node.v1.StorePieceRequest
-	(*FoundSnapshot)(nil),           // 30: swarmbox.node.v1.FoundSnapshot
-	(*StoredSnapshots)(nil),         // 31: swarmbox.node.v1.StoredSnapshots
-	(*PrepareImageResponse)(nil),    // 32: swarmbox.node.v1.PrepareImageResponse
-	(*v1.ListImagesResponse)(nil),   // 33: swarmbox.v1.ListImagesResponse
-	(*v1.Empty)(nil),                // 34: swarmbox.v1.Empty
-	(*ConvertLayerProgress)(nil),    // 35: swarmbox.node.v1.ConvertLayerProgress
-	(*FindLayerResponse)(nil),       // 36: swarmbox.node.v1.FindLayerResponse
-	(*ReadLayerResponse)(nil),       // 37: swarmbox.node.v1.ReadLayerResponse
-	(*UseImageResponse)(nil),        // 38: swarmbox.node.v1.UseImageResponse
-	(*KeepImageResponse)(nil),       // 39: swarmbox.node.v1.KeepImageResponse
-	(*BuildStepResponse)(nil),       // 40: swarmbox.node.v1.BuildStepResponse
+	(*Shipment)(nil),               // 0: swarmbox.node.v1.Shipment
+	(*ShipRequest)(nil),            // 1: swarmbox.node.v1.ShipRequest
+	(*ShipResponse)(nil),           // 2: swarmbox.node.v1.ShipResponse
+	(*Segment)(nil),                // 3: swarmbox.node.v1.Segment
+	(*Notes)(nil),                  // 4: swarmbox.node.v1.Notes
+	(*SeqSet)(nil),                 // 5: swarmbox.node.v1.SeqSet
+	(*Segments)(nil),               // 6: swarmbox.node.v1.Segments
+	(*Extent)(nil),                 // 7: swarmbox.node.v1.Extent
+	(*ReadResponse)(nil),           // 8: swarmbox.node.v1.ReadResponse
+	(*RecallRequest)(nil),          // 9: swarmbox.node.v1.RecallRequest
+	(*RecallResponse)(nil),         // 10: swarmbox.node.v1.RecallResponse
+	(*Notes_Incarnation)(nil),      // 11: swarmbox.node.v1.Notes.Incarnation
+	(*Notes_Pauses)(nil),           // 12: swarmbox.node.v1.Notes.Pauses
+	(*Notes_Pauses_Call)(nil),      // 13: swarmbox.node.v1.Notes.Pauses.Call
+	(*Change)(nil),                 // 14: swarmbox.node.v1.Change
+	(*Panel)(nil),                  // 15: swarmbox.node.v1.Panel
+	(*ClusterMap)(nil),             // 16: swarmbox.node.v1.ClusterMap
+	(*FindSnapshotRequest)(nil),    // 17: swarmbox.node.v1.FindSnapshotRequest
+	(*StoredSnapshotsRequest)(nil), // 18: swarmbox.node.v1.StoredSnapshotsRequest
+	(*PrepareImageRequest)(nil),    // 19: swarmbox.node.v1.PrepareImageRequest
+	(*v1.ListImagesRequest)(nil),   // 20: swarmbox.v1.ListImagesRequest
+	(*v1.RemoveImageRequest)(nil),  // 21: swarmbox.v1.RemoveImageRequest
+	(*ConvertLayerRequest)(nil),    // 22: swarmbox.node.v1.ConvertLayerRequest
+	(*FindLayerRequest)(nil),       // 23: swarmbox.node.v1.FindLayerRequest
+	(*ReadLayerRequest)(nil),       // 24: swarmbox.node.v1.ReadLayerRequest
+	(*UseImageRequest)(nil),        // 25: swarmbox.node.v1.UseImageRequest
+	(*CellCollectors)(nil),         // 26: swarmbox.node.v1.CellCollectors
+	(*StoreLayerRequest)(nil),      // 27: swarmbox.node.v1.StoreLayerRequest
+	(*KeepImageRequest)(nil),       // 28: swarmbox.node.v1.KeepImageRequest
+	(*BuildStepRequest)(nil),       // 29: swarmbox.node.v1.BuildStepRequest
+	(*StorePieceRequest)(nil),      // 30: swarmbox.node.v1.StorePieceRequest
+	(*FoundSnapshot)(nil),          // 31: swarmbox.node.v1.FoundSnapshot
+	(*StoredSnapshots)(nil),        // 32: swarmbox.node.v1.StoredSnapshots
+	(*PrepareImageResponse)(nil),   // 33: swarmbox.node.v1.PrepareImageResponse
+	(*v1.ListImagesResponse)(nil),  // 34: swarmbox.v1.ListImagesResponse
+	(*v1.Empty)(nil),               // 35: swarmbox.v1.Empty
+	(*ConvertLayerProgress)(nil),   // 36: swarmbox.node.v1.ConvertLayerProgress
+	(*FindLayerResponse)(nil),      // 37: swarmbox.node.v1.FindLayerResponse
+	(*ReadLayerResponse)(nil),      // 38: swarmbox.node.v1.ReadLayerResponse
+	(*UseImageResponse)(nil),       // 39: swarmbox.node.v1.UseImageResponse
+	(*KeepImageResponse)(nil),      // 40: swarmbox.node.v1.KeepImageResponse
+	(*BuildStepResponse)(nil),      // 41: swarmbox.node.v1.BuildStepResponse
 }
 var file_node_v1_collector_proto_depIdxs = []int32{
 	14, // 0: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
@@ -1218,7 +1220,7 @@ var file_node_v1_collector_proto_depIdxs = []int32{
 	1,  // 16: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
 	7,  // 17: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
 	17, // 18: swarmbox.node.v1.Collector.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
-	18, // 19: swarmbox.node.v1.Collector.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
+	18, // 19: swarmbox.node.v1.Collector.ListSnapshots:input_type -> swarmbox.node.v1.StoredSnapshotsRequest
 	9,  // 20: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
 	19, // 21: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
 	20, // 22: swarmbox.node.v1.Collector.ListImages:input_type -> swarmbox.v1.ListImagesRequest
@@ -1227,28 +1229,30 @@ var file_node_v1_collector_proto_depIdxs = []int32{
 	23, // 25: swarmbox.node.v1.Collector.FindLayer:input_type -> swarmbox.node.v1.FindLayerRequest
 	24, // 26: swarmbox.node.v1.Collector.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
 	25, // 27: swarmbox.node.v1.Collector.UseImage:input_type -> swarmbox.node.v1.UseImageRequest
-	26, // 28: swarmbox.node.v1.Collector.StoreLayer:input_type -> swarmbox.node.v1.StoreLayerRequest
-	27, // 29: swarmbox.node.v1.Collector.KeepImage:input_type -> swarmbox.node.v1.KeepImageRequest
-	28, // 30: swarmbox.node.v1.Collector.BuildStep:input_type -> swarmbox.node.v1.BuildStepRequest
-	29, // 31: swarmbox.node.v1.Collector.StorePiece:input_type -> swarmbox.node.v1.StorePieceRequest
-	2,  // 32: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	8,  // 33: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	30, // 34: swarmbox.node.v1.Collector.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
-	31, // 35: swarmbox.node.v1.Collector.ListSnapshots:output_type -> swarmbox.node.v1.StoredSnapshots
-	10, // 36: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	32, // 37: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	33, // 38: swarmbox.node.v1.Collector.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	34, // 39: swarmbox.node.v1.Collector.RemoveImage:output_type -> swarmbox.v1.Empty
-	35, // 40: swarmbox.node.v1.Collector.ConvertLayer:output_type -> swarmbox.node.v1.ConvertLayerProgress
-	36, // 41: swarmbox.node.v1.Collector.FindLayer:output_type -> swarmbox.node.v1.FindLayerResponse
-	37, // 42: swarmbox.node.v1.Collector.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
-	38, // 43: swarmbox.node.v1.Collector.UseImage:output_type -> swarmbox.node.v1.UseImageResponse
-	34, // 44: swarmbox.node.v1.Collector.StoreLayer:output_type -> swarmbox.v1.Empty
-	39, // 45: swarmbox.node.v1.Collector.KeepImage:output_type -> swarmbox.node.v1.KeepImageResponse
-	40, // 46: swarmbox.node.v1.Collector.BuildStep:output_type -> swarmbox.node.v1.BuildStepResponse
-	34, // 47: swarmbox.node.v1.Collector.StorePiece:output_type -> swarmbox.v1.Empty
-	32, // [32:48] is the sub-list for method output_type
-	16, // [16:32] is the sub-list for method input_type
+	26, // 28: swarmbox.node.v1.Collector.FindCollectors:input_type -> swarmbox.node.v1.CellCollectors
+	27, // 29: swarmbox.node.v1.Collector.StoreLayer:input_type -> swarmbox.node.v1.StoreLayerRequest
+	28, // 30: swarmbox.node.v1.Collector.KeepImage:input_type -> swarmbox.node.v1.KeepImageRequest
+	29, // 31: swarmbox.node.v1.Collector.BuildStep:input_type -> swarmbox.node.v1.BuildStepRequest
+	30, // 32: swarmbox.node.v1.Collector.StorePiece:input_type -> swarmbox.node.v1.StorePieceRequest
+	2,  // 33: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	8,  // 34: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	31, // 35: swarmbox.node.v1.Collector.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	32, // 36: swarmbox.node.v1.Collector.ListSnapshots:output_type -> swarmbox.node.v1.StoredSnapshots
+	10, // 37: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	33, // 38: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	34, // 39: swarmbox.node.v1.Collector.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	35, // 40: swarmbox.node.v1.Collector.RemoveImage:output_type -> swarmbox.v1.Empty
+	36, // 41: swarmbox.node.v1.Collector.ConvertLayer:output_type -> swarmbox.node.v1.ConvertLayerProgress
+	37, // 42: swarmbox.node.v1.Collector.FindLayer:output_type -> swarmbox.node.v1.FindLayerResponse
+	38, // 43: swarmbox.node.v1.Collector.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
+	39, // 44: swarmbox.node.v1.Collector.UseImage:output_type -> swarmbox.node.v1.UseImageResponse
+	26, // 45: swarmbox.node.v1.Collector.FindCollectors:output_type -> swarmbox.node.v1.CellCollectors
+	35, // 46: swarmbox.node.v1.Collector.StoreLayer:output_type -> swarmbox.v1.Empty
+	40, // 47: swarmbox.node.v1.Collector.KeepImage:output_type -> swarmbox.node.v1.KeepImageResponse
+	41, // 48: swarmbox.node.v1.Collector.BuildStep:output_type -> swarmbox.node.v1.BuildStepResponse
+	35, // 49: swarmbox.node.v1.Collector.StorePiece:output_type -> swarmbox.v1.Empty
+	33, // [33:50] is the sub-list for method output_type
+	16, // [16:33] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name

@@ -22,22 +22,23 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Collector_Ship_FullMethodName          = "/swarmbox.node.v1.Collector/Ship"
-	Collector_Read_FullMethodName          = "/swarmbox.node.v1.Collector/Read"
-	Collector_FindSnapshot_FullMethodName  = "/swarmbox.node.v1.Collector/FindSnapshot"
-	Collector_ListSnapshots_FullMethodName = "/swarmbox.node.v1.Collector/ListSnapshots"
-	Collector_Recall_FullMethodName        = "/swarmbox.node.v1.Collector/Recall"
-	Collector_PrepareImage_FullMethodName  = "/swarmbox.node.v1.Collector/PrepareImage"
-	Collector_ListImages_FullMethodName    = "/swarmbox.node.v1.Collector/ListImages"
-	Collector_RemoveImage_FullMethodName   = "/swarmbox.node.v1.Collector/RemoveImage"
-	Collector_ConvertLayer_FullMethodName  = "/swarmbox.node.v1.Collector/ConvertLayer"
-	Collector_FindLayer_FullMethodName     = "/swarmbox.node.v1.Collector/FindLayer"
-	Collector_ReadLayer_FullMethodName     = "/swarmbox.node.v1.Collector/ReadLayer"
-	Collector_UseImage_FullMethodName      = "/swarmbox.node.v1.Collector/UseImage"
-	Collector_StoreLayer_FullMethodName    = "/swarmbox.node.v1.Collector/StoreLayer"
-	Collector_KeepImage_FullMethodName     = "/swarmbox.node.v1.Collector/KeepImage"
-	Collector_BuildStep_FullMethodName     = "/swarmbox.node.v1.Collector/BuildStep"
-	Collector_StorePiece_FullMethodName    = "/swarmbox.node.v1.Collector/StorePiece"
+	Collector_Ship_FullMethodName           = "/swarmbox.node.v1.Collector/Ship"
+	Collector_Read_FullMethodName           = "/swarmbox.node.v1.Collector/Read"
+	Collector_FindSnapshot_FullMethodName   = "/swarmbox.node.v1.Collector/FindSnapshot"
+	Collector_ListSnapshots_FullMethodName  = "/swarmbox.node.v1.Collector/ListSnapshots"
+	Collector_Recall_FullMethodName         = "/swarmbox.node.v1.Collector/Recall"
+	Collector_PrepareImage_FullMethodName   = "/swarmbox.node.v1.Collector/PrepareImage"
+	Collector_ListImages_FullMethodName     = "/swarmbox.node.v1.Collector/ListImages"
+	Collector_RemoveImage_FullMethodName    = "/swarmbox.node.v1.Collector/RemoveImage"
+	Collector_ConvertLayer_FullMethodName   = "/swarmbox.node.v1.Collector/ConvertLayer"
+	Collector_FindLayer_FullMethodName      = "/swarmbox.node.v1.Collector/FindLayer"
+	Collector_ReadLayer_FullMethodName      = "/swarmbox.node.v1.Collector/ReadLayer"
+	Collector_UseImage_FullMethodName       = "/swarmbox.node.v1.Collector/UseImage"
+	Collector_FindCollectors_FullMethodName = "/swarmbox.node.v1.Collector/FindCollectors"
+	Collector_StoreLayer_FullMethodName     = "/swarmbox.node.v1.Collector/StoreLayer"
+	Collector_KeepImage_FullMethodName      = "/swarmbox.node.v1.Collector/KeepImage"
+	Collector_BuildStep_FullMethodName      = "/swarmbox.node.v1.Collector/BuildStep"
+	Collector_StorePiece_FullMethodName     = "/swarmbox.node.v1.Collector/StorePiece"
 )
 
 // CollectorClient is the client API for Collector service.
@@ -51,7 +52,7 @@ type CollectorClient interface {
 	Read(ctx context.Context, in *Extent, opts ...grpc.CallOption) (*ReadResponse, error)
 	// FindSnapshot looks in the store.
 	FindSnapshot(ctx context.Context, in *FindSnapshotRequest, opts ...grpc.CallOption) (*FoundSnapshot, error)
-	ListSnapshots(ctx context.Context, in *v1.ListSnapshotsRequest, opts ...grpc.CallOption) (*StoredSnapshots, error)
+	ListSnapshots(ctx context.Context, in *StoredSnapshotsRequest, opts ...grpc.CallOption) (*StoredSnapshots, error)
 	// Recall returns the bytes of many extents, as far as the collector has them in memory.
 	Recall(ctx context.Context, in *RecallRequest, opts ...grpc.CallOption) (*RecallResponse, error)
 	// PrepareImage begins to fetch and convert an image if need be, and says how far that has got.
@@ -66,6 +67,8 @@ type CollectorClient interface {
 	ReadLayer(ctx context.Context, in *ReadLayerRequest, opts ...grpc.CallOption) (*ReadLayerResponse, error)
 	// UseImage keeps an image's layers in the store for some hours, whatever becomes of its names.
 	UseImage(ctx context.Context, in *UseImageRequest, opts ...grpc.CallOption) (*UseImageResponse, error)
+	// FindCollectors asks another cell's ledger where its collectors are now.
+	FindCollectors(ctx context.Context, in *CellCollectors, opts ...grpc.CallOption) (*CellCollectors, error)
 	// StoreLayer checks a layer that a worker has made, and puts it in the store.
 	StoreLayer(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreLayerRequest, v1.Empty], error)
 	// KeepImage writes a root, which keeps an image's layers in the store.
@@ -114,7 +117,7 @@ func (c *collectorClient) FindSnapshot(ctx context.Context, in *FindSnapshotRequ
 	return out, nil
 }
 
-func (c *collectorClient) ListSnapshots(ctx context.Context, in *v1.ListSnapshotsRequest, opts ...grpc.CallOption) (*StoredSnapshots, error) {
+func (c *collectorClient) ListSnapshots(ctx context.Context, in *StoredSnapshotsRequest, opts ...grpc.CallOption) (*StoredSnapshots, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StoredSnapshots)
 	err := c.cc.Invoke(ctx, Collector_ListSnapshots_FullMethodName, in, out, cOpts...)
@@ -213,6 +216,16 @@ func (c *collectorClient) UseImage(ctx context.Context, in *UseImageRequest, opt
 	return out, nil
 }
 
+func (c *collectorClient) FindCollectors(ctx context.Context, in *CellCollectors, opts ...grpc.CallOption) (*CellCollectors, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CellCollectors)
+	err := c.cc.Invoke(ctx, Collector_FindCollectors_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *collectorClient) StoreLayer(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreLayerRequest, v1.Empty], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Collector_ServiceDesc.Streams[1], Collector_StoreLayer_FullMethodName, cOpts...)
@@ -267,7 +280,7 @@ type CollectorServer interface {
 	Read(context.Context, *Extent) (*ReadResponse, error)
 	// FindSnapshot looks in the store.
 	FindSnapshot(context.Context, *FindSnapshotRequest) (*FoundSnapshot, error)
-	ListSnapshots(context.Context, *v1.ListSnapshotsRequest) (*StoredSnapshots, error)
+	ListSnapshots(context.Context, *StoredSnapshotsRequest) (*StoredSnapshots, error)
 	// Recall returns the bytes of many extents, as far as the collector has them in memory.
 	Recall(context.Context, *RecallRequest) (*RecallResponse, error)
 	// PrepareImage begins to fetch and convert an image if need be, and says how far that has got.
@@ -282,6 +295,8 @@ type CollectorServer interface {
 	ReadLayer(context.Context, *ReadLayerRequest) (*ReadLayerResponse, error)
 	// UseImage keeps an image's layers in the store for some hours, whatever becomes of its names.
 	UseImage(context.Context, *UseImageRequest) (*UseImageResponse, error)
+	// FindCollectors asks another cell's ledger where its collectors are now.
+	FindCollectors(context.Context, *CellCollectors) (*CellCollectors, error)
 	// StoreLayer checks a layer that a worker has made, and puts it in the store.
 	StoreLayer(grpc.ClientStreamingServer[StoreLayerRequest, v1.Empty]) error
 	// KeepImage writes a root, which keeps an image's layers in the store.
@@ -309,7 +324,7 @@ func (UnimplementedCollectorServer) Read(context.Context, *Extent) (*ReadRespons
 func (UnimplementedCollectorServer) FindSnapshot(context.Context, *FindSnapshotRequest) (*FoundSnapshot, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindSnapshot not implemented")
 }
-func (UnimplementedCollectorServer) ListSnapshots(context.Context, *v1.ListSnapshotsRequest) (*StoredSnapshots, error) {
+func (UnimplementedCollectorServer) ListSnapshots(context.Context, *StoredSnapshotsRequest) (*StoredSnapshots, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSnapshots not implemented")
 }
 func (UnimplementedCollectorServer) Recall(context.Context, *RecallRequest) (*RecallResponse, error) {
@@ -335,6 +350,9 @@ func (UnimplementedCollectorServer) ReadLayer(context.Context, *ReadLayerRequest
 }
 func (UnimplementedCollectorServer) UseImage(context.Context, *UseImageRequest) (*UseImageResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UseImage not implemented")
+}
+func (UnimplementedCollectorServer) FindCollectors(context.Context, *CellCollectors) (*CellCollectors, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindCollectors not implemented")
 }
 func (UnimplementedCollectorServer) StoreLayer(grpc.ClientStreamingServer[StoreLayerRequest, v1.Empty]) error {
 	return status.Error(codes.Unimplemented, "method StoreLayer not implemented")
@@ -424,7 +442,7 @@ func _Collector_FindSnapshot_Handler(srv interface{}, ctx context.Context, dec f
 }
 
 func _Collector_ListSnapshots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(v1.ListSnapshotsRequest)
+	in := new(StoredSnapshotsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -436,7 +454,7 @@ func _Collector_ListSnapshots_Handler(srv interface{}, ctx context.Context, dec 
 		FullMethod: Collector_ListSnapshots_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CollectorServer).ListSnapshots(ctx, req.(*v1.ListSnapshotsRequest))
+		return srv.(CollectorServer).ListSnapshots(ctx, req.(*StoredSnapshotsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -578,6 +596,24 @@ func _Collector_UseImage_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Collector_FindCollectors_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CellCollectors)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CollectorServer).FindCollectors(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Collector_FindCollectors_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CollectorServer).FindCollectors(ctx, req.(*CellCollectors))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Collector_StoreLayer_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(CollectorServer).StoreLayer(&grpc.GenericServerStream[StoreLayerRequest, v1.Empty]{ServerStream: stream})
 }
@@ -689,6 +725,10 @@ var Collector_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UseImage",
 			Handler:    _Collector_UseImage_Handler,
+		},
+		{
+			MethodName: "FindCollectors",
+			Handler:    _Collector_FindCollectors_Handler,
 		},
 		{
 			MethodName: "KeepImage",

@@ -51,7 +51,9 @@ type Image struct {
 	// Where its arc begins on the ring of workers, which a few images of one base share. 0 leaves that to its name.
 	Point uint64 `protobuf:"fixed64,15,opt,name=point,proto3" json:"point,omitempty"`
 	// For a snapshot, the collector that knew the name of its first image, and so can have those layers converted again.
-	Puller        *Peer `protobuf:"bytes,560,opt,name=puller,proto3" json:"puller,omitempty"`
+	Puller *Peer `protobuf:"bytes,560,opt,name=puller,proto3" json:"puller,omitempty"`
+	// For a snapshot that is not stored yet, the other cells whose stores may be the only ones with its earlier layers.
+	SourceCells   []uint32 `protobuf:"varint,16,rep,packed,name=source_cells,json=sourceCells,proto3" json:"source_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +182,13 @@ func (x *Image) GetPoint() uint64 {
 func (x *Image) GetPuller() *Peer {
 	if x != nil {
 		return x.Puller
+	}
+	return nil
+}
+
+func (x *Image) GetSourceCells() []uint32 {
+	if x != nil {
+		return x.SourceCells
 	}
 	return nil
 }
@@ -1140,6 +1149,59 @@ func (x *UseImageResponse) GetCollectors() []*Peer {
 	return nil
 }
 
+// CellCollectors is the addresses of a cell's live collectors. A request has only the cell.
+type CellCollectors struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Addresses     []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellCollectors) Reset() {
+	*x = CellCollectors{}
+	mi := &file_node_v1_images_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellCollectors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellCollectors) ProtoMessage() {}
+
+func (x *CellCollectors) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellCollectors.ProtoReflect.Descriptor instead.
+func (*CellCollectors) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CellCollectors) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *CellCollectors) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // StoreLayerRequest is the next piece of a layer's file. The first names the layer.
 type StoreLayerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1151,7 +1213,7 @@ type StoreLayerRequest struct {
 
 func (x *StoreLayerRequest) Reset() {
 	*x = StoreLayerRequest{}
-	mi := &file_node_v1_images_proto_msgTypes[17]
+	mi := &file_node_v1_images_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1225,7 @@ func (x *StoreLayerRequest) String() string {
 func (*StoreLayerRequest) ProtoMessage() {}
 
 func (x *StoreLayerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[17]
+	mi := &file_node_v1_images_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1238,7 @@ func (x *StoreLayerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLayerRequest.ProtoReflect.Descriptor instead.
 func (*StoreLayerRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{17}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoreLayerRequest) GetLayer() *ImageLayer {
@@ -1207,7 +1269,7 @@ type KeepImageRequest struct {
 
 func (x *KeepImageRequest) Reset() {
 	*x = KeepImageRequest{}
-	mi := &file_node_v1_images_proto_msgTypes[18]
+	mi := &file_node_v1_images_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1281,7 @@ func (x *KeepImageRequest) String() string {
 func (*KeepImageRequest) ProtoMessage() {}
 
 func (x *KeepImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[18]
+	mi := &file_node_v1_images_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1294,7 @@ func (x *KeepImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepImageRequest.ProtoReflect.Descriptor instead.
 func (*KeepImageRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{18}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeepImageRequest) GetRoot() string {
@@ -1273,7 +1335,7 @@ type KeepImageResponse struct {
 
 func (x *KeepImageResponse) Reset() {
 	*x = KeepImageResponse{}
-	mi := &file_node_v1_images_proto_msgTypes[19]
+	mi := &file_node_v1_images_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1347,7 @@ func (x *KeepImageResponse) String() string {
 func (*KeepImageResponse) ProtoMessage() {}
 
 func (x *KeepImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[19]
+	mi := &file_node_v1_images_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1360,7 @@ func (x *KeepImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepImageResponse.ProtoReflect.Descriptor instead.
 func (*KeepImageResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{19}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeepImageResponse) GetMissing() []*ImageLayer {
@@ -1329,7 +1391,7 @@ type ImageRecord struct {
 
 func (x *ImageRecord) Reset() {
 	*x = ImageRecord{}
-	mi := &file_node_v1_images_proto_msgTypes[20]
+	mi := &file_node_v1_images_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1403,7 @@ func (x *ImageRecord) String() string {
 func (*ImageRecord) ProtoMessage() {}
 
 func (x *ImageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[20]
+	mi := &file_node_v1_images_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1416,7 @@ func (x *ImageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageRecord.ProtoReflect.Descriptor instead.
 func (*ImageRecord) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{20}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ImageRecord) GetImage() *Image {
@@ -1419,7 +1481,7 @@ type ChunksNeeded struct {
 
 func (x *ChunksNeeded) Reset() {
 	*x = ChunksNeeded{}
-	mi := &file_node_v1_images_proto_msgTypes[21]
+	mi := &file_node_v1_images_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1493,7 @@ func (x *ChunksNeeded) String() string {
 func (*ChunksNeeded) ProtoMessage() {}
 
 func (x *ChunksNeeded) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[21]
+	mi := &file_node_v1_images_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1506,7 @@ func (x *ChunksNeeded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunksNeeded.ProtoReflect.Descriptor instead.
 func (*ChunksNeeded) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{21}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChunksNeeded) GetId() uint64 {
@@ -1500,7 +1562,7 @@ var File_node_v1_images_proto protoreflect.FileDescriptor
 
 const file_node_v1_images_proto_rawDesc = "" +
 	"\n" +
-	"\x14node/v1/images.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x16node/v1/manifest.proto\"\xeb\x03\n" +
+	"\x14node/v1/images.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x16node/v1/manifest.proto\"\x8e\x04\n" +
 	"\x05Image\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.swarmbox.v1.ImageConfigR\x06config\x12/\n" +
@@ -1520,7 +1582,8 @@ const file_node_v1_images_proto_rawDesc = "" +
 	"\x05maker\x18\n" +
 	" \x01(\v2\x16.swarmbox.node.v1.PeerR\x05maker\x12\x14\n" +
 	"\x05point\x18\x0f \x01(\x06R\x05point\x12/\n" +
-	"\x06puller\x18\xb0\x04 \x01(\v2\x16.swarmbox.node.v1.PeerR\x06pullerJ\x04\b\b\x10\t\"a\n" +
+	"\x06puller\x18\xb0\x04 \x01(\v2\x16.swarmbox.node.v1.PeerR\x06puller\x12!\n" +
+	"\fsource_cells\x18\x10 \x03(\rR\vsourceCellsJ\x04\b\b\x10\t\"a\n" +
 	"\tImageFile\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1a\n" +
@@ -1585,7 +1648,10 @@ const file_node_v1_images_proto_rawDesc = "" +
 	"\x10UseImageResponse\x126\n" +
 	"\n" +
 	"collectors\x18\x01 \x03(\v2\x16.swarmbox.node.v1.PeerR\n" +
-	"collectors\"[\n" +
+	"collectors\"B\n" +
+	"\x0eCellCollectors\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"[\n" +
 	"\x11StoreLayerRequest\x122\n" +
 	"\x05layer\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.ImageLayerR\x05layer\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x88\x01\n" +
@@ -1624,7 +1690,7 @@ func file_node_v1_images_proto_rawDescGZIP() []byte {
 	return file_node_v1_images_proto_rawDescData
 }
 
-var file_node_v1_images_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_node_v1_images_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_node_v1_images_proto_goTypes = []any{
 	(*Image)(nil),                // 0: swarmbox.node.v1.Image
 	(*ImageFile)(nil),            // 1: swarmbox.node.v1.ImageFile
@@ -1643,46 +1709,47 @@ var file_node_v1_images_proto_goTypes = []any{
 	(*ReadLayerResponse)(nil),    // 14: swarmbox.node.v1.ReadLayerResponse
 	(*UseImageRequest)(nil),      // 15: swarmbox.node.v1.UseImageRequest
 	(*UseImageResponse)(nil),     // 16: swarmbox.node.v1.UseImageResponse
-	(*StoreLayerRequest)(nil),    // 17: swarmbox.node.v1.StoreLayerRequest
-	(*KeepImageRequest)(nil),     // 18: swarmbox.node.v1.KeepImageRequest
-	(*KeepImageResponse)(nil),    // 19: swarmbox.node.v1.KeepImageResponse
-	(*ImageRecord)(nil),          // 20: swarmbox.node.v1.ImageRecord
-	(*ChunksNeeded)(nil),         // 21: swarmbox.node.v1.ChunksNeeded
-	(*v1.ImageConfig)(nil),       // 22: swarmbox.v1.ImageConfig
-	(*v1.RegistryAuth)(nil),      // 23: swarmbox.v1.RegistryAuth
-	(*v1.Image)(nil),             // 24: swarmbox.v1.Image
-	(*v1.Error)(nil),             // 25: swarmbox.v1.Error
-	(*ImageLayer)(nil),           // 26: swarmbox.node.v1.ImageLayer
+	(*CellCollectors)(nil),       // 17: swarmbox.node.v1.CellCollectors
+	(*StoreLayerRequest)(nil),    // 18: swarmbox.node.v1.StoreLayerRequest
+	(*KeepImageRequest)(nil),     // 19: swarmbox.node.v1.KeepImageRequest
+	(*KeepImageResponse)(nil),    // 20: swarmbox.node.v1.KeepImageResponse
+	(*ImageRecord)(nil),          // 21: swarmbox.node.v1.ImageRecord
+	(*ChunksNeeded)(nil),         // 22: swarmbox.node.v1.ChunksNeeded
+	(*v1.ImageConfig)(nil),       // 23: swarmbox.v1.ImageConfig
+	(*v1.RegistryAuth)(nil),      // 24: swarmbox.v1.RegistryAuth
+	(*v1.Image)(nil),             // 25: swarmbox.v1.Image
+	(*v1.Error)(nil),             // 26: swarmbox.v1.Error
+	(*ImageLayer)(nil),           // 27: swarmbox.node.v1.ImageLayer
 }
 var file_node_v1_images_proto_depIdxs = []int32{
-	22, // 0: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
+	23, // 0: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
 	1,  // 1: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
 	4,  // 2: swarmbox.node.v1.Image.maker:type_name -> swarmbox.node.v1.Peer
 	4,  // 3: swarmbox.node.v1.Image.puller:type_name -> swarmbox.node.v1.Peer
-	23, // 4: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	24, // 4: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	0,  // 5: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
 	4,  // 6: swarmbox.node.v1.PrepareImageRequest.collectors:type_name -> swarmbox.node.v1.Peer
-	24, // 7: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
+	25, // 7: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
 	0,  // 8: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
-	25, // 9: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
-	23, // 10: swarmbox.node.v1.ConvertLayerRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	26, // 11: swarmbox.node.v1.ConvertLayerProgress.layer:type_name -> swarmbox.node.v1.ImageLayer
-	25, // 12: swarmbox.node.v1.ConvertLayerProgress.error:type_name -> swarmbox.v1.Error
+	26, // 9: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
+	24, // 10: swarmbox.node.v1.ConvertLayerRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	27, // 11: swarmbox.node.v1.ConvertLayerProgress.layer:type_name -> swarmbox.node.v1.ImageLayer
+	26, // 12: swarmbox.node.v1.ConvertLayerProgress.error:type_name -> swarmbox.v1.Error
 	9,  // 13: swarmbox.node.v1.FindLayerRequest.holder:type_name -> swarmbox.node.v1.LayerHolder
 	10, // 14: swarmbox.node.v1.FindLayerRequest.reads:type_name -> swarmbox.node.v1.StartupReads
 	9,  // 15: swarmbox.node.v1.FindLayerResponse.holders:type_name -> swarmbox.node.v1.LayerHolder
 	4,  // 16: swarmbox.node.v1.LayerHolder.worker:type_name -> swarmbox.node.v1.Peer
 	10, // 17: swarmbox.node.v1.StartupRecord.reports:type_name -> swarmbox.node.v1.StartupReads
-	26, // 18: swarmbox.node.v1.ReadLayerRequest.layer:type_name -> swarmbox.node.v1.ImageLayer
+	27, // 18: swarmbox.node.v1.ReadLayerRequest.layer:type_name -> swarmbox.node.v1.ImageLayer
 	13, // 19: swarmbox.node.v1.ReadLayerRequest.ranges:type_name -> swarmbox.node.v1.ByteRange
 	1,  // 20: swarmbox.node.v1.UseImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
 	12, // 21: swarmbox.node.v1.UseImageRequest.failed:type_name -> swarmbox.node.v1.ReadLayerRequest
 	4,  // 22: swarmbox.node.v1.UseImageResponse.collectors:type_name -> swarmbox.node.v1.Peer
-	26, // 23: swarmbox.node.v1.StoreLayerRequest.layer:type_name -> swarmbox.node.v1.ImageLayer
+	27, // 23: swarmbox.node.v1.StoreLayerRequest.layer:type_name -> swarmbox.node.v1.ImageLayer
 	0,  // 24: swarmbox.node.v1.KeepImageRequest.image:type_name -> swarmbox.node.v1.Image
-	26, // 25: swarmbox.node.v1.KeepImageResponse.missing:type_name -> swarmbox.node.v1.ImageLayer
+	27, // 25: swarmbox.node.v1.KeepImageResponse.missing:type_name -> swarmbox.node.v1.ImageLayer
 	0,  // 26: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
-	25, // 27: swarmbox.node.v1.ImageRecord.error:type_name -> swarmbox.v1.Error
+	26, // 27: swarmbox.node.v1.ImageRecord.error:type_name -> swarmbox.v1.Error
 	28, // [28:28] is the sub-list for method output_type
 	28, // [28:28] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
@@ -1702,7 +1769,7 @@ func file_node_v1_images_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_images_proto_rawDesc), len(file_node_v1_images_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

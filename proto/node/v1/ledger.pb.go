@@ -853,6 +853,8 @@ type PublishResponse struct {
 	Leader     string   `protobuf:"bytes,14,opt,name=leader,proto3" json:"leader,omitempty"`
 	Panel      *Panel   `protobuf:"bytes,3,opt,name=panel,proto3" json:"panel,omitempty"`
 	Collectors []string `protobuf:"bytes,4,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	// As in JoinResponse, since it can change during a lease.
+	ResultRetentionMs int64 `protobuf:"varint,1060,opt,name=result_retention_ms,json=resultRetentionMs,proto3" json:"result_retention_ms,omitempty"`
 	// The next cancellations that the worker has yet to hear of, and how many it will then have heard of.
 	CancelledRuns []string `protobuf:"bytes,5,rep,name=cancelled_runs,json=cancelledRuns,proto3" json:"cancelled_runs,omitempty"`
 	Cancels       uint64   `protobuf:"varint,6,opt,name=cancels,proto3" json:"cancels,omitempty"`
@@ -989,6 +991,13 @@ func (x *PublishResponse) GetCollectors() []string {
 		return x.Collectors
 	}
 	return nil
+}
+
+func (x *PublishResponse) GetResultRetentionMs() int64 {
+	if x != nil {
+		return x.ResultRetentionMs
+	}
+	return 0
 }
 
 func (x *PublishResponse) GetCancelledRuns() []string {
@@ -4744,7 +4753,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\fearlier_news\x18< \x01(\bR\vearlierNews\x12\x1f\n" +
 	"\vspool_age_s\x18\x80\x05 \x01(\rR\tspoolAgeS\x128\n" +
 	"\x06pauses\x18\x8c\x06 \x01(\v2\x1f.swarmbox.node.v1.PauseProgressR\x06pauses\x12*\n" +
-	"\x04uses\x18\xa0\x06 \x03(\v2\x15.swarmbox.node.v1.UseR\x04usesJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\x9a\x05\n" +
+	"\x04uses\x18\xa0\x06 \x03(\v2\x15.swarmbox.node.v1.UseR\x04usesJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\xcb\x05\n" +
 	"\x0fPublishResponse\x12$\n" +
 	"\rfeature_level\x18\xb8\x03 \x01(\rR\ffeatureLevel\x12 \n" +
 	"\vmap_version\x18\xb4\x06 \x01(\x04R\n" +
@@ -4762,7 +4771,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x05panel\x18\x03 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1e\n" +
 	"\n" +
 	"collectors\x18\x04 \x03(\tR\n" +
-	"collectors\x12%\n" +
+	"collectors\x12/\n" +
+	"\x13result_retention_ms\x18\xa4\b \x01(\x03R\x11resultRetentionMs\x12%\n" +
 	"\x0ecancelled_runs\x18\x05 \x03(\tR\rcancelledRuns\x12\x18\n" +
 	"\acancels\x18\x06 \x01(\x04R\acancels\x12\x1b\n" +
 	"\tlinger_ms\x18\a \x01(\rR\blingerMs\x12)\n" +

@@ -240,6 +240,7 @@ func (m *PublishResponse) CloneVT() *PublishResponse {
 	r.PartAfter = m.PartAfter
 	r.Leader = m.Leader
 	r.Panel = m.Panel.CloneVT()
+	r.ResultRetentionMs = m.ResultRetentionMs
 	r.Cancels = m.Cancels
 	r.LingerMs = m.LingerMs
 	r.ChangesDeferred = m.ChangesDeferred
@@ -2410,6 +2411,13 @@ func (m *PublishResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResultRetentionMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResultRetentionMs))
+		i--
+		dAtA[i] = 0x42
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
@@ -6621,6 +6629,9 @@ func (m *PublishResponse) SizeVT() (n int) {
 	if m.MapVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
+	if m.ResultRetentionMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResultRetentionMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10610,6 +10621,25 @@ func (m *PublishResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1060:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultRetentionMs", wireType)
+			}
+			m.ResultRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResultRetentionMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -22050,6 +22080,25 @@ func (m *PublishResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1060:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultRetentionMs", wireType)
+			}
+			m.ResultRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResultRetentionMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -457,8 +457,10 @@ func (x *CellDescription) GetHasWorker() bool {
 
 // ReplicaDescription says which of its cell's replicas a process takes itself for.
 type ReplicaDescription struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Replica uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The collectors that it has lately heard from.
+	Collectors []string `protobuf:"bytes,1060,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	Replica    uint32   `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
 	// Where it takes each of them to be.
 	Members []string `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// Empty if it counts towards its group's majority.
@@ -498,6 +500,13 @@ func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
 func (*ReplicaDescription) Descriptor() ([]byte, []int) {
 	return file_node_v1_map_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReplicaDescription) GetCollectors() []string {
+	if x != nil {
+		return x.Collectors
+	}
+	return nil
 }
 
 func (x *ReplicaDescription) GetReplica() uint32 {
@@ -863,8 +872,11 @@ const file_node_v1_map_proto_rawDesc = "" +
 	"\x06in_use\x18\x04 \x01(\bR\x05inUse\x12\x1e\n" +
 	"\vwhy_not_new\x18\x05 \x01(\tR\twhyNotNew\x12\x1e\n" +
 	"\n" +
-	"has_worker\x18\xb4\x06 \x01(\bR\thasWorker\"\x9e\x01\n" +
-	"\x12ReplicaDescription\x12\x18\n" +
+	"has_worker\x18\xb4\x06 \x01(\bR\thasWorker\"\xbf\x01\n" +
+	"\x12ReplicaDescription\x12\x1f\n" +
+	"\n" +
+	"collectors\x18\xa4\b \x03(\tR\n" +
+	"collectors\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\"\n" +
 	"\rwhy_not_ready\x18\x03 \x01(\tR\vwhyNotReady\x12\x18\n" +

@@ -257,6 +257,11 @@ func (m *ReplicaDescription) CloneVT() *ReplicaDescription {
 	r.Replica = m.Replica
 	r.WhyNotReady = m.WhyNotReady
 	r.Address = m.Address
+	if rhs := m.Collectors; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Collectors = tmpContainer
+	}
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -982,6 +987,17 @@ func (m *ReplicaDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Collectors) > 0 {
+		for iNdEx := len(m.Collectors) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Collectors[iNdEx])
+			copy(dAtA[i:], m.Collectors[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Collectors[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.Listed) > 0 {
 		for iNdEx := len(m.Listed) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Listed[iNdEx])
@@ -1343,6 +1359,12 @@ func (m *ReplicaDescription) SizeVT() (n int) {
 		for _, s := range m.Listed {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Collectors) > 0 {
+		for _, s := range m.Collectors {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -3285,6 +3307,38 @@ func (m *ReplicaDescription) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Listed = append(m.Listed, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 1060:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Collectors", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Collectors = append(m.Collectors, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -5344,6 +5398,42 @@ func (m *ReplicaDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Listed = append(m.Listed, stringValue)
+			iNdEx = postIndex
+		case 1060:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Collectors", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Collectors = append(m.Collectors, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -31,7 +31,7 @@ type FindSnapshotRequest struct {
 	Abandoned bool `protobuf:"varint,2,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// For a collector: no other can convert its first image again, so with a damaged layer it is lost for good.
 	NoOtherMender bool `protobuf:"varint,3,opt,name=no_other_mender,json=noOtherMender,proto3" json:"no_other_mender,omitempty"`
-	// For a collector: delete it, if it is stored.
+	// For a collector: delete it, if it is stored. For its worker: it has been deleted.
 	Remove        bool `protobuf:"varint,4,opt,name=remove,proto3" json:"remove,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -185,6 +185,67 @@ func (x *FoundSnapshot) GetMayBeStored() bool {
 	return false
 }
 
+// StoredSnapshotsRequest is the API's ListSnapshotsRequest, for the snapshots of one cell's sandboxes.
+type StoredSnapshotsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sandbox       string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Cell          uint32                 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredSnapshotsRequest) Reset() {
+	*x = StoredSnapshotsRequest{}
+	mi := &file_node_v1_snapshots_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredSnapshotsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredSnapshotsRequest) ProtoMessage() {}
+
+func (x *StoredSnapshotsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_snapshots_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredSnapshotsRequest.ProtoReflect.Descriptor instead.
+func (*StoredSnapshotsRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_snapshots_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoredSnapshotsRequest) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
+
+func (x *StoredSnapshotsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *StoredSnapshotsRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 // StoredSnapshots is a page of ListSnapshots, of every tenant.
 type StoredSnapshots struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -197,7 +258,7 @@ type StoredSnapshots struct {
 
 func (x *StoredSnapshots) Reset() {
 	*x = StoredSnapshots{}
-	mi := &file_node_v1_snapshots_proto_msgTypes[2]
+	mi := &file_node_v1_snapshots_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +270,7 @@ func (x *StoredSnapshots) String() string {
 func (*StoredSnapshots) ProtoMessage() {}
 
 func (x *StoredSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_snapshots_proto_msgTypes[2]
+	mi := &file_node_v1_snapshots_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +283,7 @@ func (x *StoredSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSnapshots.ProtoReflect.Descriptor instead.
 func (*StoredSnapshots) Descriptor() ([]byte, []int) {
-	return file_node_v1_snapshots_proto_rawDescGZIP(), []int{2}
+	return file_node_v1_snapshots_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredSnapshots) GetImages() map[string]*Image {
@@ -255,7 +316,12 @@ const file_node_v1_snapshots_proto_rawDesc = "" +
 	"\x05error\x18\x03 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12.\n" +
 	"\x04fork\x18\x04 \x01(\v2\x1a.swarmbox.v1.CreateRequestR\x04fork\x12!\n" +
 	"\fneeds_mender\x18\x05 \x01(\bR\vneedsMender\x12\"\n" +
-	"\rmay_be_stored\x18\x06 \x01(\bR\vmayBeStored\"\xd4\x01\n" +
+	"\rmay_be_stored\x18\x06 \x01(\bR\vmayBeStored\"e\n" +
+	"\x16StoredSnapshotsRequest\x12\x18\n" +
+	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x12\n" +
+	"\x04cell\x18\x03 \x01(\rR\x04cell\"\xd4\x01\n" +
 	"\x0fStoredSnapshots\x12E\n" +
 	"\x06images\x18\x01 \x03(\v2-.swarmbox.node.v1.StoredSnapshots.ImagesEntryR\x06images\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x1aR\n" +
@@ -275,24 +341,25 @@ func file_node_v1_snapshots_proto_rawDescGZIP() []byte {
 	return file_node_v1_snapshots_proto_rawDescData
 }
 
-var file_node_v1_snapshots_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_node_v1_snapshots_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_node_v1_snapshots_proto_goTypes = []any{
-	(*FindSnapshotRequest)(nil), // 0: swarmbox.node.v1.FindSnapshotRequest
-	(*FoundSnapshot)(nil),       // 1: swarmbox.node.v1.FoundSnapshot
-	(*StoredSnapshots)(nil),     // 2: swarmbox.node.v1.StoredSnapshots
-	nil,                         // 3: swarmbox.node.v1.StoredSnapshots.ImagesEntry
-	(v1.Snapshot_State)(0),      // 4: swarmbox.v1.Snapshot.State
-	(*Image)(nil),               // 5: swarmbox.node.v1.Image
-	(*v1.Error)(nil),            // 6: swarmbox.v1.Error
-	(*v1.CreateRequest)(nil),    // 7: swarmbox.v1.CreateRequest
+	(*FindSnapshotRequest)(nil),    // 0: swarmbox.node.v1.FindSnapshotRequest
+	(*FoundSnapshot)(nil),          // 1: swarmbox.node.v1.FoundSnapshot
+	(*StoredSnapshotsRequest)(nil), // 2: swarmbox.node.v1.StoredSnapshotsRequest
+	(*StoredSnapshots)(nil),        // 3: swarmbox.node.v1.StoredSnapshots
+	nil,                            // 4: swarmbox.node.v1.StoredSnapshots.ImagesEntry
+	(v1.Snapshot_State)(0),         // 5: swarmbox.v1.Snapshot.State
+	(*Image)(nil),                  // 6: swarmbox.node.v1.Image
+	(*v1.Error)(nil),               // 7: swarmbox.v1.Error
+	(*v1.CreateRequest)(nil),       // 8: swarmbox.v1.CreateRequest
 }
 var file_node_v1_snapshots_proto_depIdxs = []int32{
-	4, // 0: swarmbox.node.v1.FoundSnapshot.state:type_name -> swarmbox.v1.Snapshot.State
-	5, // 1: swarmbox.node.v1.FoundSnapshot.image:type_name -> swarmbox.node.v1.Image
-	6, // 2: swarmbox.node.v1.FoundSnapshot.error:type_name -> swarmbox.v1.Error
-	7, // 3: swarmbox.node.v1.FoundSnapshot.fork:type_name -> swarmbox.v1.CreateRequest
-	3, // 4: swarmbox.node.v1.StoredSnapshots.images:type_name -> swarmbox.node.v1.StoredSnapshots.ImagesEntry
-	5, // 5: swarmbox.node.v1.StoredSnapshots.ImagesEntry.value:type_name -> swarmbox.node.v1.Image
+	5, // 0: swarmbox.node.v1.FoundSnapshot.state:type_name -> swarmbox.v1.Snapshot.State
+	6, // 1: swarmbox.node.v1.FoundSnapshot.image:type_name -> swarmbox.node.v1.Image
+	7, // 2: swarmbox.node.v1.FoundSnapshot.error:type_name -> swarmbox.v1.Error
+	8, // 3: swarmbox.node.v1.FoundSnapshot.fork:type_name -> swarmbox.v1.CreateRequest
+	4, // 4: swarmbox.node.v1.StoredSnapshots.images:type_name -> swarmbox.node.v1.StoredSnapshots.ImagesEntry
+	6, // 5: swarmbox.node.v1.StoredSnapshots.ImagesEntry.value:type_name -> swarmbox.node.v1.Image
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -312,7 +379,7 @@ func file_node_v1_snapshots_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_snapshots_proto_rawDesc), len(file_node_v1_snapshots_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

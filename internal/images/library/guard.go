@@ -1,0 +1,45 @@
+package library
+
+import (
+	"context"
+
+	"github.com/swarmbox/swarmbox/internal/store"
+)
+
+// A Guard is a store that fails each call which may have reached the wrong store, or an old copy of the right one.
+// That takes several round trips, so many reads can share two checks instead.
+type Guard interface {
+	store.Store
+	// Check returns nil if the store is the right one now.
+	Check(context.Context) error
+	Unguarded() store.Store
+}
+
+// inOneLook has reads that are believed only if the store was the right one before and after them. They must not write.
+func (s *shelf) inOneLook(ctx context.Context, read func(*shelf) error) error {
+	if err := s.check(ctx); err != nil {
+		return err
+	}
+	if err := read(s.unguarded()); err != nil {
+		return err
+	}
+	return s.check(ctx)
+}
+
+// check passes within inOneLook, which has its own.
+func (s *shelf) check(ctx context.Context) error {
+	guard, ok := s.store.(Guard)
+	if !ok {
+		return nil
+	}
+	return s.call(ctx, func(ctx context.Context, _ string) error { return guard.Check(ctx) })
+}
+
+// unguarded returns a shelf that is only for reading.
+func (s *shelf) unguarded() *shelf {
+	guard, ok := s.store.(Guard)
+	if !ok {
+		return s
+	}
+	return &shelf{store: guard.Unguarded(), folder: s.folder, decoder: s.decoder}
+}
