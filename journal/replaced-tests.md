@@ -876,3 +876,14 @@ The debtor now reads for ever. The assertions are the same.
 
 It required that a command which exits with 3 after a long wait for its reader be scorable, which is [the bug](bugs/held-up-output-fires-a-timer.md). It now requires the opposite, and that the same exit after a short wait is scorable.
 `TestAnExitAndItsRecordAgreeOnWhetherItMayBeScored` requires that a success after a long wait is.
+
+## Verdicts on the changes since 687ab01f
+
+Models that had not written them read these.
+
+| change | verdict |
+|---|---|
+| `TestDockerfiles` and `--chown` | It still checks a refusal. Neither reader ran BuildKit. |
+| `TestATimeoutAfterALongWaitForAReader...` | The inversion is sound. |
+| `TestNothingWrongIsCached` | It has the same assertions, but its builds no longer share a step, so it no longer reaches `isOthers`. |
+| `TestADebtOfCPUIsNotLeftToTheNextSandbox`, and the known test of an abandoned partial kill | **Not yet checked.** |

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its test and its cost. What is still open is in [docs/known-issues.md](../../docs/known-issues.md).
+One file for each bug: how it showed, its cause, the mend, its test and its cost. What is still open is in [docs/known-issues.md](../../docs/known-issues.md).
 
 | | |
 |---|---|
@@ -236,3 +236,127 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [odd-users-and-mnt](odd-users-and-mnt.md) | An odd `/etc/passwd` read `failed_to_start`, and a link at `/mnt` was emptied |
 | [write-cut-by-a-loss-reads-conflict](write-cut-by-a-loss-reads-conflict.md) | A write to stdin that a loss cut short got 409 |
 | [containers-share-memory](containers-share-memory.md) | Workers in two containers each promised all of their host's memory |
+
+## Found in 687ab01f, or in its fixes
+
+| | |
+|---|---|
+| [abandoned-candidate-answers-ended](abandoned-candidate-answers-ended.md) | Calls in a lost sandbox were not told that it was lost |
+| [bad-download-is-cached](bad-download-is-cached.md) | One bad download failed every later build |
+| [build-gets-another-builds-secret](build-gets-another-builds-secret.md) | A build got what another build's secret gave |
+| [build-misses-a-push-while-collectors-restart](build-misses-a-push-while-collectors-restart.md) | A build missed a push while the collectors restarted |
+| [calls-on-a-run-had-no-one-order](calls-on-a-run-had-no-one-order.md) | A run's pauses, resumes and kills had no one order |
+| [cap-is-passed-in-a-short-cut](cap-is-passed-in-a-short-cut.md) | A cap was passed in a short cut |
+| [chatty-processes-get-no-stall](chatty-processes-get-no-stall.md) | Processes that talk to each other got no time for their stalls |
+| [closed-connections-keep-their-places](closed-connections-keep-their-places.md) | Closed connections used up a sandbox's network |
+| [cluster-of-one-cell-forgets-the-others](cluster-of-one-cell-forgets-the-others.md) | A cluster that began with one cell forgot that it had more |
+| [collectors-move-and-snapshots-stay-pending](collectors-move-and-snapshots-stay-pending.md) | Snapshots stayed pending, and reads hung, after collectors moved |
+| [commands-wait-on-a-deaf-scheduler](commands-wait-on-a-deaf-scheduler.md) | Commands stayed on a scheduler that reached no worker |
+| [copied-mark-stops-a-sound-cell](copied-mark-stops-a-sound-cell.md) | A store's backup stopped a sound cell |
+| [copy-gives-wrong-modes](copy-gives-wrong-modes.md) | `COPY` and `ADD` gave other modes and owners than BuildKit's |
+| [cut-upload-looks-whole](cut-upload-looks-whole.md) | A connection that was cut short read as a clean end |
+| [damaged-pending-layer-is-retried-for-ever](damaged-pending-layer-is-retried-for-ever.md) | A damaged pending snapshot hung |
+| [drain-drops-command-output](drain-drops-command-output.md) | A drain threw commands' output away |
+| [e2b-copy-locks-its-directory](e2b-copy-locks-its-directory.md) | A template's `copy` with a mode locked its directory |
+| [e2b-copy-matches-twice](e2b-copy-matches-twice.md) | A template's `copy` matched its pattern a second time |
+| [e2b-exists-denies-a-file](e2b-exists-denies-a-file.md) | E2B's `exists` denied a file that was there |
+| [e2b-follower-loses-output](e2b-follower-loses-output.md) | An E2B caller lost output to a failover, or to a faster caller |
+| [e2b-sandbox-from-a-snapshot-shrinks](e2b-sandbox-from-a-snapshot-shrinks.md) | An E2B sandbox from a snapshot shrank |
+| [e2b-scores-an-operators-kill](e2b-scores-an-operators-kill.md) | E2B's callers scored an operator's kill |
+| [e2b-slow-start-reads-as-timeout](e2b-slow-start-reads-as-timeout.md) | A stall before an E2B command's start reads as a timeout |
+| [e2b-writes-land-in-another-file](e2b-writes-land-in-another-file.md) | E2B's writes landed in another file |
+| [earlier-stall-cancels-the-next](earlier-stall-cancels-the-next.md) | A command's stalls were cancelled by an earlier command's |
+| [empty-marks-keep-lost-results-waiting](empty-marks-keep-lost-results-waiting.md) | In S3, results that were stored while the `id-` object was empty cannot be given up as the repair table says |
+| [end-of-an-upload-is-lost](end-of-an-upload-is-lost.md) | The end of an upload was lost to a drain or a slow peer |
+| [evicted-layers-stay-open](evicted-layers-stay-open.md) | Evicted layers kept their room and their descriptors |
+| [evicted-within-its-disk-request](evicted-within-its-disk-request.md) | A sandbox within its disk request was evicted |
+| [exited-reads-lost-after-a-restore](exited-reads-lost-after-a-restore.md) | `exited` became `lost` after a ledger and its store were restored |
+| [exits-together-cost-leases](exits-together-cost-leases.md) | Programs that ended together cost their host its leases |
+| [expiring-gap-skips-kept-results](expiring-gap-skips-kept-results.md) | A feed gives up a result that is still kept and readable, because an older one in the same unreadable stretch has expired |
+| [failed-disk-keeps-its-lease](failed-disk-keeps-its-lease.md) | A worker whose disk had failed kept its readers waiting for ever |
+| [failed-write-destroys-a-file](failed-write-destroys-a-file.md) | A write that failed destroyed the file that was there |
+| [feed-is-caught-up-during-a-repair](feed-is-caught-up-during-a-repair.md) | A feed said `caught_up` without its stored results |
+| [fg-kills-the-trainer](fg-kills-the-trainer.md) | `fg` could kill the trainer |
+| [file-size-limit-loses-a-sandbox](file-size-limit-loses-a-sandbox.md) | A write past `ulimit -f` lost a sandbox that had an image |
+| [forks-of-forks-count-removed-files](forks-of-forks-count-removed-files.md) | A chain of forks could not be snapshotted |
+| [freeze-never-ends](freeze-never-ends.md) | A sandbox counted as frozen for the rest of its life |
+| [go-client-never-learns-schedulers](go-client-never-learns-schedulers.md) | A busy Go client never learned of other schedulers |
+| [held-up-output-fires-a-timer](held-up-output-fires-a-timer.md) | A command failed by its own timer while the platform held up its output |
+| [hung-disk-holds-up-killrun](hung-disk-holds-up-killrun.md) | A hung disk held up the kill of a run that it had no part in |
+| [idle-cgroups-hold-up-starts](idle-cgroups-hold-up-starts.md) | Making and removing idle cgroups held up starts |
+| [interrupted-drain-exits-with-0](interrupted-drain-exits-with-0.md) | An interrupted drain exited with 0 |
+| [interrupted-pause-undoes-a-resume](interrupted-pause-undoes-a-resume.md) | An interrupted `swarmbox pause` undid a later resume |
+| [kept-kill-spares-its-sandboxes](kept-kill-spares-its-sandboxes.md) | A kept kill spared the sandboxes that it was for |
+| [kept-output-dropped-early](kept-output-dropped-early.md) | Commands' output was dropped early |
+| [kill-as-a-command-ends](kill-as-a-command-ends.md) | A kill that came as its command ended broke the next command |
+| [kill-waits-for-the-store](kill-waits-for-the-store.md) | A kill, KillRun and the fence waited for the store |
+| [late-call-brings-back-a-token](late-call-brings-back-a-token.md) | A late call, or a cut, kept a revoked token working |
+| [lean-kill-spares-descendants](lean-kill-spares-descendants.md) | A kill spared a lean command's descendants |
+| [line-ends-change-a-build](line-ends-change-a-build.md) | A Dockerfile's line ends changed its build |
+| [list-lacks-a-lost-sandbox](list-lacks-a-lost-sandbox.md) | A list lacked a lost sandbox, and did not say `stale` |
+| [mirror-takes-a-tag-back](mirror-takes-a-tag-back.md) | A mirror took a tag back |
+| [new-workdir-is-roots](new-workdir-is-roots.md) | An agent could not write in its working directory |
+| [no-quorum-new-scheduler-never-says-lost](no-quorum-new-scheduler-never-says-lost.md) | While all of a ledger is down, a scheduler that has started meanwhile cannot ask the workers |
+| [nothing-reserved-for-promised-snapshots](nothing-reserved-for-promised-snapshots.md) | A store that fell behind cost snapshots, neighbours and all creates |
+| [old-copy-of-store-gives-old-build](old-copy-of-store-gives-old-build.md) | While collectors are on an old copy of the store, a create in build:TAG silently runs the image that the tag had before |
+| [old-copy-of-store-loses-snapshots](old-copy-of-store-loses-snapshots.md) | A stored snapshot is lost for good if anyone asks for it while collectors are on an old copy of the store |
+| [old-map-after-a-repair](old-map-after-a-repair.md) | A repaired cell gave out an old map |
+| [outage-in-a-download-says-the-image-does-not-exist](outage-in-a-download-says-the-image-does-not-exist.md) | An outage in a download said that the image did not exist |
+| [outer-mount-wipes-inner](outer-mount-wipes-inner.md) | A `RUN`'s mount was wiped by the next |
+| [own-reserve-and-idle-room-do-not-add-up](own-reserve-and-idle-room-do-not-add-up.md) | A tenant's reserve and idle room did not add up |
+| [pause-answers-ahead-of-the-ledger](pause-answers-ahead-of-the-ledger.md) | A sandbox read `accepted` after a pause had answered `running` |
+| [pause-counted-before-the-stop](pause-counted-before-the-stop.md) | The bench counted a pause before the node had stopped |
+| [pause-gives-no-cpu-back](pause-gives-no-cpu-back.md) | A pause gave no CPU back on a worker with the default capacity |
+| [pause-leaves-a-sandbox-starved](pause-leaves-a-sandbox-starved.md) | A sandbox's details read `starved` after a pause |
+| [port-proxy-changes-requests](port-proxy-changes-requests.md) | The port proxy changed paths and headers, or reached the host |
+| [program-makes-its-snapshot-lost](program-makes-its-snapshot-lost.md) | A program made its own snapshot read as lost |
+| [program-starves-itself](program-starves-itself.md) | A failing program made itself `starved` |
+| [proxy-hangs-up-on-its-caller](proxy-hangs-up-on-its-caller.md) | The end of the proxy's command killed its caller's stopped processes |
+| [readme-examples-hang-or-leak](readme-examples-hang-or-leak.md) | The README's examples hung on four cores, or left sandboxes running |
+| [rebuild-shortens-the-retention](rebuild-shortens-the-retention.md) | A rebuild shortened the retention |
+| [removal-succeeds-with-no-store](removal-succeeds-with-no-store.md) | A removal succeeded with no store |
+| [removed-tenant-runs-on](removed-tenant-runs-on.md) | Removing a tenant succeeds, and its sandboxes run on |
+| [removing-one-tag-forgets-a-pulled-digest](removing-one-tag-forgets-a-pulled-digest.md) | Removing a tag also forgets the digest that was pulled by itself and through another tag, so that stops running when the registry is down |
+| [replica-retires-by-mistake](replica-retires-by-mistake.md) | A replica retired itself, or its successor, by mistake |
+| [reserve-is-taken-by-a-resume](reserve-is-taken-by-a-resume.md) | A resume took another tenant's reserve |
+| [restart-gives-one-tenant-the-whole-spool](restart-gives-one-tenant-the-whole-spool.md) | A restart gave one tenant the whole spool |
+| [restore-forgets-the-last-results](restore-forgets-the-last-results.md) | A restored ledger forgot results and sandboxes, and asked for no consent |
+| [results-are-confirmed-into-an-old-copy](results-are-confirmed-into-an-old-copy.md) | Collectors confirm new results into an old copy of the store, even while they give 503 because it "may be an old copy". Those results are gone once the right store is back |
+| [retry-answered-after-its-deadline](retry-answered-after-its-deadline.md) | A retried create was answered after its deadline |
+| [reused-call-number-crashes-worker](reused-call-number-crashes-worker.md) | A reused call number crashed a worker |
+| [run-after-a-push-gets-the-old-image](run-after-a-push-gets-the-old-image.md) | A run just after a push got the old image |
+| [run-code-calls-a-memory-leak-its-own-error](run-code-calls-a-memory-leak-its-own-error.md) | With no `memory_limit_MB`, code that allocates for ever gets `SandboxError` from /run_code, and not `Failed` |
+| [run-code-scores-an-unset-limit](run-code-scores-an-unset-limit.md) | `/run_code` scored a limit of memory that nobody set |
+| [run-hides-a-missing-output-file](run-hides-a-missing-output-file.md) | `swarmbox run` said nothing of a missing output file |
+| [sdk-stalls-in-a-rolling-update](sdk-stalls-in-a-rolling-update.md) | The Python SDK stalled in a rolling update of schedulers |
+| [shell-forgets-state](shell-forgets-state.md) | `shell()` forgot state in silence |
+| [shell-runs-a-scripts-error-trap](shell-runs-a-scripts-error-trap.md) | Saving a shell's state ran a script's trap on ERR |
+| [short-cut-fences-worker-with-labels](short-cut-fences-worker-with-labels.md) | A short cut fenced a worker whose sandboxes had many labels |
+| [short-freeze-interrupts-a-call](short-freeze-interrupts-a-call.md) | A snapshot made a system call fail, and the failure was scored |
+| [slow-image-holds-back-a-stream](slow-image-holds-back-a-stream.md) | A slow registry held back a whole stream |
+| [slow-ledger-gets-nine-times-the-calls](slow-ledger-gets-nine-times-the-calls.md) | A ledger that fell behind once lost its cell |
+| [slow-root-reads-timeout](slow-root-reads-timeout.md) | A wait for a root's slow disk read as a timeout |
+| [small-result-waits-behind-a-backlog-after-an-outage](small-result-waits-behind-a-backlog-after-an-outage.md) | After an outage, a small result waited behind a backlog |
+| [snapshots-expire-by-the-old-retention](snapshots-expire-by-the-old-retention.md) | Snapshots expired by the old retention |
+| [snapshots-in-a-slow-store](snapshots-in-a-slow-store.md) | A slow store hid deep snapshots, and kept deleted ones running |
+| [snapshots-with-a-store-for-each-cell](snapshots-with-a-store-for-each-cell.md) | Snapshots were lost, or not listed, with a store for each cell |
+| [source-of-copy-is-dressed](source-of-copy-is-dressed.md) | `COPY --from` dropped and added files |
+| [stage-forgets-args](stage-forgets-args.md) | A stage forgot its parent's ARGs |
+| [start-and-file-call-give-up-on-the-store](start-and-file-call-give-up-on-the-store.md) | A start and a file call gave up on the store |
+| [status-batch-breaks-memory-budget](status-batch-breaks-memory-budget.md) | Status reads take a scheduler far beyond its --memory-budget-mib |
+| [stolen-cpu-reads-timeout](stolen-cpu-reads-timeout.md) | Time that a hypervisor stole counted against a timeout |
+| [stored-keys-run-again-after-a-rebuild](stored-keys-run-again-after-a-rebuild.md) | Stored keys ran again after a rebuild |
+| [stranger-learns-of-a-deleted-snapshot](stranger-learns-of-a-deleted-snapshot.md) | A stranger learned that a snapshot was deleted |
+| [swe-rex-needs-one-loop](swe-rex-needs-one-loop.md) | SWE-ReX's deployment crashed with an event loop for each call |
+| [tag-goes-back-to-its-stale-second-copy](tag-goes-back-to-its-stale-second-copy.md) | A built tag went back to its stale second copy |
+| [tag-moved-back-returns-early](tag-moved-back-returns-early.md) | A build returned before its tag had moved back |
+| [tenant-at-its-cap-keeps-others-from-idle-room](tenant-at-its-cap-keeps-others-from-idle-room.md) | A tenant at its cap kept others from idle room |
+| [trial-is-scored-though-spoiled](trial-is-scored-though-spoiled.md) | Harbor and Inspect scored a right solution as wrong |
+| [unused-layers-outrank-everything](unused-layers-outrank-everything.md) | Unused layers wedged a worker, and cost it snapshots |
+| [unwatched-stall-reads-timeout](unwatched-stall-reads-timeout.md) | A stall that a paused worker missed read as a timeout |
+| [up-forgets-a-change-of-retention](up-forgets-a-change-of-retention.md) | `up` forgot a change of retention |
+| [upload-replaces-a-link](upload-replaces-a-link.md) | `upload` replaced a link to a directory |
+| [warm-job-differs](warm-job-differs.md) | A warm job ended otherwise than a cold one, in three ways |
+| [worker-empties-the-stores-folder](worker-empties-the-stores-folder.md) | A worker emptied the store's folder of images |
+| [workers-promise-what-they-use](workers-promise-what-they-use.md) | Workers promised the memory and processes that they used themselves |
+| [write-as-a-sandbox-ends-tears-the-file](write-as-a-sandbox-ends-tears-the-file.md) | If a sandbox with no image ends while a file of over 256 KiB is written again, its result has half of each version |
