@@ -886,4 +886,5 @@ Models that had not written them read these.
 | `TestDockerfiles` and `--chown` | It still checks a refusal. Neither reader ran BuildKit. |
 | `TestATimeoutAfterALongWaitForAReader...` | The inversion is sound. |
 | `TestNothingWrongIsCached` | It has the same assertions, but its builds no longer share a step, so it no longer reaches `isOthers`. |
-| `TestADebtOfCPUIsNotLeftToTheNextSandbox`, and the known test of an abandoned partial kill | **Not yet checked.** |
+| The known test of an abandoned partial kill | A narrower trigger, and the same verdict. |
+| `TestADebtOfCPUIsNotLeftToTheNextSandbox` | **Not yet checked.** |
