@@ -21,7 +21,7 @@ No cost shows at this load. Peak rates, commands and the adapters were not timed
 | code | what failed |
 |---|---|
 | ae085714, with the first form of the new renewals | At least 21 steady scenarios, before the suite was stopped: refusals with room, stalls and late starts. The simulation broke its new bound on a lease's calls, and found a deadlock between a repair and `cell add`. Both are fixed. |
-| 3565a66a | At least 30 steady scenarios, before the suite was stopped: refusals with room, herding and stalls. Six tests of the runtime: four got `lost` where they expect a verdict, and two timed out on large files. Those six passed twice by themselves, and their cause is not known. |
+| 3565a66a | 34 of the 54 steady scenarios: refusals with room, herding and stalls. The heavy ones were not finished. Six tests of the runtime: four got `lost` where they expect a verdict, and two timed out on large files. Those six passed twice by themselves, and their cause is not known. |
 
 A profile of 4 s of the first had helpers in `_raw_write_unlock_irq`, paravirtual spinlocks and calls between CPUs. That suggests locks
 of the kernel whose holders the hypervisor had stopped. It has not been shown.
