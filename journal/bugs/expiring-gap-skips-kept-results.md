@@ -1,13 +1,13 @@
-# A feed gives up a result that is still kept and readable, because an older one in the same unreadable stretch has expired
+# A feed skipped a kept result when an older unreadable one expired
 
-**Open.** No fix has landed.
+**Found by** a model that tested the core: `expiring_gap_skips_kept_results`.
 
-**Found by** a model that tested the core.
+**How it showed.** Two results were stored 25 s apart, and the store failed both while a reader passed. After the first had expired, the store was mended. The reader got 410, and the cursor in that answer never gave the second.
 
-**How it shows.** A feed gives up a result that is still kept and readable, because an older one in the same unreadable stretch has expired.
+**Cause.** A cursor keeps a stretch of unreadable results as one gap. The ledger said only that the gap's start had expired, and the scheduler dropped all of it.
 
-Trigger: two results are stored 25 s apart, and the store fails both their objects while a reader passes. Once the first has
-expired the store is mended. The reader's cursor gets 410, and the cursor in that answer never gives the second.
-In the control only the second object fails.
+**Fix.** The ledger says how far its feed has expired, and the gap goes on from there.
 
-**Test.** [`expiring_gap_skips_kept_results`](../../test/known/core/expiring_gap_skips_kept_results.py), which is expected to fail.
+**Test.** `TestAGapGivesUpOnlyWhatHasExpired`.
+
+**Cost.** A long stretch that stays unreadable gives a 410 for each step of its expiry, and not just one.

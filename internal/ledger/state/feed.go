@@ -113,7 +113,7 @@ func (s *State) Feed(req *nodev1.FeedRequest) *nodev1.FeedResponse {
 	}
 	resp := s.refusal(req.Origin, after, s.head.FeedExpired)
 	if resp.Foreign || resp.Expired {
-		resp.Position = req.After // this replica may only be behind
+		resp.Position, resp.Start = req.After, s.head.FeedExpired // this replica may only be behind
 		return resp
 	}
 	run := s.runs[req.Run]

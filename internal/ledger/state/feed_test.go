@@ -143,6 +143,7 @@ func TestAPositionIsRefusedIfItIsAnotherCellsOrYetToComeOrExpired(t *testing.T) 
 
 	f.pass(time.Minute)
 	require.True(t, f.Feed(&nodev1.FeedRequest{Run: "run", Origin: start.Origin, After: start.Position}).Expired, "though it was the very start")
+	require.EqualValues(t, 1, f.Feed(&nodev1.FeedRequest{Run: "run", Origin: start.Origin}).Start)
 	require.Empty(t, f.read(t, &nodev1.FeedRequest{Run: "run", Origin: start.Origin, After: 1}))
 	require.Empty(t, f.read(t, &nodev1.FeedRequest{Run: "run"}))
 	require.Empty(t, f.head.Segments)

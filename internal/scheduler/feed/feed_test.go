@@ -128,7 +128,7 @@ func (c *cell) Feed(ctx context.Context, req *nodev1.FeedRequest) (*nodev1.FeedR
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	resp, bytes := &nodev1.FeedResponse{Origin: origin, Position: req.After, Expired: c.expired.Load() || req.After < c.expiredBefore.Load()}, uint32(0)
-	resp.Damaged, c.unreadMs = len(c.damage) > 0, req.UnreadMs
+	resp.Start, resp.Damaged, c.unreadMs = c.expiredBefore.Load(), len(c.damage) > 0, req.UnreadMs
 	resp.Foreign = req.After > uint64(len(c.entries))
 	if resp.Foreign {
 		return resp, nil

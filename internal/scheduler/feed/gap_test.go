@@ -135,6 +135,26 @@ func TestAGapThatExpiresIsToldWithTheCursorAfterIt(t *testing.T) {
 	require.Equal(t, []string{later}, got)
 }
 
+func TestAGapGivesUpOnlyWhatHasExpired(t *testing.T) {
+	r, cells := newCells(t, 1)
+	c := cells[0]
+	c.add(1)
+	kept := c.add(1)
+	c.add(1)
+	c.failThrough.Store(2)
+	req := &apiv1.ReadFeedRequest{Run: "run"}
+	drain(t, r, req)
+	c.expiredBefore.Store(1)
+	c.failThrough.Store(0)
+	_, err := r.Read(t.Context(), req)
+	require.Equal(t, apiv1.Error_expired, apiv1.ErrorOf(err).GetCode())
+
+	req.Cursor = apiv1.ErrorOf(err).GetCursor()
+	got, code := drain(t, r, req)
+	require.Zero(t, code)
+	require.Equal(t, []string{kept}, got)
+}
+
 func TestAFeedGoesOnPastAnIndexThatTheStoreIsFailing(t *testing.T) {
 	r, cells := newCells(t, 1)
 	c, filed := cells[0], cells[0].add(1)

@@ -262,7 +262,7 @@ func (p *page) explain(e *apiv1.Error, got report) error {
 		return e
 	}
 	if e.Code == apiv1.Error_expired {
-		e.Message, got.unreadableThrough = "results that the store was failing to give have passed their retention", got.shard.through
+		e.Message = "results that the store was failing to give have passed their retention"
 	}
 	p.at.shards[got.index].position = got.unreadableThrough
 	e.Cursor = new(p.cursor())

@@ -35,7 +35,7 @@ type report struct {
 	err   error
 	// These say that err is of a ledger that did not answer, or that never gave out the shard's position.
 	ledgerFailed, foreign bool
-	// unreadableThrough is the end of a stretch of the feed whose index the store has lost.
+	// unreadableThrough is the end of a stretch of the feed that has expired, or whose index the store has lost.
 	unreadableThrough uint64
 	// gaps are the results that it passed over, and indexGaps the stretches of which it cannot even name those.
 	gaps, indexGaps []shard
@@ -151,6 +151,7 @@ func (p *page) ask(ctx context.Context, got *report) (*nodev1.FeedResponse, erro
 		return nil, sandbox.BadRequest("cell %d never gave out this cursor: it is from another cluster, or from before the cell was "+
 			"rebuilt, was restored from a backup or lost data; read with no cursor for the results that this cluster has", l.cell)
 	case listing.Expired:
+		got.unreadableThrough = listing.Start
 		return nil, sandbox.Expired("results after this cursor have passed their retention; read with no cursor for those that are kept")
 	}
 	p.reader.tails.gaveOut(l.cell, listing.Position)

@@ -4196,7 +4196,7 @@ type FeedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each of a TailRequest's ends_of: a position that has not expired, and after which the run has no entry.
 	Ends []uint64 `protobuf:"varint,640,rep,packed,name=ends,proto3" json:"ends,omitempty"`
-	// With those: the position from which a reader with no cursor begins.
+	// With those, or when Feed says expired: the position from which a reader with no cursor begins.
 	Start   uint64       `protobuf:"varint,641,opt,name=start,proto3" json:"start,omitempty"`
 	Entries []*FeedEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The position to read after next, once all of these entries are delivered.
