@@ -56,9 +56,11 @@ func acceptKeyLossCommand() *cobra.Command {
 		Long: `A cell that has lost its witnesses' disks cannot tell a new key from one that it has forgotten, so it
 answers "unavailable" until the retention has passed. This command ends that wait. It is refused
 for the first 90 s, unless one of the witnesses has restarted, since they may only be cut off.
+It also ends a repaired cell's wait for a segment that the store fails to read.
 
 The risk: a key whose sandbox was accepted just before the loss, and never published, could get a
-second sandbox if it is sent again. If the disks might come back, bring them back instead.`,
+second sandbox if it is sent again. So could a key that only that segment knows. If the disks might
+come back, bring them back instead.`,
 		Example: "  swarmbox accept-key-loss 0",
 		Args:    cobra.ExactArgs(1),
 	}

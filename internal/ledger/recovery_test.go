@@ -44,6 +44,10 @@ type ignoredChunks struct {
 func (s ignoredChunks) Context() context.Context   { return s.ctx }
 func (ignoredChunks) Send(*nodev1.CopyChunk) error { return nil }
 
+func (l loneLedger) givesKeys() bool {
+	return l.Bindings(&nodev1.BindingsRequest{Published: true}, ignoredChunks{ctx: l.t.Context()}) == nil
+}
+
 func TestARebuiltCellGivesEachAnswerOnlyOnceItHasReadWhatThatRestsOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, ctx := rebuildSlowly(t), t.Context()
@@ -56,7 +60,7 @@ func TestARebuiltCellGivesEachAnswerOnlyOnceItHasReadWhatThatRestsOn(t *testing.
 			note("digest's map", l.digest().Map != nil)
 			_, err := l.ReadMap(ctx, &nodev1.MapNews{OnlyIfCurrent: true})
 			note("map", err == nil)
-			note("keys", l.Bindings(&nodev1.BindingsRequest{Published: true}, ignoredChunks{ctx: ctx}) == nil)
+			note("keys", l.givesKeys())
 			_, err = l.Feed(ctx, &nodev1.FeedRequest{Run: "r"})
 			note("feed", err == nil)
 			tail, tailErr := l.Tail(ctx, &nodev1.TailRequest{})
@@ -74,6 +78,27 @@ func TestARebuiltCellGivesEachAnswerOnlyOnceItHasReadWhatThatRestsOn(t *testing.
 		l.readStore(&nodev1.ReindexRequest{Done: true})
 		require.Equal(t, []string{"digest's map", "map", "keys", "feed", "tail", "counts"}, answers())
 	})
+}
+
+func TestKeysWaitForAnUnreadableSegment(t *testing.T) {
+	for name, end := range map[string]func(loneLedger){
+		"until it is read":  func(l loneLedger) { l.readStore(&nodev1.ReindexRequest{RecentRead: true}) },
+		"until they expire": func(l loneLedger) { time.Sleep(peek(l.ledger, (*state.State).Retention)) },
+		"until an operator gives them up": func(l loneLedger) {
+			_, err := l.AcceptKeyLoss(l.t.Context(), nil)
+			require.NoError(l.t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				l := rebuildSlowly(t)
+				l.readStore(&nodev1.ReindexRequest{NotesRead: true, DoneInPart: true})
+				require.False(t, l.givesKeys())
+				end(l)
+				require.True(t, l.givesKeys())
+			})
+		})
+	}
 }
 
 func TestAChangeAfterARepairOutranksTheMapsThatWereLost(t *testing.T) {

@@ -127,7 +127,9 @@ func (l *ledger) Adopt(ctx context.Context, req *nodev1.AdoptRequest) (*apiv1.Em
 }
 
 func (l *ledger) AcceptKeyLoss(ctx context.Context, _ *apiv1.Empty) (*apiv1.Empty, error) {
-	command, err := read(ctx, l, (*state.State).AbandonBase)
+	commands, err := read(ctx, l, func(s *state.State) []*ledgerv1.Command {
+		return slices.DeleteFunc([]*ledgerv1.Command{s.AbandonUnreadKeys(), s.AbandonBase()}, func(c *ledgerv1.Command) bool { return c == nil })
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -135,11 +137,16 @@ func (l *ledger) AcceptKeyLoss(ctx context.Context, _ *apiv1.Empty) (*apiv1.Empt
 		return nil, sandbox.Conflict("the witnesses of cell %d may only be cut off, and still deciding keys: "+
 			"try again in %d s, or once one of them has restarted at its own address", l.cfg.Cell, int(wait.Seconds())+1)
 	}
-	if command == nil {
+	if len(commands) == 0 {
 		return nil, sandbox.Conflict("cell %d is not missing its witnesses' map, so there is no loss to accept", l.cfg.Cell)
 	}
 	l.cfg.Logger.Warn("an operator has accepted the loss of unpublished keys")
-	return &apiv1.Empty{}, l.submit(ctx, command)
+	for _, command := range commands {
+		if err := l.submit(ctx, command); err != nil {
+			return nil, err
+		}
+	}
+	return &apiv1.Empty{}, nil
 }
 
 func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1.AnnounceResponse, error) {

@@ -10,6 +10,6 @@
 
 **Test.** `TestARebuiltCellGivesEachAnswerOnlyOnceItHasReadWhatThatRestsOn`, `TestKeysWaitForTheStoreAndTheSpoolsUnlessEveryLastWitnessHasItsMap`.
 
-**Cost.** Without its witnesses, a cell takes no keys until that much is read, which is about 100 s at full size. With them, the scenario *cell-rebuilt* served again after 12.8 s. A key that only an unreadable segment knows can still run again.
+**Cost.** Without its witnesses, a cell takes no keys until that much is read, which is about 100 s at full size. With them, the scenario *cell-rebuilt* served again after 12.8 s. A key that only an unreadable segment knew [still ran again](unreadable-segment-forgets-keys.md).
 
 **What lost.** To excuse a witness that had inherited any earlier map. That map may be from a worker that was a witness long ago.

@@ -234,7 +234,27 @@ func (s *State) MayLackKeys(home uint32) bool {
 		return false
 	}
 	hasNews := func(inc *incarnation) bool { return inc.Last.EarlierNews }
-	return !r.Indexed && !r.RecentRead || s.age(r.RecentReadMs) < absentWorkerWait && slices.ContainsFunc(s.live, hasNews)
+	return !r.Indexed && !r.RecentRead || s.hasUnreadKeys() || s.age(r.RecentReadMs) < absentWorkerWait && slices.ContainsFunc(s.live, hasNews)
+}
+
+// hasUnreadKeys reports whether collectors have passed over a segment whose keys may still have to be kept.
+func (s *State) hasUnreadKeys() bool {
+	r := s.head.Recovery
+	return r.GetIndexed() && !r.RecentRead && !r.AllRead && !r.UnreadKeysAbandoned && s.age(r.BeganMs) <= s.Retention()+deafWitnessGrace
+}
+
+// AbandonUnreadKeys returns the command that gives those keys up, or nil if there are none.
+func (s *State) AbandonUnreadKeys() *ledgerv1.Command {
+	if !s.hasUnreadKeys() {
+		return nil
+	}
+	return &ledgerv1.Command{AbandonUnreadKeys: s.Life()}
+}
+
+func (s *State) abandonUnreadKeys(life uint64) {
+	if life == s.Life() && s.hasUnreadKeys() {
+		s.head.Recovery.UnreadKeysAbandoned = true
+	}
 }
 
 // awaitsNews reports whether what find has returned may be contradicted by news of an earlier life.

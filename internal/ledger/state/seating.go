@@ -167,6 +167,8 @@ func (s *State) keyTrouble() string {
 		return "the disks of all its witnesses are full or failing"
 	case s.missingMap():
 		return "none of its witnesses has yet got the keys from the earlier ones"
+	case !s.head.Panel.Fast && s.head.Panel.Rebuild && s.hasUnreadKeys() && !s.hasLastMaps():
+		return "the store fails to read a segment that may have some of its keys; mend that, or run swarmbox accept-key-loss"
 	}
 	return ""
 }

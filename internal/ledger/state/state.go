@@ -191,6 +191,8 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.dropKills(c.DropKills)
 		case c.AbandonBase != 0:
 			s.abandonBase(c.AbandonBase)
+		case c.AbandonUnreadKeys != 0:
+			s.abandonUnreadKeys(c.AbandonUnreadKeys)
 		case c.Forget != nil:
 			s.forget(c.Forget)
 		case c.ExpireMore:

@@ -140,6 +140,8 @@ type Command struct {
 	SetRunPaused *v1.SetRunPausedRequest `protobuf:"bytes,780,opt,name=set_run_paused,json=setRunPaused,proto3" json:"set_run_paused,omitempty"`
 	// Gives up on the witnesses' maps of this base epoch.
 	AbandonBase uint32 `protobuf:"varint,10,opt,name=abandon_base,json=abandonBase,proto3" json:"abandon_base,omitempty"`
+	// Gives up, in this life, on the keys of the segments that cannot be read.
+	AbandonUnreadKeys uint64 `protobuf:"fixed64,910,opt,name=abandon_unread_keys,json=abandonUnreadKeys,proto3" json:"abandon_unread_keys,omitempty"`
 	// Logged winners whose sandboxes have expired.
 	Forget  []*v1.Binding `protobuf:"bytes,11,rep,name=forget,proto3" json:"forget,omitempty"`
 	Expire  *Expire       `protobuf:"bytes,12,opt,name=expire,proto3" json:"expire,omitempty"`
@@ -373,6 +375,13 @@ func (x *Command) GetSetRunPaused() *v1.SetRunPausedRequest {
 func (x *Command) GetAbandonBase() uint32 {
 	if x != nil {
 		return x.AbandonBase
+	}
+	return 0
+}
+
+func (x *Command) GetAbandonUnreadKeys() uint64 {
+	if x != nil {
+		return x.AbandonUnreadKeys
 	}
 	return 0
 }
@@ -1853,6 +1862,8 @@ type Recovery struct {
 	NotedRetentionMs int64 `protobuf:"varint,202,opt,name=noted_retention_ms,json=notedRetentionMs,proto3" json:"noted_retention_ms,omitempty"`
 	// Nor can it if notes have made its retention longer, since collectors chose those segments before.
 	RetentionGrew bool `protobuf:"varint,901,opt,name=retention_grew,json=retentionGrew,proto3" json:"retention_grew,omitempty"`
+	// An operator has given up the keys of the segments that cannot be read.
+	UnreadKeysAbandoned bool `protobuf:"varint,910,opt,name=unread_keys_abandoned,json=unreadKeysAbandoned,proto3" json:"unread_keys_abandoned,omitempty"`
 	// The incarnations that are in doubt.
 	InDoubt []uint32 `protobuf:"varint,102,rep,packed,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// The incarnations that are recovering.
@@ -1989,6 +2000,13 @@ func (x *Recovery) GetNotedRetentionMs() int64 {
 func (x *Recovery) GetRetentionGrew() bool {
 	if x != nil {
 		return x.RetentionGrew
+	}
+	return false
+}
+
+func (x *Recovery) GetUnreadKeysAbandoned() bool {
+	if x != nil {
+		return x.UnreadKeysAbandoned
 	}
 	return false
 }
@@ -3247,7 +3265,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\x89\x0e\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\xba\x0e\n" +
 	"\aCommand\x12\x19\n" +
 	"\avouches\x18\x8c\x01 \x01(\bR\avouches\x12\x19\n" +
 	"\aretires\x18\xc0\x02 \x01(\bR\aretires\x128\n" +
@@ -3285,7 +3303,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"cancel_run\x18\t \x01(\v2\".swarmbox.node.v1.CancelRunRequestR\tcancelRun\x12L\n" +
 	"\x0eset_run_paused\x18\x8c\x06 \x01(\v2%.swarmbox.node.v1.SetRunPausedRequestR\fsetRunPaused\x12!\n" +
 	"\fabandon_base\x18\n" +
-	" \x01(\rR\vabandonBase\x121\n" +
+	" \x01(\rR\vabandonBase\x12/\n" +
+	"\x13abandon_unread_keys\x18\x8e\a \x01(\x06R\x11abandonUnreadKeys\x121\n" +
 	"\x06forget\x18\v \x03(\v2\x19.swarmbox.node.v1.BindingR\x06forget\x122\n" +
 	"\x06expire\x18\f \x01(\v2\x1a.swarmbox.ledger.v1.ExpireR\x06expire\x12/\n" +
 	"\x04file\x18\x14 \x01(\v2\x1b.swarmbox.node.v1.IndexFileR\x04file\x120\n" +
@@ -3437,7 +3456,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\brecovery\x18< \x01(\v2\x1c.swarmbox.ledger.v1.RecoveryR\brecovery\x12/\n" +
 	"\x05spent\x18= \x03(\v2\x19.swarmbox.node.v1.SegmentR\x05spent\x12\x19\n" +
 	"\bspent_ms\x18> \x01(\x03R\aspentMsB\x0e\n" +
-	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\xa8\x05\n" +
+	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\xdd\x05\n" +
 	"\bRecovery\x12\x1b\n" +
 	"\bsuspects\x18\xb8\x03 \x03(\rR\bsuspects\x12(\n" +
 	"\x0fwitnesses_heard\x18\x80\x05 \x03(\tR\x0ewitnessesHeard\x12(\n" +
@@ -3454,7 +3473,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"recentRead\x12%\n" +
 	"\x0erecent_read_ms\x18\x84\a \x01(\x03R\frecentReadMs\x12-\n" +
 	"\x12noted_retention_ms\x18\xca\x01 \x01(\x03R\x10notedRetentionMs\x12&\n" +
-	"\x0eretention_grew\x18\x85\a \x01(\bR\rretentionGrew\x12\x19\n" +
+	"\x0eretention_grew\x18\x85\a \x01(\bR\rretentionGrew\x123\n" +
+	"\x15unread_keys_abandoned\x18\x8e\a \x01(\bR\x13unreadKeysAbandoned\x12\x19\n" +
 	"\bin_doubt\x18f \x03(\rR\ainDoubt\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x06 \x03(\rR\n" +

@@ -69,6 +69,7 @@ func (m *Command) CloneVT() *Command {
 	r.Verdict = m.Verdict.CloneVT()
 	r.Reseat = m.Reseat.CloneVT()
 	r.AbandonBase = m.AbandonBase
+	r.AbandonUnreadKeys = m.AbandonUnreadKeys
 	r.Expire = m.Expire.CloneVT()
 	r.Silence = m.Silence.CloneVT()
 	r.ExpireMore = m.ExpireMore
@@ -734,6 +735,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.RecentReadMs = m.RecentReadMs
 	r.NotedRetentionMs = m.NotedRetentionMs
 	r.RetentionGrew = m.RetentionGrew
+	r.UnreadKeysAbandoned = m.UnreadKeysAbandoned
 	r.Over = m.Over
 	if rhs := m.Suspects; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -1342,6 +1344,14 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AbandonUnreadKeys != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AbandonUnreadKeys))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xf1
 	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
@@ -3458,6 +3468,18 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreadKeysAbandoned {
+		i--
+		if m.UnreadKeysAbandoned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Pauses != nil {
 		if vtmsg, ok := interface{}(m.Pauses).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -5329,6 +5351,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.MapVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
+	if m.AbandonUnreadKeys != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6035,6 +6060,9 @@ func (m *Recovery) SizeVT() (n int) {
 			l = proto.Size(m.Pauses)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnreadKeysAbandoned {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7981,6 +8009,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 910:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonUnreadKeys", wireType)
+			}
+			m.AbandonUnreadKeys = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbandonUnreadKeys = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12051,6 +12089,26 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 910:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadKeysAbandoned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnreadKeysAbandoned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16599,6 +16657,16 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 910:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonUnreadKeys", wireType)
+			}
+			m.AbandonUnreadKeys = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbandonUnreadKeys = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20684,6 +20752,26 @@ func (m *Recovery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 910:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadKeysAbandoned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnreadKeysAbandoned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
