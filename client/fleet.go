@@ -29,6 +29,8 @@ func (c *Client) Drain(ctx context.Context, worker string) error {
 // AcceptKeyLoss lets a cell that has lost its witnesses' disks take new keys again. A key whose
 // sandbox was accepted but never published could then get a second sandbox.
 func (c *Client) AcceptKeyLoss(ctx context.Context, cell uint32) error {
-	_, err := call(ctx, c, (*scheduler).AcceptKeyLoss, &apiv1.AcceptKeyLossRequest{Cell: cell}, manner{})
-	return err
+	return untilNotOvertaken(func(beganUs int64) error {
+		_, err := call(ctx, c, (*scheduler).AcceptKeyLoss, &apiv1.AcceptKeyLossRequest{Cell: cell, BeganUs: beganUs}, manner{})
+		return err
+	})
 }

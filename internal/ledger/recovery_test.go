@@ -18,7 +18,7 @@ import (
 
 // rebuildSlowly returns a rebuilt cell that has a worker, and has outlasted every timer without reading any of its store.
 func rebuildSlowly(t *testing.T) loneLedger {
-	l := startLoneLedger(t, Config{}, nil)
+	l := startLoneLedger(t, Config{Retention: 15 * time.Minute}, nil)
 	l.offer("c", earlierID)
 	time.Sleep(time.Second)
 	l.consent()
@@ -99,6 +99,21 @@ func TestKeysWaitForAnUnreadableSegment(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALateCallAcceptsNoLaterLossOfKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		late := &apiv1.AcceptKeyLossRequest{BeganUs: time.Now().UnixMicro()}
+		l := rebuildSlowly(t)
+		l.readStore(&nodev1.ReindexRequest{NotesRead: true, DoneInPart: true})
+		_, err := l.AcceptKeyLoss(t.Context(), late)
+		require.Equal(t, apiv1.Error_conflict, apiv1.ErrorOf(err).GetCode())
+		require.False(t, l.givesKeys())
+
+		_, err = l.AcceptKeyLoss(t.Context(), &apiv1.AcceptKeyLossRequest{BeganUs: apiv1.ErrorOf(err).GetSchedulerTimeUs()})
+		require.NoError(t, err)
+		require.True(t, l.givesKeys())
+	})
 }
 
 func TestAChangeAfterARepairOutranksTheMapsThatWereLost(t *testing.T) {

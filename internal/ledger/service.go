@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/rpc/wire"
@@ -126,8 +127,10 @@ func (l *ledger) Adopt(ctx context.Context, req *nodev1.AdoptRequest) (*apiv1.Em
 	return &apiv1.Empty{}, l.submit(ctx, &ledgerv1.Command{Adopt: req})
 }
 
-func (l *ledger) AcceptKeyLoss(ctx context.Context, _ *apiv1.Empty) (*apiv1.Empty, error) {
+func (l *ledger) AcceptKeyLoss(ctx context.Context, req *apiv1.AcceptKeyLossRequest) (*apiv1.Empty, error) {
+	var lostAt time.Time
 	commands, err := read(ctx, l, func(s *state.State) []*ledgerv1.Command {
+		lostAt = l.env.Now().Add(-s.KeysMissingFor())
 		return slices.DeleteFunc([]*ledgerv1.Command{s.AbandonUnreadKeys(), s.AbandonBase()}, func(c *ledgerv1.Command) bool { return c == nil })
 	})
 	if err != nil {
@@ -139,6 +142,9 @@ func (l *ledger) AcceptKeyLoss(ctx context.Context, _ *apiv1.Empty) (*apiv1.Empt
 	}
 	if len(commands) == 0 {
 		return nil, sandbox.Conflict("cell %d is not missing its witnesses' map, so there is no loss to accept", l.cfg.Cell)
+	}
+	if err := sandbox.CheckNotOvertaken(req.GetBeganUs(), lostAt.UnixMicro(), l.env.Now()); err != nil {
+		return nil, err
 	}
 	l.cfg.Logger.Warn("an operator has accepted the loss of unpublished keys")
 	for _, command := range commands {

@@ -108,5 +108,5 @@ func (s *Scheduler) AcceptKeyLoss(ctx context.Context, req *apiv1.AcceptKeyLossR
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return ledgerclient.Call(ctx, s.ledgers()[req.Cell], nodev1.LedgerClient.AcceptKeyLoss, &apiv1.Empty{})
+	return ledgerclient.Call(ctx, s.ledgers()[req.Cell], nodev1.LedgerClient.AcceptKeyLoss, req)
 }

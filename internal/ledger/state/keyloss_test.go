@@ -21,6 +21,7 @@ func cellMissingItsMap(t *testing.T) *testCell {
 	c.join("b").unsettled = true
 	c.pass(15 * time.Second)
 	require.True(t, c.missingMap())
+	require.LessOrEqual(t, c.KeysMissingFor(), 15*time.Second)
 	return c
 }
 

@@ -130,6 +130,14 @@ func (s *State) missingMap() bool {
 	return !panel.Fast && len(panel.Sources) > 0 && s.settledSeats() == 0 && s.age(s.head.SlowSinceMs) > timing.QuietAfter
 }
 
+// KeysMissingFor is the age of the latest loss that an operator could accept, or less if the ledger has been down since.
+func (s *State) KeysMissingFor() time.Duration {
+	if s.missingMap() {
+		return s.age(s.head.SlowSinceMs)
+	}
+	return s.age(s.head.Recovery.GetBeganMs())
+}
+
 // OldWitnessesMayVoteFor returns how much longer the witnesses of a missing map may go on deciding keys, if they
 // are only cut off. They decide only when all of them agree, so one that has restarted ends that.
 func (s *State) OldWitnessesMayVoteFor() time.Duration {

@@ -6658,8 +6658,10 @@ func (x *DrainRequest) GetBeganUs() int64 {
 }
 
 type AcceptKeyLossRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// As in PauseRequest. A loss that has come about since is not accepted.
+	BeganUs       int64 `protobuf:"varint,2,opt,name=began_us,json=beganUs,proto3" json:"began_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6697,6 +6699,13 @@ func (*AcceptKeyLossRequest) Descriptor() ([]byte, []int) {
 func (x *AcceptKeyLossRequest) GetCell() uint32 {
 	if x != nil {
 		return x.Cell
+	}
+	return 0
+}
+
+func (x *AcceptKeyLossRequest) GetBeganUs() int64 {
+	if x != nil {
+		return x.BeganUs
 	}
 	return 0
 }
@@ -8079,9 +8088,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\bdraining\x18\x83\x05 \x01(\rR\bdraining\"A\n" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x19\n" +
-	"\bbegan_us\x18\x02 \x01(\x03R\abeganUs\"*\n" +
+	"\bbegan_us\x18\x02 \x01(\x03R\abeganUs\"E\n" +
 	"\x14AcceptKeyLossRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\rR\x04cell*E\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x19\n" +
+	"\bbegan_us\x18\x02 \x01(\x03R\abeganUs*E\n" +
 	"\x05State\x12\v\n" +
 	"\aunknown\x10\x00\x12\f\n" +
 	"\baccepted\x10\x01\x12\v\n" +

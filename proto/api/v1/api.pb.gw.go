@@ -1817,6 +1817,8 @@ func local_request_Swarmbox_Drain_0(ctx context.Context, marshaler runtime.Marsh
 	return msg, metadata, err
 }
 
+var filter_Swarmbox_AcceptKeyLoss_0 = &utilities.DoubleArray{Encoding: map[string]int{"cell": 0}, Base: []int{1, 1, 0}, Check: []int{0, 1, 2}}
+
 func request_Swarmbox_AcceptKeyLoss_0(ctx context.Context, marshaler runtime.Marshaler, client SwarmboxClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
 	var (
 		protoReq AcceptKeyLossRequest
@@ -1830,6 +1832,12 @@ func request_Swarmbox_AcceptKeyLoss_0(ctx context.Context, marshaler runtime.Mar
 	protoReq.Cell, err = runtime.Uint32(val)
 	if err != nil {
 		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "cell", err)
+	}
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_Swarmbox_AcceptKeyLoss_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
 	}
 	if req.Body != nil {
 		_, _ = io.Copy(io.Discard, req.Body)
@@ -1851,6 +1859,12 @@ func local_request_Swarmbox_AcceptKeyLoss_0(ctx context.Context, marshaler runti
 	protoReq.Cell, err = runtime.Uint32(val)
 	if err != nil {
 		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "cell", err)
+	}
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_Swarmbox_AcceptKeyLoss_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
 	}
 	msg, err := server.AcceptKeyLoss(ctx, &protoReq)
 	return msg, metadata, err

@@ -2354,6 +2354,7 @@ func (m *AcceptKeyLossRequest) CloneVT() *AcceptKeyLossRequest {
 	}
 	r := new(AcceptKeyLossRequest)
 	r.Cell = m.Cell
+	r.BeganUs = m.BeganUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -8907,6 +8908,11 @@ func (m *AcceptKeyLossRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BeganUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeganUs))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Cell != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cell))
 		i--
@@ -11531,6 +11537,9 @@ func (m *AcceptKeyLossRequest) SizeVT() (n int) {
 	_ = l
 	if m.Cell != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cell))
+	}
+	if m.BeganUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeganUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -29031,6 +29040,25 @@ func (m *AcceptKeyLossRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Cell |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganUs", wireType)
+			}
+			m.BeganUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -47127,6 +47155,25 @@ func (m *AcceptKeyLossRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Cell |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganUs", wireType)
+			}
+			m.BeganUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -5089,7 +5089,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
 	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
 	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
-	"\x04ends\x18\a \x03(\rR\x04ends2\xab\x16\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends2\xba\x16\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12D\n" +
@@ -5115,8 +5115,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x06Decide\x12\x1f.swarmbox.node.v1.DecideRequest\x1a .swarmbox.node.v1.DecideResponse\x12L\n" +
 	"\bBindings\x12!.swarmbox.node.v1.BindingsRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x01\x12H\n" +
 	"\x05Audit\x12\x1e.swarmbox.node.v1.AuditRequest\x1a\x1f.swarmbox.node.v1.AuditResponse\x12;\n" +
-	"\x05Adopt\x12\x1e.swarmbox.node.v1.AdoptRequest\x1a\x12.swarmbox.v1.Empty\x127\n" +
-	"\rAcceptKeyLoss\x12\x12.swarmbox.v1.Empty\x1a\x12.swarmbox.v1.Empty\x12A\n" +
+	"\x05Adopt\x12\x1e.swarmbox.node.v1.AdoptRequest\x1a\x12.swarmbox.v1.Empty\x12F\n" +
+	"\rAcceptKeyLoss\x12!.swarmbox.v1.AcceptKeyLossRequest\x1a\x12.swarmbox.v1.Empty\x12A\n" +
 	"\bDescribe\x12\x12.swarmbox.v1.Empty\x1a!.swarmbox.node.v1.CellDescription\x12D\n" +
 	"\bIdentify\x12\x12.swarmbox.v1.Empty\x1a$.swarmbox.node.v1.ReplicaDescription\x12;\n" +
 	"\x05Found\x12\x1e.swarmbox.node.v1.FoundRequest\x1a\x12.swarmbox.v1.Empty\x12?\n" +
@@ -5150,85 +5150,86 @@ func file_node_v1_ledger_proto_rawDescGZIP() []byte {
 var file_node_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_node_v1_ledger_proto_goTypes = []any{
-	(AuditResponse_Fate)(0),      // 0: swarmbox.node.v1.AuditResponse.Fate
-	(*WorkerInfo)(nil),           // 1: swarmbox.node.v1.WorkerInfo
-	(*JoinRequest)(nil),          // 2: swarmbox.node.v1.JoinRequest
-	(*JoinResponse)(nil),         // 3: swarmbox.node.v1.JoinResponse
-	(*PublishRequest)(nil),       // 4: swarmbox.node.v1.PublishRequest
-	(*PublishResponse)(nil),      // 5: swarmbox.node.v1.PublishResponse
-	(*Use)(nil),                  // 6: swarmbox.node.v1.Use
-	(*DemandRequest)(nil),        // 7: swarmbox.node.v1.DemandRequest
-	(*DemandResponse)(nil),       // 8: swarmbox.node.v1.DemandResponse
-	(*MeetRequest)(nil),          // 9: swarmbox.node.v1.MeetRequest
-	(*MeetResponse)(nil),         // 10: swarmbox.node.v1.MeetResponse
-	(*WatchRequest)(nil),         // 11: swarmbox.node.v1.WatchRequest
-	(*Digest)(nil),               // 12: swarmbox.node.v1.Digest
-	(*StatusRequest)(nil),        // 13: swarmbox.node.v1.StatusRequest
-	(*Status)(nil),               // 14: swarmbox.node.v1.Status
-	(*StatusResponse)(nil),       // 15: swarmbox.node.v1.StatusResponse
-	(*KeptKill)(nil),             // 16: swarmbox.node.v1.KeptKill
-	(*FoundKills)(nil),           // 17: swarmbox.node.v1.FoundKills
-	(*KeptKills)(nil),            // 18: swarmbox.node.v1.KeptKills
-	(*TakeKillsRequest)(nil),     // 19: swarmbox.node.v1.TakeKillsRequest
-	(*KeysKeptResponse)(nil),     // 20: swarmbox.node.v1.KeysKeptResponse
-	(*ListRequest)(nil),          // 21: swarmbox.node.v1.ListRequest
-	(*ListResponse)(nil),         // 22: swarmbox.node.v1.ListResponse
-	(*Moment)(nil),               // 23: swarmbox.node.v1.Moment
-	(*CancelRunRequest)(nil),     // 24: swarmbox.node.v1.CancelRunRequest
-	(*SetRunPausedRequest)(nil),  // 25: swarmbox.node.v1.SetRunPausedRequest
-	(*ReadPausesRequest)(nil),    // 26: swarmbox.node.v1.ReadPausesRequest
-	(*PauseCalls)(nil),           // 27: swarmbox.node.v1.PauseCalls
-	(*PauseDate)(nil),            // 28: swarmbox.node.v1.PauseDate
-	(*SetRunPausedResponse)(nil), // 29: swarmbox.node.v1.SetRunPausedResponse
-	(*PausedRuns)(nil),           // 30: swarmbox.node.v1.PausedRuns
-	(*PauseProgress)(nil),        // 31: swarmbox.node.v1.PauseProgress
-	(*DecideRequest)(nil),        // 32: swarmbox.node.v1.DecideRequest
-	(*DecideResponse)(nil),       // 33: swarmbox.node.v1.DecideResponse
-	(*BindingsRequest)(nil),      // 34: swarmbox.node.v1.BindingsRequest
-	(*AuditRequest)(nil),         // 35: swarmbox.node.v1.AuditRequest
-	(*AuditResponse)(nil),        // 36: swarmbox.node.v1.AuditResponse
-	(*AdoptRequest)(nil),         // 37: swarmbox.node.v1.AdoptRequest
-	(*ReindexRequest)(nil),       // 38: swarmbox.node.v1.ReindexRequest
-	(*Damage)(nil),               // 39: swarmbox.node.v1.Damage
-	(*AnnounceRequest)(nil),      // 40: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),     // 41: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),        // 42: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),       // 43: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),          // 44: swarmbox.node.v1.FeedRequest
-	(*TailRequest)(nil),          // 45: swarmbox.node.v1.TailRequest
-	(*FeedEntry)(nil),            // 46: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),         // 47: swarmbox.node.v1.FeedResponse
-	(*IndexFile)(nil),            // 48: swarmbox.node.v1.IndexFile
-	(*Digest_Column)(nil),        // 49: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),          // 50: swarmbox.node.v1.Digest.Want
-	nil,                          // 51: swarmbox.node.v1.Digest.ShortOfEntry
-	(*CommitRequest_Entry)(nil),  // 52: swarmbox.node.v1.CommitRequest.Entry
-	(*FeedResponse_Chunk)(nil),   // 53: swarmbox.node.v1.FeedResponse.Chunk
-	(*v1.Resources)(nil),         // 54: swarmbox.v1.Resources
-	(*Panel)(nil),                // 55: swarmbox.node.v1.Panel
-	(*SeqSet)(nil),               // 56: swarmbox.node.v1.SeqSet
-	(*ClusterMap)(nil),           // 57: swarmbox.node.v1.ClusterMap
-	(*Change)(nil),               // 58: swarmbox.node.v1.Change
-	(v1.Supply)(0),               // 59: swarmbox.v1.Supply
-	(*v1.Counts)(nil),            // 60: swarmbox.v1.Counts
-	(*ID)(nil),                   // 61: swarmbox.node.v1.ID
-	(*v1.Sandbox)(nil),           // 62: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),             // 63: swarmbox.v1.Error
-	(*Extent)(nil),               // 64: swarmbox.node.v1.Extent
-	(v1.State)(0),                // 65: swarmbox.v1.State
-	(*Binding)(nil),              // 66: swarmbox.node.v1.Binding
-	(*Segment)(nil),              // 67: swarmbox.node.v1.Segment
-	(*Notes)(nil),                // 68: swarmbox.node.v1.Notes
-	(*v1.Empty)(nil),             // 69: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),   // 70: swarmbox.v1.ListRunsRequest
-	(*FoundRequest)(nil),         // 71: swarmbox.node.v1.FoundRequest
-	(*MapNews)(nil),              // 72: swarmbox.node.v1.MapNews
-	(*ClusterMap_Move)(nil),      // 73: swarmbox.node.v1.ClusterMap.Move
-	(*Segments)(nil),             // 74: swarmbox.node.v1.Segments
-	(*v1.ListRunsResponse)(nil),  // 75: swarmbox.v1.ListRunsResponse
-	(*CopyChunk)(nil),            // 76: swarmbox.node.v1.CopyChunk
-	(*CellDescription)(nil),      // 77: swarmbox.node.v1.CellDescription
-	(*ReplicaDescription)(nil),   // 78: swarmbox.node.v1.ReplicaDescription
+	(AuditResponse_Fate)(0),         // 0: swarmbox.node.v1.AuditResponse.Fate
+	(*WorkerInfo)(nil),              // 1: swarmbox.node.v1.WorkerInfo
+	(*JoinRequest)(nil),             // 2: swarmbox.node.v1.JoinRequest
+	(*JoinResponse)(nil),            // 3: swarmbox.node.v1.JoinResponse
+	(*PublishRequest)(nil),          // 4: swarmbox.node.v1.PublishRequest
+	(*PublishResponse)(nil),         // 5: swarmbox.node.v1.PublishResponse
+	(*Use)(nil),                     // 6: swarmbox.node.v1.Use
+	(*DemandRequest)(nil),           // 7: swarmbox.node.v1.DemandRequest
+	(*DemandResponse)(nil),          // 8: swarmbox.node.v1.DemandResponse
+	(*MeetRequest)(nil),             // 9: swarmbox.node.v1.MeetRequest
+	(*MeetResponse)(nil),            // 10: swarmbox.node.v1.MeetResponse
+	(*WatchRequest)(nil),            // 11: swarmbox.node.v1.WatchRequest
+	(*Digest)(nil),                  // 12: swarmbox.node.v1.Digest
+	(*StatusRequest)(nil),           // 13: swarmbox.node.v1.StatusRequest
+	(*Status)(nil),                  // 14: swarmbox.node.v1.Status
+	(*StatusResponse)(nil),          // 15: swarmbox.node.v1.StatusResponse
+	(*KeptKill)(nil),                // 16: swarmbox.node.v1.KeptKill
+	(*FoundKills)(nil),              // 17: swarmbox.node.v1.FoundKills
+	(*KeptKills)(nil),               // 18: swarmbox.node.v1.KeptKills
+	(*TakeKillsRequest)(nil),        // 19: swarmbox.node.v1.TakeKillsRequest
+	(*KeysKeptResponse)(nil),        // 20: swarmbox.node.v1.KeysKeptResponse
+	(*ListRequest)(nil),             // 21: swarmbox.node.v1.ListRequest
+	(*ListResponse)(nil),            // 22: swarmbox.node.v1.ListResponse
+	(*Moment)(nil),                  // 23: swarmbox.node.v1.Moment
+	(*CancelRunRequest)(nil),        // 24: swarmbox.node.v1.CancelRunRequest
+	(*SetRunPausedRequest)(nil),     // 25: swarmbox.node.v1.SetRunPausedRequest
+	(*ReadPausesRequest)(nil),       // 26: swarmbox.node.v1.ReadPausesRequest
+	(*PauseCalls)(nil),              // 27: swarmbox.node.v1.PauseCalls
+	(*PauseDate)(nil),               // 28: swarmbox.node.v1.PauseDate
+	(*SetRunPausedResponse)(nil),    // 29: swarmbox.node.v1.SetRunPausedResponse
+	(*PausedRuns)(nil),              // 30: swarmbox.node.v1.PausedRuns
+	(*PauseProgress)(nil),           // 31: swarmbox.node.v1.PauseProgress
+	(*DecideRequest)(nil),           // 32: swarmbox.node.v1.DecideRequest
+	(*DecideResponse)(nil),          // 33: swarmbox.node.v1.DecideResponse
+	(*BindingsRequest)(nil),         // 34: swarmbox.node.v1.BindingsRequest
+	(*AuditRequest)(nil),            // 35: swarmbox.node.v1.AuditRequest
+	(*AuditResponse)(nil),           // 36: swarmbox.node.v1.AuditResponse
+	(*AdoptRequest)(nil),            // 37: swarmbox.node.v1.AdoptRequest
+	(*ReindexRequest)(nil),          // 38: swarmbox.node.v1.ReindexRequest
+	(*Damage)(nil),                  // 39: swarmbox.node.v1.Damage
+	(*AnnounceRequest)(nil),         // 40: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),        // 41: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),           // 42: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),          // 43: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),             // 44: swarmbox.node.v1.FeedRequest
+	(*TailRequest)(nil),             // 45: swarmbox.node.v1.TailRequest
+	(*FeedEntry)(nil),               // 46: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),            // 47: swarmbox.node.v1.FeedResponse
+	(*IndexFile)(nil),               // 48: swarmbox.node.v1.IndexFile
+	(*Digest_Column)(nil),           // 49: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),             // 50: swarmbox.node.v1.Digest.Want
+	nil,                             // 51: swarmbox.node.v1.Digest.ShortOfEntry
+	(*CommitRequest_Entry)(nil),     // 52: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),      // 53: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.Resources)(nil),            // 54: swarmbox.v1.Resources
+	(*Panel)(nil),                   // 55: swarmbox.node.v1.Panel
+	(*SeqSet)(nil),                  // 56: swarmbox.node.v1.SeqSet
+	(*ClusterMap)(nil),              // 57: swarmbox.node.v1.ClusterMap
+	(*Change)(nil),                  // 58: swarmbox.node.v1.Change
+	(v1.Supply)(0),                  // 59: swarmbox.v1.Supply
+	(*v1.Counts)(nil),               // 60: swarmbox.v1.Counts
+	(*ID)(nil),                      // 61: swarmbox.node.v1.ID
+	(*v1.Sandbox)(nil),              // 62: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),                // 63: swarmbox.v1.Error
+	(*Extent)(nil),                  // 64: swarmbox.node.v1.Extent
+	(v1.State)(0),                   // 65: swarmbox.v1.State
+	(*Binding)(nil),                 // 66: swarmbox.node.v1.Binding
+	(*Segment)(nil),                 // 67: swarmbox.node.v1.Segment
+	(*Notes)(nil),                   // 68: swarmbox.node.v1.Notes
+	(*v1.Empty)(nil),                // 69: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),      // 70: swarmbox.v1.ListRunsRequest
+	(*v1.AcceptKeyLossRequest)(nil), // 71: swarmbox.v1.AcceptKeyLossRequest
+	(*FoundRequest)(nil),            // 72: swarmbox.node.v1.FoundRequest
+	(*MapNews)(nil),                 // 73: swarmbox.node.v1.MapNews
+	(*ClusterMap_Move)(nil),         // 74: swarmbox.node.v1.ClusterMap.Move
+	(*Segments)(nil),                // 75: swarmbox.node.v1.Segments
+	(*v1.ListRunsResponse)(nil),     // 76: swarmbox.v1.ListRunsResponse
+	(*CopyChunk)(nil),               // 77: swarmbox.node.v1.CopyChunk
+	(*CellDescription)(nil),         // 78: swarmbox.node.v1.CellDescription
+	(*ReplicaDescription)(nil),      // 79: swarmbox.node.v1.ReplicaDescription
 }
 var file_node_v1_ledger_proto_depIdxs = []int32{
 	54,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
@@ -5328,21 +5329,21 @@ var file_node_v1_ledger_proto_depIdxs = []int32{
 	34,  // 94: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
 	35,  // 95: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
 	37,  // 96: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	69,  // 97: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	71,  // 97: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
 	69,  // 98: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
 	69,  // 99: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
-	71,  // 100: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	72,  // 101: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
+	72,  // 100: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	73,  // 101: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
 	57,  // 102: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
 	57,  // 103: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
-	73,  // 104: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
+	74,  // 104: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
 	40,  // 105: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
 	42,  // 106: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
 	44,  // 107: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
 	45,  // 108: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
 	48,  // 109: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
 	39,  // 110: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	74,  // 111: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	75,  // 111: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
 	38,  // 112: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
 	69,  // 113: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
 	3,   // 114: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
@@ -5354,7 +5355,7 @@ var file_node_v1_ledger_proto_depIdxs = []int32{
 	8,   // 120: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
 	15,  // 121: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
 	22,  // 122: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	75,  // 123: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	76,  // 123: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
 	23,  // 124: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
 	69,  // 125: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
 	28,  // 126: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
@@ -5366,14 +5367,14 @@ var file_node_v1_ledger_proto_depIdxs = []int32{
 	17,  // 132: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
 	20,  // 133: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
 	33,  // 134: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	76,  // 135: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	77,  // 135: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
 	36,  // 136: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
 	69,  // 137: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
 	69,  // 138: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	77,  // 139: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	78,  // 140: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
+	78,  // 139: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	79,  // 140: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
 	69,  // 141: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	72,  // 142: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	73,  // 142: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
 	69,  // 143: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
 	69,  // 144: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
 	69,  // 145: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
@@ -5383,8 +5384,8 @@ var file_node_v1_ledger_proto_depIdxs = []int32{
 	47,  // 149: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
 	69,  // 150: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
 	69,  // 151: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	74,  // 152: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	74,  // 153: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	75,  // 152: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	75,  // 153: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
 	68,  // 154: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
 	114, // [114:155] is the sub-list for method output_type
 	73,  // [73:114] is the sub-list for method input_type

@@ -116,7 +116,7 @@ type LedgerClient interface {
 	Audit(ctx context.Context, in *AuditRequest, opts ...grpc.CallOption) (*AuditResponse, error)
 	// Adopt records as lost the winners that their incarnation never published.
 	Adopt(ctx context.Context, in *AdoptRequest, opts ...grpc.CallOption) (*v1.Empty, error)
-	AcceptKeyLoss(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*v1.Empty, error)
+	AcceptKeyLoss(ctx context.Context, in *v1.AcceptKeyLossRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	// Describe is answered even by a cell that serves nothing else.
 	Describe(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*CellDescription, error)
 	// Identify is answered even by a replica that is not in its group.
@@ -417,7 +417,7 @@ func (c *ledgerClient) Adopt(ctx context.Context, in *AdoptRequest, opts ...grpc
 	return out, nil
 }
 
-func (c *ledgerClient) AcceptKeyLoss(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*v1.Empty, error) {
+func (c *ledgerClient) AcceptKeyLoss(ctx context.Context, in *v1.AcceptKeyLossRequest, opts ...grpc.CallOption) (*v1.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.Empty)
 	err := c.cc.Invoke(ctx, Ledger_AcceptKeyLoss_FullMethodName, in, out, cOpts...)
@@ -638,7 +638,7 @@ type LedgerServer interface {
 	Audit(context.Context, *AuditRequest) (*AuditResponse, error)
 	// Adopt records as lost the winners that their incarnation never published.
 	Adopt(context.Context, *AdoptRequest) (*v1.Empty, error)
-	AcceptKeyLoss(context.Context, *v1.Empty) (*v1.Empty, error)
+	AcceptKeyLoss(context.Context, *v1.AcceptKeyLossRequest) (*v1.Empty, error)
 	// Describe is answered even by a cell that serves nothing else.
 	Describe(context.Context, *v1.Empty) (*CellDescription, error)
 	// Identify is answered even by a replica that is not in its group.
@@ -753,7 +753,7 @@ func (UnimplementedLedgerServer) Audit(context.Context, *AuditRequest) (*AuditRe
 func (UnimplementedLedgerServer) Adopt(context.Context, *AdoptRequest) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Adopt not implemented")
 }
-func (UnimplementedLedgerServer) AcceptKeyLoss(context.Context, *v1.Empty) (*v1.Empty, error) {
+func (UnimplementedLedgerServer) AcceptKeyLoss(context.Context, *v1.AcceptKeyLossRequest) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptKeyLoss not implemented")
 }
 func (UnimplementedLedgerServer) Describe(context.Context, *v1.Empty) (*CellDescription, error) {
@@ -1244,7 +1244,7 @@ func _Ledger_Adopt_Handler(srv interface{}, ctx context.Context, dec func(interf
 }
 
 func _Ledger_AcceptKeyLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(v1.Empty)
+	in := new(v1.AcceptKeyLossRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -1256,7 +1256,7 @@ func _Ledger_AcceptKeyLoss_Handler(srv interface{}, ctx context.Context, dec fun
 		FullMethod: Ledger_AcceptKeyLoss_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(LedgerServer).AcceptKeyLoss(ctx, req.(*v1.Empty))
+		return srv.(LedgerServer).AcceptKeyLoss(ctx, req.(*v1.AcceptKeyLossRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -1386,7 +1386,9 @@ class DrainRequest(_message.Message):
     def __init__(self, worker: _Optional[str] = ..., began_us: _Optional[int] = ...) -> None: ...
 
 class AcceptKeyLossRequest(_message.Message):
-    __slots__ = ("cell",)
+    __slots__ = ("cell", "began_us")
     CELL_FIELD_NUMBER: _ClassVar[int]
+    BEGAN_US_FIELD_NUMBER: _ClassVar[int]
     cell: int
-    def __init__(self, cell: _Optional[int] = ...) -> None: ...
+    began_us: int
+    def __init__(self, cell: _Optional[int] = ..., began_us: _Optional[int] = ...) -> None: ...
