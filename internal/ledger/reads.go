@@ -92,7 +92,7 @@ func (l *ledger) Status(ctx context.Context, req *nodev1.StatusRequest) (*nodev1
 	build := func() (*nodev1.StatusResponse, error) {
 		resp, starting := &nodev1.StatusResponse{Statuses: make([]*nodev1.Status, 0, len(req.Ids))}, false
 		err := l.inTurns(ctx, req.Ids, func(s *state.State, ids []*nodev1.ID) {
-			some := s.Statuses(&nodev1.StatusRequest{Ids: ids}, l.env.Now())
+			some := s.Statuses(&nodev1.StatusRequest{Ids: ids, EncodedLabels: req.EncodedLabels}, l.env.Now())
 			resp.Statuses = append(resp.Statuses, some.GetStatuses()...)
 			resp.VerdictNear, starting = resp.VerdictNear || some.GetVerdictNear(), starting || some == nil
 		})
@@ -126,9 +126,10 @@ func (l *ledger) List(ctx context.Context, req *nodev1.ListRequest) (*nodev1.Lis
 	if waits {
 		return nil, sandbox.Unavailable("this ledger replica has been away, and has yet to hear from all its workers")
 	}
+	var labels [][]byte
 	step := func(s *state.State, w *state.Walk) []*apiv1.Sandbox {
 		found := s.List(req, w, l.env.Now())
-		overdue, stale = w.Overdue, stale || w.Unsure
+		overdue, stale, labels = w.Overdue, stale || w.Unsure, w.Labels
 		return found
 	}
 	return within(ctx, l.env, l.longReads, func() (*nodev1.ListResponse, error) {
@@ -145,7 +146,8 @@ func (l *ledger) List(ctx context.Context, req *nodev1.ListRequest) (*nodev1.Lis
 				break
 			}
 		}
-		return &nodev1.ListResponse{Sandboxes: all[:min(len(all), int(req.Limit))], Stale: stale, LagS: lag.Seconds()}, nil
+		all, labels = all[:min(len(all), int(req.Limit))], labels[:min(len(labels), int(req.Limit))]
+		return &nodev1.ListResponse{Sandboxes: all, Labels: labels, Stale: stale, LagS: lag.Seconds()}, nil
 	})
 }
 

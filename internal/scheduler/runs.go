@@ -130,7 +130,7 @@ func (s *Scheduler) list(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	list := func(after sandbox.ID, limit int) (*nodev1.ListResponse, error) {
-		page := &nodev1.ListRequest{Run: req.Run, State: req.State, Label: req.Label, After: after.Proto(), Limit: uint32(limit)}
+		page := &nodev1.ListRequest{Run: req.Run, State: req.State, Label: req.Label, After: after.Proto(), Limit: uint32(limit), EncodedLabels: true}
 		return askCell(ctx, s, after.Cell, req.Partial, ledgerclient.Patience, nodev1.LedgerClient.List, page)
 	}
 	// All cells are asked at once for their shares of the page. Those that have more are then asked for it in turn.
@@ -141,6 +141,7 @@ func (s *Scheduler) list(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 		go firsts[i]()
 	}
 	resp := &apiv1.ListResponse{}
+	var encoded []*nodev1.Status
 	for i, first := range firsts {
 		room := int(limit) - len(resp.Sandboxes)
 		found, err := first()
@@ -149,6 +150,7 @@ func (s *Scheduler) list(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 			last, _ := s.parseID(found.Sandboxes[share-1].Id) // the ledger made it
 			more, err = list(last, room-share)
 			found.Sandboxes, found.Stale, found.LagS = append(found.Sandboxes, more.GetSandboxes()...), found.Stale || more.GetStale(), max(found.LagS, more.GetLagS())
+			found.Labels = append(found.Labels, more.GetLabels()...)
 		}
 		if err != nil {
 			resp.Missing, err = s.leaveOut(resp.Missing, after.Cell+uint32(i), req.Partial, err)
@@ -159,6 +161,9 @@ func (s *Scheduler) list(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 		}
 		found.Sandboxes = found.Sandboxes[:min(len(found.Sandboxes), room)]
 		resp.Sandboxes = append(resp.Sandboxes, found.Sandboxes...)
+		for j := range min(len(found.Sandboxes), len(found.Labels)) {
+			encoded = append(encoded, &nodev1.Status{Sandbox: found.Sandboxes[j], Labels: found.Labels[j]})
+		}
 		resp.Stale = resp.Stale || found.Stale
 		if req.WithLag {
 			resp.LagS = new(max(resp.GetLagS(), found.LagS))
@@ -167,6 +172,9 @@ func (s *Scheduler) list(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 			resp.Cursor = resp.Sandboxes[len(resp.Sandboxes)-1].Id
 			break
 		}
+	}
+	if err := decodeLabels(ctx, encoded...); err != nil {
+		return nil, err
 	}
 	return resp, nil
 }

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// statusBytes is about the most that one sandbox's status takes, with its labels, on its way to a client.
+	// statusBytes is about the most that one sandbox's status takes, with a few labels, on its way to a client.
 	statusBytes = 4 << 10
 	// A file is held as it arrived, decoded, and encoded again.
 	fileCopies = 3
@@ -45,7 +45,7 @@ func (s *Scheduler) parseID(text string) (sandbox.ID, error) {
 }
 
 // statuses reads from the ledgers, and never from the view: only they keep reads from going
-// backwards between one scheduler and another.
+// backwards between one scheduler and another. The labels are left to decodeLabels.
 func (s *Scheduler) statuses(ctx context.Context, texts []string, patience time.Duration) []*nodev1.Status {
 	statuses, ids, cells := make([]*nodev1.Status, len(texts)), make([]*nodev1.ID, len(texts)), make([]int, len(texts))
 	for i, text := range texts {
@@ -89,7 +89,7 @@ func (s *Scheduler) cellStatuses(ctx context.Context, cell uint32, req *nodev1.S
 
 func (s *Scheduler) Get(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1.Sandbox, error) {
 	status := s.ownStatuses(ctx, []string{req.Id})[0]
-	return unwrap(status.Sandbox, status.Error)
+	return labelled(ctx, status)
 }
 
 func (s *Scheduler) GetBatch(ctx context.Context, req *apiv1.GetBatchRequest) (*apiv1.Answers, error) {
@@ -104,7 +104,11 @@ func (s *Scheduler) GetBatch(ctx context.Context, req *apiv1.GetBatchRequest) (*
 		answers.TagSecret = node.TagSecret
 	}
 	answers.WorkerResponded = req.AskWorker && s.workerResponds(ctx)
-	for _, status := range s.ownStatuses(ctx, req.Ids) {
+	statuses := s.ownStatuses(ctx, req.Ids)
+	if err := decodeLabels(ctx, statuses...); err != nil {
+		return nil, err
+	}
+	for _, status := range statuses {
 		answers.Answers = append(answers.Answers, &apiv1.Answer{Sandbox: status.Sandbox, Error: status.Error})
 	}
 	return answers, nil
@@ -112,7 +116,7 @@ func (s *Scheduler) GetBatch(ctx context.Context, req *apiv1.GetBatchRequest) (*
 
 func (s *Scheduler) Wait(ctx context.Context, req *apiv1.WaitRequest) (*apiv1.Sandbox, error) {
 	status := s.poll(ctx, req.Id, cmp.Or(req.WaitS, defaultWaitS), func(now *nodev1.Status) bool { return now.Sandbox.State >= apiv1.State_exited })
-	return unwrap(status.Sandbox, status.Error)
+	return labelled(ctx, status)
 }
 
 func (s *Scheduler) GetResult(ctx context.Context, req *apiv1.WaitRequest) (*apiv1.Result, error) {

@@ -24,7 +24,7 @@ type statusRead struct {
 	resp     *nodev1.StatusResponse
 }
 
-// Statuses reads from the ledger. All who ask at about the same time share one call.
+// Statuses reads from the ledger, and leaves the labels encoded. All who ask at about the same time share one call.
 func (c *Cell) Statuses(ctx context.Context, req *nodev1.StatusRequest, patience time.Duration) (*nodev1.StatusResponse, error) {
 	read := &statusRead{req: req, patience: patience}
 	if err := c.statuses.Do(ctx, read); err != nil {
@@ -41,7 +41,7 @@ func newStatusQueue(c *Cell) *batch.Queue[*statusRead] {
 }
 
 func (c *Cell) readStatuses(reads []*statusRead) error {
-	req, patience := &nodev1.StatusRequest{}, Patience
+	req, patience := &nodev1.StatusRequest{EncodedLabels: true}, Patience
 	for _, r := range reads {
 		req.Ids, patience = append(req.Ids, r.req.Ids...), min(patience, r.patience)
 	}

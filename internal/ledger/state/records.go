@@ -86,9 +86,11 @@ func (inc *incarnation) hasLabel(r *record, name string) bool {
 	return has
 }
 
-func (inc *incarnation) labelsOf(r *record) map[string]string {
+func (inc *incarnation) labelsOf(r *record) map[string]string { return decodeLabels(inc.labels[r.seq]) }
+
+func decodeLabels(encoded []byte) map[string]string {
 	var labels ledgerv1.Labels
-	_ = labels.UnmarshalVT(inc.labels[r.seq]) // keepLabels encoded them
+	_ = labels.UnmarshalVT(encoded) // keepLabels encoded them
 	return labels.Labels
 }
 
@@ -289,6 +291,15 @@ func (s *State) keptFor(fate nodev1.AuditResponse_Fate, inc *incarnation, r *rec
 
 // Status reads one sandbox.
 func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
+	status := s.encodedStatus(id, now)
+	if status.Sandbox != nil {
+		status.Sandbox.Labels, status.Labels = decodeLabels(status.Labels), nil
+	}
+	return status
+}
+
+// encodedStatus leaves the labels encoded.
+func (s *State) encodedStatus(id sandbox.ID, now time.Time) *nodev1.Status {
 	fate, inc, r := s.find(id)
 	switch {
 	case s.awaitsNews(fate, inc, id.Seq, r):
@@ -307,7 +318,7 @@ func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
 	if s.overdue(inc, r, now) {
 		return &nodev1.Status{Error: sandbox.Unavailable("the ledger has yet to hear from the worker of %s or give it up", id)}
 	}
-	status := &nodev1.Status{Sandbox: s.describe(inc, r, now), Result: s.extent([]item{r.item(id.Incarnation, itemResult)})}
+	status := &nodev1.Status{Sandbox: s.describe(inc, r, now), Labels: inc.labels[r.seq], Result: s.extent([]item{r.item(id.Incarnation, itemResult)})}
 	if !inc.Ended {
 		status.Address = inc.Worker.Address
 		status.HeldUp = fate == nodev1.AuditResponse_PENDING && (inc.ChangesTaken < inc.Last.Number || inc.Last.BacklogMs > 0)
@@ -322,9 +333,12 @@ func (s *State) overdue(inc *incarnation, r *record, now time.Time) bool {
 
 // Statuses answers a batch. It returns nil if a replica that caught up earlier could answer more of it.
 func (s *State) Statuses(req *nodev1.StatusRequest, now time.Time) *nodev1.StatusResponse {
-	resp := &nodev1.StatusResponse{}
+	resp, read := &nodev1.StatusResponse{}, s.Status
+	if req.EncodedLabels {
+		read = s.encodedStatus
+	}
 	for _, id := range req.Ids {
-		status := s.Status(sandbox.IDOf(id), now)
+		status := read(sandbox.IDOf(id), now)
 		if inc := s.liveIncarnation(id.Incarnation); inc != nil && status.Error.GetRetryable() {
 			if !s.warm(now) {
 				return nil
@@ -344,6 +358,7 @@ func (inc *incarnation) stateOf(r *record) apiv1.State {
 	return r.state()
 }
 
+// describe leaves out the labels.
 func (s *State) describe(inc *incarnation, r *record, now time.Time) *apiv1.Sandbox {
 	var exitCode *int32
 	if r.state() == apiv1.State_exited {
@@ -359,7 +374,6 @@ func (s *State) describe(inc *incarnation, r *record, now time.Time) *apiv1.Sand
 		Reason:       apiv1.Reason(r.reason),
 		ResultStored: r.segment != 0 && !r.resultLost,
 		ResultLost:   r.resultLost,
-		Labels:       inc.labelsOf(r),
 		Eviction:     r.eviction(),
 		Paused:       r.paused && r.state() == apiv1.State_running,
 	}

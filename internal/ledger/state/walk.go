@@ -27,6 +27,8 @@ type Walk struct {
 	// Unsure is set by List if it has left out a sandbox that has no status, since a repair has left that in doubt,
 	// or if the feed still lacks some of an earlier life's results.
 	Unsure bool
+	// Labels are those of all that a list has found so far, if it asks for them encoded.
+	Labels [][]byte
 }
 
 // walk takes one step, and yields the records that it picks.
@@ -90,7 +92,13 @@ func (s *State) List(req *nodev1.ListRequest, w *Walk, now time.Time) (found []*
 		return req.State == apiv1.State_unknown || req.State == inc.stateOf(r)
 	}
 	for inc, r := range s.walk(w, wanted) {
-		found = append(found, s.describe(inc, r, now))
+		sb := s.describe(inc, r, now)
+		if req.EncodedLabels {
+			w.Labels = append(w.Labels, inc.labels[r.seq])
+		} else {
+			sb.Labels = inc.labelsOf(r)
+		}
+		found = append(found, sb)
 	}
 	return found
 }

@@ -1659,8 +1659,10 @@ func (x *Digest) GetKeepsKillsFor() []uint32 {
 }
 
 type StatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []*ID                  `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []*ID                  `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	// The caller decodes the labels itself. A scheduler that has yet to be upgraded does not.
+	EncodedLabels bool `protobuf:"varint,910,opt,name=encoded_labels,json=encodedLabels,proto3" json:"encoded_labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1702,6 +1704,13 @@ func (x *StatusRequest) GetIds() []*ID {
 	return nil
 }
 
+func (x *StatusRequest) GetEncodedLabels() bool {
+	if x != nil {
+		return x.EncodedLabels
+	}
+	return false
+}
+
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Either sandbox or error is set.
@@ -1712,7 +1721,9 @@ type Status struct {
 	// Its result, once stored.
 	Result *Extent `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
 	// The ledger has yet to hear of it, and its worker's news is held up while its lease goes on. That can last for long.
-	HeldUp        bool `protobuf:"varint,160,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	HeldUp bool `protobuf:"varint,160,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	// The sandbox's, as a swarmbox.ledger.v1.Labels, if they were asked for encoded.
+	Labels        []byte `protobuf:"bytes,910,opt,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1780,6 +1791,13 @@ func (x *Status) GetHeldUp() bool {
 		return x.HeldUp
 	}
 	return false
+}
+
+func (x *Status) GetLabels() []byte {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 type StatusResponse struct {
@@ -2198,12 +2216,14 @@ func (x *KeysKeptResponse) GetRuns() []uint32 {
 type ListRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the live sandboxes that this is for, if set.
-	ForKill       *KeptKill `protobuf:"bytes,640,opt,name=for_kill,json=forKill,proto3" json:"for_kill,omitempty"`
-	Run           string    `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	State         v1.State  `protobuf:"varint,2,opt,name=state,proto3,enum=swarmbox.v1.State" json:"state,omitempty"`
-	After         *ID       `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32    `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	Label         string    `protobuf:"bytes,120,opt,name=label,proto3" json:"label,omitempty"`
+	ForKill *KeptKill `protobuf:"bytes,640,opt,name=for_kill,json=forKill,proto3" json:"for_kill,omitempty"`
+	Run     string    `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	State   v1.State  `protobuf:"varint,2,opt,name=state,proto3,enum=swarmbox.v1.State" json:"state,omitempty"`
+	After   *ID       `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	Limit   uint32    `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Label   string    `protobuf:"bytes,120,opt,name=label,proto3" json:"label,omitempty"`
+	// As in StatusRequest.
+	EncodedLabels bool `protobuf:"varint,910,opt,name=encoded_labels,json=encodedLabels,proto3" json:"encoded_labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2280,12 +2300,21 @@ func (x *ListRequest) GetLabel() string {
 	return ""
 }
 
+func (x *ListRequest) GetEncodedLabels() bool {
+	if x != nil {
+		return x.EncodedLabels
+	}
+	return false
+}
+
 type ListResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Sandboxes []*v1.Sandbox          `protobuf:"bytes,1,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"`
 	// As in the API's ListResponse.
-	Stale         bool    `protobuf:"varint,70,opt,name=stale,proto3" json:"stale,omitempty"`
-	LagS          float64 `protobuf:"fixed64,120,opt,name=lag_s,json=lagS,proto3" json:"lag_s,omitempty"`
+	Stale bool    `protobuf:"varint,70,opt,name=stale,proto3" json:"stale,omitempty"`
+	LagS  float64 `protobuf:"fixed64,120,opt,name=lag_s,json=lagS,proto3" json:"lag_s,omitempty"`
+	// As in Status, for each of the sandboxes.
+	Labels        [][]byte `protobuf:"bytes,910,rep,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2339,6 +2368,13 @@ func (x *ListResponse) GetLagS() float64 {
 		return x.LagS
 	}
 	return 0
+}
+
+func (x *ListResponse) GetLabels() [][]byte {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 // Moment is a point in a cell's history.
@@ -4849,15 +4885,17 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x1aO\n" +
 	"\fShortOfEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x13.swarmbox.v1.SupplyR\x05value:\x028\x01\"7\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x13.swarmbox.v1.SupplyR\x05value:\x028\x01\"_\n" +
 	"\rStatusRequest\x12&\n" +
-	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\"\xc8\x01\n" +
+	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\x12&\n" +
+	"\x0eencoded_labels\x18\x8e\a \x01(\bR\rencodedLabels\"\xe1\x01\n" +
 	"\x06Status\x12.\n" +
 	"\asandbox\x18\x01 \x01(\v2\x14.swarmbox.v1.SandboxR\asandbox\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x120\n" +
 	"\x06result\x18\x04 \x01(\v2\x18.swarmbox.node.v1.ExtentR\x06result\x12\x18\n" +
-	"\aheld_up\x18\xa0\x01 \x01(\bR\x06heldUp\"\xaa\x01\n" +
+	"\aheld_up\x18\xa0\x01 \x01(\bR\x06heldUp\x12\x17\n" +
+	"\x06labels\x18\x8e\a \x01(\fR\x06labels\"\xaa\x01\n" +
 	"\x0eStatusResponse\x124\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x18.swarmbox.node.v1.StatusR\bstatuses\x12!\n" +
 	"\fverdict_near\x18\x02 \x01(\bR\vverdictNear\x12\x13\n" +
@@ -4890,18 +4928,20 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x10KeysKeptResponse\x12\x1d\n" +
 	"\n" +
 	"longest_ms\x18\x01 \x01(\x03R\tlongestMs\x12\x12\n" +
-	"\x04runs\x18\x02 \x03(\aR\x04runs\"\xd9\x01\n" +
+	"\x04runs\x18\x02 \x03(\aR\x04runs\"\x81\x02\n" +
 	"\vListRequest\x126\n" +
 	"\bfor_kill\x18\x80\x05 \x01(\v2\x1a.swarmbox.node.v1.KeptKillR\aforKill\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.swarmbox.v1.StateR\x05state\x12*\n" +
 	"\x05after\x18\x03 \x01(\v2\x14.swarmbox.node.v1.IDR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x14\n" +
-	"\x05label\x18x \x01(\tR\x05label\"m\n" +
+	"\x05label\x18x \x01(\tR\x05label\x12&\n" +
+	"\x0eencoded_labels\x18\x8e\a \x01(\bR\rencodedLabels\"\x86\x01\n" +
 	"\fListResponse\x122\n" +
 	"\tsandboxes\x18\x01 \x03(\v2\x14.swarmbox.v1.SandboxR\tsandboxes\x12\x14\n" +
 	"\x05stale\x18F \x01(\bR\x05stale\x12\x13\n" +
-	"\x05lag_s\x18x \x01(\x01R\x04lagS\"=\n" +
+	"\x05lag_s\x18x \x01(\x01R\x04lagS\x12\x17\n" +
+	"\x06labels\x18\x8e\a \x03(\fR\x06labels\"=\n" +
 	"\x06Moment\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x18\n" +
 	"\acancels\x18\x02 \x01(\x04R\acancels\"\xa9\x01\n" +
