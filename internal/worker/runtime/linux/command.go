@@ -248,7 +248,7 @@ func forwardLastOutput(last []frame, emit func(*apiv1.ExecEvent) error) error {
 }
 
 func (c *command) parseExit(ending frame) (*apiv1.ExecEvent_Exit, error) {
-	result, waitedForWorker, err := c.process.parseEnding(ending, c.timeout)
+	result, last, err := c.process.parseEnding(ending, c.timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -258,7 +258,7 @@ func (c *command) parseExit(ending frame) (*apiv1.ExecEvent_Exit, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.process.noteWaitsForWorker(result.Usage, c.delaysBefore, waitedForWorker)
+	c.process.noteWaitsForWorker(result.Usage, c.delaysBefore, last.waitedForWorker)
 	if kills > c.killsBefore && blameMemory(result.Reason, result.ExitCode) != result.Reason {
 		result.Reason = apiv1.Reason_out_of_memory
 	}

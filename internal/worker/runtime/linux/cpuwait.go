@@ -42,6 +42,7 @@ type cpuInterval struct {
 	host         hostLoad
 	// earlierWait is the recent intervals' waitRatio. The threads that are alive at one look are a poor sample of those that were not.
 	earlierWait float64
+	wasRunnable bool        // at the first look
 	isRunnable  func() bool // at the second look
 }
 
@@ -53,7 +54,13 @@ func (i cpuInterval) wait(t busyThread) time.Duration {
 
 // stolen is what a hypervisor has taken from each live thread, and from all threads together.
 func (i cpuInterval) stolen() (each []time.Duration, all time.Duration) {
-	ratio, unseen := i.host.stealRatio(unionOf(i.demand()), i.used, i.length), i.used
+	// A CPU that did little work says little about what was stolen from a sandbox that may have slept. But one that was
+	// stopped for most of the interval looks the same, and so does a sandbox that was runnable on it throughout.
+	cpus, unseen := unionOf(i.demand()), i.used
+	ratio := i.host.stealRatio(cpus, max(i.used, i.length/4, 1))
+	if ratio > 0 && i.used < i.length/4 && !i.throttled && i.wasRunnable && i.isRunnable() {
+		ratio = i.host.stealRatio(cpus, max(i.used, 1))
+	}
 	for _, t := range i.threads {
 		stolen := max(min(time.Duration(ratio*float64(t.ran)), i.length-t.ran-i.wait(t)), 0)
 		each, all, unseen = append(each, stolen), all+stolen, unseen-t.ran

@@ -98,3 +98,49 @@ func TestAStallThatAPausedWorkerMissedIsNotATimeout(t *testing.T) {
 		require.True(t, result == nil || result.ExitCode == 0, "%s is neither lost nor complete: %v", name, result)
 	}
 }
+
+func TestAWorkerThatIsLateForADeadlineLosesNothing(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	c := crowd(t, linux.Config{})
+	endless := runtimetest.Shell("exec " + c.pinned + "sh -c 'while :; do :; done'")
+	endless.TimeoutS = delayedTimeoutS
+	beLate := func(s *runtimetest.Sandbox) *runtimetest.Sandbox {
+		_, deadlineUs := s.Lifetime()
+		time.AfterFunc(time.Until(time.UnixMicro(deadlineUs))+100*time.Millisecond, linux.BeLate(s.Process))
+		return s
+	}
+	sound, wrong := beLate(c.start(burn(0.25))), beLate(c.Begin(endless))
+	runtimetest.RequireEnding(t, wrong.Wait(), apiv1.Reason_timeout, 137)
+	runtimetest.RequireEnding(t, sound.Wait(), apiv1.Reason_completed, 0)
+}
+
+func TestAProgramThatEndsAfterItsDeadlineGainsNothingByALateWorker(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	mark := marker()
+	s := enclose(t, linux.Config{}).Begin(runtimetest.Command("python3", "-S", "-c", `
+import os, time
+while time.process_time() < 0.1: pass
+os.mkfifo("go")
+os.system("sleep `+mark+` &")
+open("go")`))
+	fifo := fmt.Sprint("/proc/", awaitSleepers(t, mark, 1)[0], "/cwd/go")
+	require.Eventually(t, func() bool { return linux.IsSeenAsleep(s.Process) }, runtimetest.Patience, pollInterval)
+	require.NoError(t, s.SetTimeout(200*time.Millisecond))
+	look := linux.BeLate(s.Process)
+	time.Sleep(1500 * time.Millisecond)
+	if writer, err := os.OpenFile(fifo, os.O_RDWR, 0); err == nil { // or else its grace is over
+		defer writer.Close()
+	}
+	awaitSleepers(t, mark, 0)
+	look()
+	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_timeout, 137)
+}
+
+func TestADiskThatStalledBeforeAProgramBeganDoesNotExcuseItsTimeout(t *testing.T) {
+	s := newDiskRig(t).begin("sleep 1000")
+	linux.PretendTheDiskStalledDuringTheStart(s.Process)
+	require.NoError(t, s.SetTimeout(time.Millisecond))
+	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_timeout, 137)
+}

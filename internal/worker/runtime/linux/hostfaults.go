@@ -2,6 +2,7 @@ package linux
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -144,6 +145,21 @@ func (d delays) diskHeldUpSince(before delays) bool {
 // hostFailedStart does not go by the init alone, which blames a slow start on the request once that has used some CPU.
 func (p *process) hostFailedStart(failed *failure) bool {
 	return !failed.own || failed.errno == unix.ETIMEDOUT && p.delays().diskHeldUpSince(p.hostFaults.delays)
+}
+
+// forgetDiskDelaysOfStart is called with the ending of the sandbox's own program, whose timeout counts from its exec.
+// Delays are noticed a second at a time, so a program that lived for less was held up only if it still waited for I/O.
+func (p *process) forgetDiskDelaysOfStart(ended time.Time, last lastReading) {
+	delayedSinceExec := slices.ContainsFunc(p.storage().volumes(), func(v *volume) bool {
+		return v.delayedUs.Load() > ended.Add(-last.lived).UnixMicro()
+	})
+	if delayedSinceExec && (last.lived >= slowDiskTime || last.threads.waitingForIO > 0) {
+		return
+	}
+	now, s := p.delays(), &p.hostFaults
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.delays.stalls, s.delays.overdue = now.stalls, now.overdue
 }
 
 func (p *process) delays() (d delays) {

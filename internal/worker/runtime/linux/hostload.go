@@ -98,9 +98,9 @@ func (l hostLoad) idle(cpus unix.CPUSet, length time.Duration) (idle time.Durati
 }
 
 // stealRatio is how much was stolen for each second that a sandbox ran on some of these CPUs, or on any if the set is empty.
-// Which ones it ran on is not known, so the worst counts. One that did little work says little about that.
-func (l hostLoad) stealRatio(cpus unix.CPUSet, used, length time.Duration) (ratio float64) {
-	leastWork, anyCPU := max(used, length/4, 1), cpus.Count() == 0
+// Which ones it ran on is not known, so the worst counts. Each is taken to have done leastWork or more.
+func (l hostLoad) stealRatio(cpus unix.CPUSet, leastWork time.Duration) (ratio float64) {
+	anyCPU := cpus.Count() == 0
 	var work, stolen time.Duration
 	for cpu, load := range l {
 		if anyCPU || cpus.IsSet(cpu) {

@@ -52,3 +52,24 @@ func TestAnExtensionThatCameAfterTheKillMakesUpForNothing(t *testing.T) {
 	m := &stallMeter{lookedAt: began, rate: 0.75}
 	require.True(t, m.cutShort(&timeout{length: time.Second, began: began, extended: time.Second}, began.Add(time.Second)))
 }
+
+func TestACPUThatWasStoppedStallsOnlyWhatWasRunnableThroughout(t *testing.T) {
+	const ms = time.Millisecond
+	for wasRunnable, want := range map[bool]time.Duration{true: 980 * ms, false: 78 * ms} {
+		interval := oneSecondOf([]procfs.CPUStat{{User: 0.02, Steal: 0.98}, {Idle: 1}}, 1, threadTimes{ran: 20 * ms})
+		interval.wasRunnable = wasRunnable
+		stall, _ := interval.stall()
+		require.InDelta(t, want, min(stall, interval.takenByOthers()), float64(ms))
+	}
+}
+
+// A command's ending is read only after its output, and by then its sandbox may have been stalled at something else.
+func TestAStallAfterAProgramHasHadItsTimeExcusesNothing(t *testing.T) {
+	now := time.Now()
+	m, limit := &stallMeter{lookedAt: now, stalled: time.Second}, &timeout{length: 3 * time.Second, began: now.Add(-3 * time.Second)}
+	require.False(t, m.settleDeadline(limit, now))
+	limit.began = limit.began.Add(-time.Second)
+	require.True(t, m.settleDeadline(limit, now))
+	m.stalled += time.Hour
+	require.False(t, m.cutShort(limit, time.Now().Add(time.Millisecond)))
+}

@@ -26,9 +26,10 @@ type volume struct {
 	number       uint64   // the device's
 	statistics   *os.File
 
-	stalls   atomic.Int64
-	overdue  atomic.Int64 // how much longer its requests have taken than the slowest sound disk's would
-	measured deviceWork
+	stalls    atomic.Int64
+	overdue   atomic.Int64 // how much longer its requests have taken than the slowest sound disk's would
+	delayedUs atomic.Int64 // when either last grew
+	measured  deviceWork
 
 	fetches    *server.Waits // nil unless it is an image
 	fetchedFor time.Duration
@@ -104,10 +105,14 @@ func (v *volume) noticeDelays(now deviceWork) {
 	if v.hasFetched() {
 		return
 	}
-	if now.waiting && last.waiting && now.requests == last.requests {
+	stalled, overdue := now.waiting && last.waiting && now.requests == last.requests, now.overdueSince(last)
+	if stalled || overdue > 0 {
+		v.delayedUs.Store(time.Now().UnixMicro())
+	}
+	if stalled {
 		v.stalls.Add(1)
 	}
-	v.overdue.Add(int64(now.overdueSince(last)))
+	v.overdue.Add(int64(overdue))
 }
 
 // openVolume mounts a file, which is read-only if the options have "ro".

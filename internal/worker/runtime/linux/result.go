@@ -128,10 +128,11 @@ func (p *process) readResult() (*apiv1.Result, error) {
 		case f.kind == frameSlowToDie:
 			p.noteSlowDeath(&death, f.file)
 		case f.kind == frameEnded:
-			result, _, err := p.parseEnding(f, p.timeout)
+			result, last, err := p.parseEnding(f, p.timeout)
 			if err != nil {
 				return nil, err
 			}
+			p.forgetDiskDelaysOfStart(time.UnixMicro(result.EndedUs), last)
 			result.Files, result.UnreadFiles, result.StartedUs = files, unread, p.startedUs
 			return result, nil
 		case f.kind != frameOK: // which follows the failure of a start
@@ -145,14 +146,22 @@ func (p *process) readResult() (*apiv1.Result, error) {
 // not be able to crash the worker.
 var errBadFrame = errors.New("a helper sent a frame that makes no sense")
 
+// A lastReading is what a helper has measured of a program, beside its result.
+type lastReading struct {
+	threads         lastThreads
+	waitedForWorker time.Duration // its output and input did
+	lived           time.Duration // since its exec
+	overdue         time.Duration // it ran on past its deadline, which was not yet final
+}
+
 // parseEnding reads what send_ending writes, in helper/src/program.c, for the program that has this timeout.
-func (p *process) parseEnding(f frame, t *timeout) (_ *apiv1.Result, waitedForWorker time.Duration, _ error) {
+func (p *process) parseEnding(f frame, t *timeout) (*apiv1.Result, lastReading, error) {
 	body := f.body
 	counter := func(i int) int64 { return int64(binary.NativeEndian.Uint64(body[20+8*i:])) }
 	field := func(i int) int32 { return int32(binary.NativeEndian.Uint32(body[4*i:])) }
-	const headerBytes = 68
+	const headerBytes = 92
 	if len(body) < headerBytes || field(3) < 0 || int(field(3)) > len(body)-headerBytes {
-		return nil, 0, errBadFrame
+		return nil, lastReading{}, errBadFrame
 	}
 	const truncated, failedWithNetwork = 1, 2
 	if field(2)&failedWithNetwork != 0 {
@@ -165,6 +174,14 @@ func (p *process) parseEnding(f frame, t *timeout) (_ *apiv1.Result, waitedForWo
 		Stdout: output[:stdoutBytes:stdoutBytes], Stderr: output[stdoutBytes:], EndedUs: f.value,
 		Usage: &apiv1.Usage{CpuS: float64(cpuUs) / 1e6, PeakMemoryMib: mib(peakKiB << 10), FrozenS: float64(field(4)) / 1000},
 	}
-	p.stalls.noteEnding(t, ending, lastThreads{time.Duration(counter(2)), time.Duration(counter(3)), counter(4)}, t != p.timeout)
-	return ending, time.Duration(counter(5)) * time.Microsecond, nil
+	micros := func(i int) time.Duration { return time.Duration(counter(i)) * time.Microsecond }
+	last := lastReading{
+		threads:         lastThreads{time.Duration(counter(2)), time.Duration(counter(3)), counter(4), counter(5)},
+		waitedForWorker: micros(6), lived: micros(7), overdue: micros(8),
+	}
+	p.stalls.noteEnding(t, ending, last, t != p.timeout)
+	if last.overdue > 0 && ending.Reason == apiv1.Reason_completed && !p.stalls.wasOwed(t, time.UnixMicro(ending.EndedUs)) {
+		ending.Reason, ending.ExitCode = apiv1.Reason_timeout, runtime.KilledExitCode
+	}
+	return ending, last, nil
 }

@@ -11,7 +11,8 @@ import (
 
 // Time that a sandbox spends waiting for a CPU or a disk that its neighbours have does not count against its timeout, or a command's.
 // Helpers keep the deadlines, so that those pass even while the worker is paused. The worker looks at the sandbox now and
-// then, and moves them: by the stall so far, and by what is likely to follow before it can look again.
+// then, and moves them: by the stall so far, and by what is likely to follow before it can look again. Once a program has had
+// its time, the worker makes the deadline final. Until then a helper gives it a grace: see GRACE_US in helper/src/program.c.
 
 const (
 	// A timeout is extended by at most so many times itself, or by minStallAllowed if that is more.
@@ -63,6 +64,7 @@ type stallMeter struct {
 	throttles             int64
 	waitRatio             float64       // the highest of late
 	uncounted             time.Duration // of the last interval, which may have ended in a wait that the next will count
+	wasAsleep             bool          // at the last look
 	threads               map[int]threadTimes
 	sample                *cpuSample
 	unwatched             unwatched // the latest
@@ -82,8 +84,12 @@ type timeout struct {
 	// leastExcess is the lowest that its stall, less starvedFraction of its age, has been. The worst stretch begins there.
 	leastExcess time.Duration
 	starved     bool
-	swappedIn   bool // its program has waited for swap, for a time that is not known
+	swappedIn   bool      // its program has waited for swap, for a time that is not known
+	usedUpAt    time.Time // when a look found that its program has had all of it, or zero
+	isFinal     bool      // as its helper was last told
 }
+
+func (t *timeout) usedUpBy(at time.Time) bool { return !t.usedUpAt.IsZero() && t.usedUpAt.Before(at) }
 
 func (t *timeout) noteStall(stalled time.Duration, now time.Time) {
 	excess := stalled - now.Sub(t.began)/starvedFraction
@@ -178,6 +184,9 @@ func (m *stallMeter) watch(t *timeout, helper channel, startedUs int64) {
 	t.helper = helper
 	t.began = t.began.Add(min(max(time.UnixMicro(startedUs).Sub(t.began), 0), time.Since(t.began))) // the wall clock can be set
 	m.timeouts = append(m.timeouts, t)
+	if m.cgroups == nil { // so no stall is measured
+		_ = helper.order(orderFinal, 1) // its program may have ended
+	}
 	m.lookSoonAfter(t.began)
 }
 
@@ -199,6 +208,7 @@ func (m *stallMeter) beginLocked(t *timeout, length time.Duration) {
 		m.check = check
 	}
 	t.length, t.began, t.stalledBefore, t.extended, t.leastExcess = length, now, m.stalled, 0, 0
+	t.usedUpAt = time.Time{}
 	if m.holds > 0 { // all of which is certain to be a stall
 		t.stalledBefore = m.total(now)
 	}
@@ -262,12 +272,22 @@ func (m *stallMeter) cutShort(t *timeout, at time.Time) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.catchUp()
-	if t == nil {
+	if t == nil || t.usedUpBy(at) {
 		return false
 	}
-	stalled := m.during(t, at)
-	madeUp := max(at.Sub(t.began)-t.length, 0) // an extension that reached the helper too late has made up for nothing
-	return t.extended >= t.stallAllowed() || stalled-madeUp > max(negligibleStall, t.length/10)
+	return t.extended >= t.stallAllowed() || m.owed(t, at) > max(negligibleStall, t.length/10)
+}
+
+// wasOwed is for a program that has ended in its grace. It reports whether that time only made up for stalls.
+func (m *stallMeter) wasOwed(t *timeout, at time.Time) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return t != nil && m.owed(t, at) > 0
+}
+
+// owed is the stall that has not been made up for. An extension that reached the helper too late has made up for nothing.
+func (m *stallMeter) owed(t *timeout, at time.Time) time.Duration {
+	return m.during(t, at) - max(at.Sub(t.began)-t.length, 0)
 }
 
 func (m *stallMeter) nextGap(now time.Time) time.Duration {
@@ -294,7 +314,8 @@ func (m *stallMeter) leastGap() time.Duration {
 func (m *stallMeter) look() {
 	type order struct {
 		helper channel
-		by     time.Duration
+		kind   orderKind
+		value  int64
 	}
 	var orders []order
 	m.mu.Lock()
@@ -307,7 +328,14 @@ func (m *stallMeter) look() {
 			t.noteStall(m.during(t, now), now)
 			if by := m.extension(t, now, gap) - t.extended; by.Abs() >= time.Millisecond {
 				t.extended += by
-				orders = append(orders, order{t.helper, by})
+				orders = append(orders, order{t.helper, orderExtend, by.Microseconds()})
+			}
+			switch wasFinal := t.isFinal; {
+			case m.settleDeadline(t, now) == wasFinal:
+			case wasFinal:
+				orders = append(orders, order{t.helper, orderFinal, 0})
+			default:
+				orders = append(orders, order{t.helper, orderFinal, 1})
 			}
 		}
 		gap = min(gap, m.nextGap(now))
@@ -316,14 +344,29 @@ func (m *stallMeter) look() {
 	}
 	m.mu.Unlock()
 	for _, o := range orders {
-		_ = o.helper.order(orderExtend, o.by.Microseconds()) // its program may have ended
+		_ = o.helper.order(o.kind, o.value) // its program may have ended
 	}
+}
+
+// settleDeadline is called after a measurement. It reports whether a timeout is to have no more extensions.
+func (m *stallMeter) settleDeadline(t *timeout, now time.Time) (isFinal bool) {
+	if m.hasTimeLeft(t, now) {
+		t.usedUpAt = time.Time{}
+	} else if t.usedUpAt.IsZero() {
+		t.usedUpAt = time.Now() // not before the threads were read, or they may have been gone by then
+	}
+	t.isFinal = !t.usedUpAt.IsZero() || t.extended >= t.stallAllowed()
+	return t.isFinal
+}
+
+func (m *stallMeter) hasTimeLeft(t *timeout, now time.Time) bool {
+	return now.Sub(t.began)-m.during(t, now)-m.uncounted < t.length
 }
 
 // extension is what a timeout should have been extended by in all, if the next look is to come after gap.
 func (m *stallMeter) extension(t *timeout, now time.Time, gap time.Duration) time.Duration {
 	stalled := m.during(t, now) + m.uncounted
-	if now.Sub(t.began)-stalled < t.length {
+	if m.hasTimeLeft(t, now) {
 		stalled += time.Duration(m.recentRate * float64(gap+lateLook))
 	}
 	return min(stalled, t.stallAllowed())
@@ -338,7 +381,7 @@ func (m *stallMeter) measure(now time.Time) {
 	m.noteIfLate(now, used)
 	diskStall := m.disk.stall() + m.root.stall(m.cgroups) + m.imageStall(used != m.used)
 	if used == m.used && diskStall == 0 && m.rate == 0 && m.uncounted == 0 && m.nextGap(now) >= usualLookGap {
-		m.lookedAt, m.sample = now, m.host.sample(staleSample)
+		m.lookedAt, m.sample, m.wasAsleep = now, m.host.sample(staleSample), true
 		return
 	}
 	if times, err := m.cgroups.timesThrottled(); err == nil && times != m.throttles {
@@ -350,10 +393,11 @@ func (m *stallMeter) measure(now time.Time) {
 		if !throttled {
 			m.rate = 1
 		}
+		m.wasAsleep = false
 		return
 	}
 	length := now.Sub(m.lookedAt)
-	interval := cpuInterval{length: length + m.uncounted, carried: m.uncounted, used: used - m.used, limitCores: m.limitCores, throttled: throttled, earlierWait: m.waitRatio, isRunnable: isRunnable}
+	interval := cpuInterval{length: length + m.uncounted, carried: m.uncounted, used: used - m.used, limitCores: m.limitCores, throttled: throttled, earlierWait: m.waitRatio, wasRunnable: !m.wasAsleep, isRunnable: isRunnable}
 	m.threads, interval.threads = m.cgroups.threadsSince(m.threads)
 	sample := m.host.sample(min(max(length/ageFraction, hostTick), staleSample))
 	interval.host, m.sample = sample.loadSince(m.sample, interval.length), sample
@@ -374,7 +418,8 @@ func (m *stallMeter) measure(now time.Time) {
 	if throttled { // which is no neighbour's doing
 		m.waitRatio = 0
 	}
-	if rest = min(rest, idle-stall); rest > 0 && isRunnable() {
+	rest = min(rest, idle-stall)
+	if m.wasAsleep = rest > 0 && !isRunnable(); rest > 0 && !m.wasAsleep {
 		m.uncounted = min(rest, length)
 	}
 	m.lookedAt, m.used = now, used

@@ -22,3 +22,18 @@ func IsSeenAsleep(p runtime.Process) bool {
 	defer m.mu.Unlock()
 	return m.threads != nil && m.rate == 0 && !m.cgroups.hasRunnableThread()
 }
+
+// BeLate keeps a worker from looking at a sandbox until the returned function is called.
+func BeLate(p runtime.Process) (look func()) {
+	m := &p.(*process).stalls
+	m.mu.Lock()
+	return m.mu.Unlock
+}
+
+// PretendTheDiskStalledDuringTheStart is for a sandbox with a scratch disk.
+func PretendTheDiskStalledDuringTheStart(p runtime.Process) {
+	s := &p.(*process).hostFaults
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.delays.stalls--
+}

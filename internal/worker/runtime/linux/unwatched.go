@@ -10,10 +10,10 @@ import (
 // If a program ends while its worker is paused or late, its threads and their counters are gone by the next look.
 // So the helper reads them when a program fails, and that reading stands in for the look.
 
-// lastThreads are the sums over a sandbox's threads as a program of it failed. See helper/src/threads.c.
+// lastThreads are the sums over a sandbox's threads as a program of it failed, or passed its deadline. See helper/src/threads.c.
 type lastThreads struct {
-	ran, waited time.Duration // in all their lives
-	runnable    int64
+	ran, waited            time.Duration // in all their lives
+	runnable, waitingForIO int64
 }
 
 // An unwatched is a stretch from a look until the worker came back, late for the next.
@@ -47,21 +47,22 @@ func (u unwatched) stallUntil(end time.Time, last lastThreads, limitCores float6
 }
 
 // noteEnding counts the stall of a program that ended unwatched.
-func (m *stallMeter) noteEnding(t *timeout, ending *apiv1.Result, last lastThreads, isCommand bool) {
+func (m *stallMeter) noteEnding(t *timeout, ending *apiv1.Result, last lastReading, isCommand bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if t == nil || m.cgroups == nil || last == (lastThreads{}) {
+	end := time.UnixMicro(ending.EndedUs)
+	if t == nil || m.cgroups == nil || last.threads == (lastThreads{}) || ending.Reason == apiv1.Reason_timeout && t.usedUpBy(end) {
 		return
 	}
 	if used, err := m.cgroups.cpuUsed(); err == nil {
 		m.noteIfLate(time.Now(), used)
 	}
-	u, end := m.unwatched, time.UnixMicro(ending.EndedUs)
-	if end.Before(u.due) || end.After(u.until) {
+	u := m.unwatched
+	if end.Before(u.due) || end.Add(-last.overdue).After(u.until) {
 		return
 	}
 	if isCommand { // the rest of its sandbox has run on since
 		u.used = min(u.used, sandbox.Seconds(ending.Usage.CpuS))
 	}
-	t.leastStall = u.stalledBefore + u.stallUntil(end, last, m.limitCores) - t.stalledBefore
+	t.leastStall = u.stalledBefore + u.stallUntil(end, last.threads, m.limitCores) - t.stalledBefore
 }

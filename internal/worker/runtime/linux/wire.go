@@ -122,6 +122,7 @@ const (
 	orderResize
 	orderPing
 	orderNext
+	orderFinal
 )
 
 // maxFrameBytes has room for a whole result and its ending.

@@ -66,7 +66,8 @@ struct order {
         ORDER_SIGNAL,
         ORDER_RESIZE,
         ORDER_PING, // to the spawner or an init, which answers with FRAME_OK
-        ORDER_NEXT  // to a helper that has stayed; a request of value bytes follows
+        ORDER_NEXT, // to a helper that has stayed; a request of value bytes follows
+        ORDER_FINAL // the deadline needs no more extensions if value is 1, and may again if it is 0
     } kind;
     int64_t value;
     int fd;
@@ -392,7 +393,7 @@ int64_t watch_clerk(pid_t clerk, bool is_overdue);
 // ---- threads.c ----
 
 int open_proc(void); // the sandbox's, or -1
-struct thread_times { int64_t ran_ns, waited_ns, runnable; } read_thread_times(void); // sums over the sandbox's
+struct thread_times { int64_t ran_ns, waited_ns, runnable, waiting_for_io; } read_thread_times(void); // sums over the sandbox's
 
 // ---- warm.c ----
 
@@ -411,9 +412,15 @@ struct program {
     int stop;  // the program is to be killed once this is readable; -1 for none
     int64_t timeout_us, deadline_us, ended_us; // the deadline is in program_time_us
     int64_t began_us, frozen_us;               // on CLOCK_MONOTONIC; and the longest freeze from then until its end
+    int64_t executed_us;                       // on CLOCK_MONOTONIC too
+    bool deadline_is_final;                    // by the worker's word
+    int64_t overdue_since_us;                  // in running_us; 0 unless it runs on past its deadline, for want of that word
     struct usage usage;    // for its ending
     struct thread_times last_threads; // likewise, if it has failed
-    int64_t held_up_us;               // likewise: how long its output and input waited for the worker
+    struct {
+        int64_t held_up_us; // its output and input, by the worker
+        int64_t lived_us, overdue_us;
+    } times; // likewise
     struct output *output; // NULL if it has none
     void (*obey)(struct program *, struct order);
 };

@@ -80,6 +80,10 @@ enum { MIN_START_LIMIT_US = 30 * 1000 * 1000 };
 enum { MIN_WAIT_US = 1000 };
 // A program that ends within this time cannot have been starved: see starvedAfter in ../../stalls.go.
 enum { BRIEF_US = 500 * 1000 };
+// A host that stalls a program makes its worker late too. So a deadline waits this long for an extension that may be owed.
+enum { GRACE_US = 2 * 1000 * 1000 };
+// None is owed to threads that are asleep, and have wanted less of a CPU than this.
+enum { NEGLIGIBLE_NS = 50 * 1000 * 1000 };
 
 static int64_t start_limit_us(struct program *program) {
     return MAX(program->timeout_us, MIN_START_LIMIT_US);
@@ -92,6 +96,7 @@ static bool is_starting(struct program *program, int wait_ms) {
     if (poll(&(struct pollfd){sandbox.starting[0], POLLIN, 0}, 1, wait_ms) <= 0) return true;
     close(sandbox.starting[0]);
     sandbox.starting[0] = 0;
+    program->executed_us = now_us(CLOCK_MONOTONIC);
     program->deadline_us = program_time_us() + program->timeout_us;
     return false;
 }
@@ -145,7 +150,7 @@ void start_program(struct program *program, enum birth birth, int input, struct 
     variables = name_saved_python(take_strings(request));
     launch = (typeof(launch)){birth, {input, program->output->write_ends[0], program->output->write_ends[1]}, request, false};
     int64_t started_us = now_us(CLOCK_REALTIME);
-    program->began_us = now_us(CLOCK_MONOTONIC);
+    program->began_us = program->executed_us = now_us(CLOCK_MONOTONIC);
     newest_child = 0;
     spawn_program();
     await_join(program->stop);
@@ -170,6 +175,20 @@ static bool has_completed(struct program *program) {
     return !program->idle || program->children.exit_code != 0;
 }
 
+// This is for a deadline that has passed.
+static int64_t grace_left_us(struct program *program) {
+    if (program->deadline_is_final) return 0;
+    if (!program->overdue_since_us) {
+        if (has_completed(program)) return 0;
+        struct thread_times threads = program->last_threads = read_thread_times();
+        if (!threads.runnable && !threads.waiting_for_io && threads.ran_ns + threads.waited_ns < NEGLIGIBLE_NS) return 0;
+        program->overdue_since_us = running_us();
+    }
+    return program->overdue_since_us + GRACE_US - running_us();
+}
+
+static bool has_order(void) { return poll(&(struct pollfd){channel, POLLIN, 0}, 1, 0) > 0 && !worker_has_hung_up(); }
+
 static enum reason await_reason(struct program *program) {
     enum { CHILDREN, STARTED, ORDERS, STOP, BROKERS, STDOUT, STDERR, EVENTS };
     struct output *output = program->output;
@@ -182,7 +201,10 @@ static enum reason await_reason(struct program *program) {
         program->deadline_us += excused_us;
         left_us += excused_us;
         if (left_us <= 0 && starting) report_slow_start(program);
-        if (left_us <= 0) return has_completed(program) ? COMPLETED : TIMEOUT;
+        if (left_us > 0) program->overdue_since_us = 0;
+        if (left_us <= 0 && !starting) left_us = grace_left_us(program);
+        // If it is we who are late, an extension may be waiting.
+        if (left_us <= 0 && (starting || program->deadline_is_final || !has_order())) return has_completed(program) ? COMPLETED : TIMEOUT;
         if (now >= reader_at_us) {
             start_reader(output);
             reader_at_us = INT64_MAX;
@@ -211,6 +233,8 @@ static enum reason await_reason(struct program *program) {
             if (starting || !receive_order(&order)) return KILLED;
             if (order.kind == ORDER_EXTEND)
                 program->deadline_us += order.value;
+            else if (order.kind == ORDER_FINAL)
+                program->deadline_is_final = order.value;
             else
                 program->obey(program, order);
         }
@@ -227,7 +251,12 @@ enum reason watch_program(struct program *program) {
     if (reason == COMPLETED && program->children.exit_code == KILLED_CODE && worker_has_hung_up()) reason = KILLED;
     program->ended_us = now_us(CLOCK_REALTIME);
     program->frozen_us = longest_freeze_us(program->began_us);
-    program->held_up_us = waits_for_worker_us();
+    program->times.held_up_us = waits_for_worker_us();
+    program->times.lived_us = now_us(CLOCK_MONOTONIC) - program->executed_us;
+    if (program->overdue_since_us)
+        program->times.overdue_us = running_us() - program->overdue_since_us;
+    else
+        program->last_threads = (struct thread_times){0};
     bool failed_late = reason == COMPLETED && program->children.exit_code != 0 && now_us(CLOCK_MONOTONIC) - program->began_us > BRIEF_US;
     if (reason == TIMEOUT || (failed_late && !fence_has_begun())) program->last_threads = read_thread_times();
     if (!fence_has_begun()) return reason;
@@ -244,6 +273,6 @@ void send_ending(struct program *program, enum reason reason, bool truncated,
     int32_t ending[] = {exit_code, reason, truncated | failed_with_network << 1, output[0].iov_len, program->frozen_us / 1000};
     struct iovec parts[] = {{ending, sizeof ending}, {&program->usage, sizeof program->usage},
                             {&program->last_threads, sizeof program->last_threads},
-                            {&program->held_up_us, sizeof program->held_up_us}, output[0], output[1]};
+                            {&program->times, sizeof program->times}, output[0], output[1]};
     send_parts(FRAME_ENDED, program->ended_us, parts, COUNT(parts), -1);
 }

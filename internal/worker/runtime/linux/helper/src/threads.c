@@ -40,7 +40,9 @@ static void add_process(struct thread_times *sum, int proc, pid_t pid, int *left
         char *rest;
         sum->ran_ns += strtoll(read_start(threads, thread, "schedstat"), &rest, 10);
         sum->waited_ns += strtoll(rest, NULL, 10);
-        sum->runnable += strstr(read_start(threads, thread, "status"), "\nState:\tR") != NULL;
+        const char *status = read_start(threads, thread, "status");
+        sum->runnable += strstr(status, "\nState:\tR") != NULL;
+        sum->waiting_for_io += strstr(status, "\nState:\tD") != NULL;
     }
     closedir(threads);
 }
