@@ -2,9 +2,11 @@ package linux_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
@@ -12,8 +14,18 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-func fileOfMiB(path string, size int) *apiv1.File {
-	return &apiv1.File{Path: path, Content: bytes.Repeat([]byte("n"), size<<20)}
+func fileOfMiB(t *testing.T, path string, size int) *apiv1.File {
+	return &apiv1.File{Path: path, Content: randomMiB(t, size)}
+}
+
+// randomMiB is outside Go's heap. There the race detector would interrupt every CPU for each page that is first read,
+// which takes minutes while a hypervisor has some of them stopped.
+func randomMiB(t *testing.T, size int) []byte {
+	content, err := unix.Mmap(-1, 0, size<<20, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, unix.Munmap(content)) })
+	rand.Read(content)
+	return content
 }
 
 // withRoomFor32MiB returns a sandbox whose files may take half of its memory.
@@ -28,7 +40,7 @@ func TestAWriteThatDoesNotFitLeavesWhatWasThere(t *testing.T) {
 	const describe = "find . -type f -printf '%p %s %b\n' | sort; cat plain linked shut/f | head -c 100"
 	before := s.Output(describe)
 	for _, path := range []string{"plain", "link", "linked", "shut/f", "new"} {
-		runtimetest.RequireCode(t, apiv1.Error_bad_request, s.WriteFile(t.Context(), fileOfMiB(path, 40)))
+		runtimetest.RequireCode(t, apiv1.Error_bad_request, s.WriteFile(t.Context(), fileOfMiB(t, path, 40)))
 		require.Equal(t, before, s.Output(describe), path)
 	}
 }
@@ -40,7 +52,7 @@ func TestAWriterThatIsKilledForMemoryLeavesWhatWasThere(t *testing.T) {
 	spec.MemoryMib = 64
 	s := enclose(t, linux.Config{}).Begin(spec)
 	awaitFile(t, s, "/tmp/full")
-	runtimetest.RequireCode(t, apiv1.Error_bad_request, s.WriteFile(t.Context(), fileOfMiB("f", 30)))
+	runtimetest.RequireCode(t, apiv1.Error_bad_request, s.WriteFile(t.Context(), fileOfMiB(t, "f", 30)))
 	require.Equal(t, "f\nold\n", s.Output("ls -A; head -c 100 f"))
 }
 
@@ -49,7 +61,7 @@ func TestAFileIsReplacedWhereThereIsNoRoomForTwo(t *testing.T) {
 	s := withRoomFor32MiB(t)
 	s.Output("head -c 20M /dev/zero > f")
 	for _, size := range []int{24, 18} {
-		file := fileOfMiB("f", size)
+		file := fileOfMiB(t, "f", size)
 		require.NoError(t, s.WriteFile(t.Context(), file))
 		read, err := s.ReadFile(t.Context(), "f")
 		require.NoError(t, err)
@@ -84,6 +96,6 @@ func TestWritingAFileAgainTakesNoMoreMemory(t *testing.T) {
 	spec.MemoryMib = 128
 	s := enclose(t, linux.Config{}).Begin(spec)
 	awaitFile(t, s, "full")
-	require.NoError(t, s.WriteFile(t.Context(), fileOfMiB("f", 30)))
+	require.NoError(t, s.WriteFile(t.Context(), fileOfMiB(t, "f", 30)))
 	s.Output("true")
 }

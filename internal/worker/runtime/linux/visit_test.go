@@ -3,7 +3,6 @@ package linux_test
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"strings"
 	"testing"
 
@@ -49,8 +48,7 @@ func TestExecSettings(t *testing.T) {
 
 func TestLargeStreamsAndFiles(t *testing.T) {
 	t.Parallel()
-	s, content := liveSandbox(t), make([]byte, 50<<20)
-	rand.Read(content)
+	s, content := liveSandbox(t), randomMiB(t, 50)
 	require.True(t, bytes.Equal(content, s.Do(&apiv1.ExecRequest{Command: []string{"cat"}, Stdin: content}).Stdout))
 	require.NoError(t, s.WriteFile(t.Context(), &apiv1.File{Path: "/tmp/big", Content: content}))
 	file, err := s.ReadFile(t.Context(), "/tmp/big")

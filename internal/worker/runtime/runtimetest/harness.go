@@ -4,6 +4,7 @@ package runtimetest
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -138,10 +139,13 @@ func (s *Sandbox) Exec(ctx context.Context, req *apiv1.ExecRequest, emit func(*a
 // ReadFile returns a whole file.
 func (s *Sandbox) ReadFile(ctx context.Context, path string) (*apiv1.File, error) {
 	file := &apiv1.File{Path: path}
-	return file, s.Process.ReadFile(ctx, &apiv1.ReadFileRequest{Path: path}, func(piece *nodev1.FilePiece) error {
-		file.Content, file.Executable = append(file.Content, piece.Content...), file.Executable || piece.Executable
+	var pieces [][]byte
+	err := s.Process.ReadFile(ctx, &apiv1.ReadFileRequest{Path: path}, func(piece *nodev1.FilePiece) error {
+		pieces, file.Executable = append(pieces, piece.Content), file.Executable || piece.Executable
 		return nil
 	})
+	file.Content = slices.Concat(pieces...)
+	return file, err
 }
 
 // WriteFile writes a file as the sandbox's user.
@@ -155,12 +159,14 @@ func (s *Sandbox) Do(req *apiv1.ExecRequest) *apiv1.Result {
 	ctx, cancel := context.WithTimeout(context.Background(), Patience)
 	defer cancel()
 	result := &apiv1.Result{}
+	var stdout, stderr [][]byte // to grow a large buffer is slow under the race detector
 	require.NoError(s.t, s.Exec(ctx, req, func(event *apiv1.ExecEvent) error {
 		require.Zero(s.t, result.Reason, "an event came after the exit")
-		result.Stdout, result.Stderr = append(result.Stdout, event.Stdout...), append(result.Stderr, event.Stderr...)
+		stdout, stderr = append(stdout, event.Stdout), append(stderr, event.Stderr)
 		result.ExitCode, result.Reason, result.Usage = event.Exit.GetExitCode(), event.Exit.GetReason(), event.Exit.GetUsage()
 		return nil
 	}))
+	result.Stdout, result.Stderr = slices.Concat(stdout...), slices.Concat(stderr...)
 	return result
 }
 
