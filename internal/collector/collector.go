@@ -78,8 +78,12 @@ type collector struct {
 	sweptEarlier atomic.Bool
 	// notesDue says that the ledger may have notes to store.
 	notesDue atomic.Bool
+	// stamping is held while a stamp is written. It is taken before mu.
+	stamping sync.Mutex
 
 	mu        sync.Mutex
+	proof     *nodev1.StoreProof
+	stamped   chan struct{} // closed once the next stamp has been committed; nil if none is due
 	clockMs   int64
 	latest    *nodev1.AnnounceResponse // nil until the ledger has answered with a cell ID
 	heardIDAt time.Time
@@ -146,6 +150,7 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	go c.readReceiptLoop()
 	go c.receiptLoop()
 	go c.sweepLoop()
+	go c.sweepStampsLoop()
 	go c.fileLoop()
 	go c.notesLoop()
 	go c.reindexLoop()
@@ -209,8 +214,9 @@ func (c *collector) heard(resp *nodev1.AnnounceResponse) {
 		c.storeDown(errNotTried)
 	}
 	if c.server.Life.Swap(resp.Life) != resp.Life {
-		c.clockMs = 0
+		c.clockMs, c.proof = 0, nil
 	}
+	c.proof = laterProof(c.proof, resp.StoreProof)
 	c.latest, c.heardIDAt = resp, time.Now()
 	// A replica that is cut off is behind the others.
 	c.clockMs = max(c.clockMs, resp.ClockMs)

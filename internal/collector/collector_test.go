@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"os"
@@ -53,6 +54,7 @@ type cell struct {
 	recentRead atomic.Int64
 	announced  *nodev1.AnnounceRequest
 	storeMark  uint64
+	proof      *nodev1.StoreProof // if set, it follows the commits
 }
 
 func newCell(t *testing.T) *cell {
@@ -99,7 +101,7 @@ func (c *cell) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1
 	if c.cellID == "" && len(req.StoredCellIds) > 0 {
 		c.cellID = req.StoredCellIds[0]
 	}
-	return &nodev1.AnnounceResponse{ClockMs: 1234, Folder: 0xabc, Life: 0xabc, CellId: c.cellID, DrawCellId: true, Founding: testFounding, StoreMark: c.storeMark, Receipt: []byte("receipt"), Reindex: c.needsReindex.Load(), NotesDue: c.dueNotes.Load() != nil}, nil
+	return &nodev1.AnnounceResponse{ClockMs: 1234, Folder: 0xabc, Life: 0xabc, CellId: c.cellID, DrawCellId: true, Founding: testFounding, StoreMark: c.storeMark, StoreProof: c.proof, Receipt: []byte("receipt"), Reindex: c.needsReindex.Load(), NotesDue: c.dueNotes.Load() != nil}, nil
 }
 
 func (c *cell) Commit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {
@@ -113,6 +115,10 @@ func (c *cell) Commit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1.C
 	}
 	c.commits = append(c.commits, req)
 	resp := &nodev1.CommitResponse{Receipt: []byte("receipt"), NextIncarnation: c.joins.Load()}
+	if c.proof != nil {
+		c.proof = &nodev1.StoreProof{Segment: cmp.Or(req.Segment, c.proof.Segment), SegmentVersion: uint64(len(c.commits)), ImageStamp: max(req.ImageStamp, c.proof.ImageStamp)}
+		resp.StoreProof, resp.Life = c.proof, 0xabc
+	}
 	for i, e := range req.Entries {
 		if e.Incarnation != 0 {
 			resp.Refused = append(resp.Refused, uint32(i))

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,18 +22,53 @@ import (
 // imagesFolder is shared by all the cells that have one store, so that each layer is there once.
 const imagesFolder = "images"
 
-// An imageStore makes that folder when it is first written to, but only in the cell's own store.
-type imageStore struct{ *guardedStore }
-
-func (s imageStore) Put(ctx context.Context, folder, name string, data []byte) error {
-	err := s.guardedStore.Put(ctx, folder, name, data)
-	if errors.Is(err, fs.ErrNotExist) && s.check(ctx) == nil && s.MakeFolder(ctx, folder) == nil {
-		return s.guardedStore.Put(ctx, folder, name, data)
+// putInNewFolder makes a folder when it is first written to, but only in the cell's own store.
+func (g *guardedStore) putInNewFolder(ctx context.Context, folder, name string, data []byte) error {
+	err := g.Put(ctx, folder, name, data)
+	if errors.Is(err, fs.ErrNotExist) && g.check(ctx) == nil && g.MakeFolder(ctx, folder) == nil {
+		return g.Put(ctx, folder, name, data)
 	}
 	return err
 }
 
-func (s imageStore) Check(ctx context.Context) error { return s.check(ctx) }
+// An imageStore is the library's guard. It also fails the calls that may have gone to an old copy of the folder of images.
+type imageStore struct {
+	*guardedStore
+	collector *collector
+}
+
+// ifCurrent makes a call while it checks that the folder is current.
+func (s imageStore) ifCurrent(ctx context.Context, call func() error) error {
+	current := make(chan error, 1)
+	go func() { current <- s.collector.checkImagesCurrent(ctx) }()
+	err := call()
+	return cmp.Or(err, <-current)
+}
+
+func (s imageStore) Put(ctx context.Context, folder, name string, data []byte) error {
+	return s.ifCurrent(ctx, func() error { return s.putInNewFolder(ctx, folder, name, data) })
+}
+
+func (s imageStore) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
+	err := s.guardedStore.Get(ctx, folder, name, offset, into)
+	if isShort(err) {
+		return cmp.Or(s.collector.checkImagesCurrent(ctx), err)
+	}
+	return err
+}
+
+func (s imageStore) Delete(ctx context.Context, folder, name string) error {
+	if err := s.Check(ctx); err != nil {
+		return err
+	}
+	return s.Store.Delete(ctx, folder, name)
+}
+
+func (s imageStore) Check(ctx context.Context) error {
+	return s.ifCurrent(ctx, func() error { return s.check(ctx) })
+}
+
+func (s imageStore) Changed(ctx context.Context) { s.collector.awaitStamp(ctx) }
 
 func (s imageStore) Unguarded() store.Store { return s.Store }
 
@@ -59,7 +95,7 @@ func (c *collector) newLibrary() *library.Library {
 		return nodev1.NewCollectorClient(peers.Conn(rpc.Target{Address: p.Address, Cell: p.Cell}))
 	}
 	go c.deleteOldImages()
-	return library.New(c.ctx, config, imageStore{c.store}, folder, c.Logger)
+	return library.New(c.ctx, config, imageStore{c.store, c}, folder, c.Logger)
 }
 
 func (c *collector) PrepareImage(_ context.Context, req *nodev1.PrepareImageRequest) (*nodev1.PrepareImageResponse, error) {

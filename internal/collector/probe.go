@@ -37,7 +37,8 @@ func (c *collector) probeLoop(cause error) {
 	outcomes, out := make(chan error, maxProbes), 0
 	var reported error
 	for cause == errNotTried || ctxtime.Sleep(c.ctx, probeEvery) {
-		newlyForeign := errors.Is(cause, errForeignStore) && !errors.Is(reported, errForeignStore)
+		newlyForeign := errors.Is(cause, errForeignStore) && !errors.Is(reported, errForeignStore) ||
+			errors.Is(cause, errOldCopy) && !errors.Is(reported, errOldCopy)
 		if cause != errNotTried && reported == nil || newlyForeign {
 			c.Logger.Error("the store is down; results wait on the workers' disks", "error", cause)
 			reported = cause
@@ -80,6 +81,9 @@ func (c *collector) probeWithin(patience time.Duration) error {
 		return err
 	}
 	if err := c.markFounding(ctx); err != nil {
+		return err
+	}
+	if err := c.checkResultsCurrent(ctx); err != nil {
 		return err
 	}
 	return c.put(ctx, probeName, []byte("Collectors write this to learn whether the store is up.\n"))

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -66,8 +67,8 @@ func (c *collector) storeReceiptOf(commit *nodev1.CommitResponse) error {
 // readReceiptLoop reads the store's receipt at first, and whenever a replica is back. A missing or torn one only proves less.
 func (c *collector) readReceiptLoop() {
 	for c.ctx.Err() == nil {
-		switch {
-		case c.ready() != nil:
+		switch err := c.ready(); {
+		case err != nil && !errors.Is(err, errOldCopy): // it may be the ledger that is old
 			ctxtime.Sleep(c.ctx, announceSooner)
 		case c.loadReceipt() != nil:
 			ctxtime.Sleep(c.ctx, storeReceiptEvery)

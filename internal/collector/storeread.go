@@ -180,7 +180,7 @@ func (c *collector) readStore(ctx context.Context, key extentKey, lengths []uint
 func (c *collector) readOrSalvage(ctx context.Context, key extentKey, lengths []uint32, failing func()) (*nodev1.ReadResponse, error) {
 	data, err := c.readExtent(ctx, key)
 	hung := errors.Is(err, progress.ErrStalled)
-	if err != nil && !store.MayBeDamage(err) && !errors.Is(err, errNeverHad) {
+	if err != nil && !store.MayBeDamage(err) && !errors.Is(err, errOldCopy) {
 		if !c.storeAnswers(ctx) {
 			return nil, err
 		}
@@ -198,7 +198,7 @@ func (c *collector) readOrSalvage(ctx context.Context, key extentKey, lengths []
 	c.reads.seldom.Do(func() {
 		c.Logger.Error("the store does not give an object; its results wait, and their feeds go on", "object", key.name, "error", err)
 	})
-	if !hung && !errors.Is(err, errNeverHad) {
+	if !hung && !errors.Is(err, errOldCopy) {
 		c.reads.failing.note(key, err, false)
 		failing()
 		if got := c.salvage(ctx, key, lengths); got != nil {

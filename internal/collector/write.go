@@ -191,8 +191,14 @@ func (c *collector) commit(ctx context.Context, req *nodev1.CommitRequest) (*nod
 	return resp, err
 }
 
-// sendCommit does not begin a large commit again once it has broken off on a narrow link, where it might do so for ever.
 func (c *collector) sendCommit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {
+	resp, err := c.callCommit(ctx, req)
+	c.hearProof(resp)
+	return resp, err
+}
+
+// callCommit does not begin a large commit again once it has broken off on a narrow link, where it might do so for ever.
+func (c *collector) callCommit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {
 	if req.SizeVT() <= largeCommitBytes {
 		return ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Commit, req)
 	}

@@ -28,8 +28,6 @@ const (
 	askTimes = 16
 )
 
-var errNeverHad = errors.New("the store shows no sign of having had this object, so it may be an old copy of the cell's")
-
 func markOf(name string) string { return stemOf(name) + markSuffix }
 
 // ownerOf returns the segment or index file that a mark or a piece belongs to.
@@ -53,10 +51,15 @@ func (c *collector) putSegment(ctx context.Context, id *nodev1.Segment, data []b
 	if inPieces {
 		names, pieces = splitInPieces(names[0], data)
 	}
+	current := make(chan error, 1)
+	go func() { current <- c.checkResultsCurrent(ctx) }()
 	for i, name := range slices.Backward(names) { // whoever finds the first piece finds the rest
 		if err := c.store.Store.Put(ctx, c.folder(), name, pieces[i]); err != nil {
 			return progress.Explain(ctx, err)
 		}
+	}
+	if err := <-current; err != nil {
+		return progress.Explain(ctx, err)
 	}
 	return progress.Explain(ctx, c.store.mark(ctx, names))
 }
@@ -94,12 +97,13 @@ func (g *guardedStore) mark(ctx context.Context, names []string) error {
 // Later ones may be there, in another piece.
 func (c *collector) confirmShort(ctx context.Context, key extentKey, given int) error {
 	mark, err := c.getInTime(ctx, extentKey{name: markOf(key.name), length: 1}, make([]byte, 1))
-	if err != nil {
-		return err
+	if err == nil && len(mark) == 0 { // in S3 a mark is as empty as the cell ID's object was
+		listing, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		err = c.checkHas(listing, c.folder(), markOf(key.name))
 	}
-	if len(mark) == 0 && !c.store.isGivenUp(ctx) {
-		return fmt.Errorf("%w. Bring the right store back, or to give up all that this one lacks, empty the object %s/%s",
-			errNeverHad, c.folder(), idPrefix+c.cellID())
+	if err != nil && !(errors.Is(err, errOldCopy) && c.store.isGivenUp(ctx)) {
+		return err
 	}
 	// The mark may have come from another store than the answer before it. These reads skip the guard, whose own calls could
 	// keep them in step with a balancer.
@@ -134,6 +138,6 @@ func (g *guardedStore) isGivenUp(ctx context.Context) bool {
 		if isShort(err) {
 			return nil
 		}
-		return cmp.Or(err, errNeverHad)
+		return cmp.Or(err, errOldCopy)
 	}) == nil
 }

@@ -52,6 +52,7 @@ var callers = map[string][]credentials.Role{
 
 	nodev1.Collector_ListSnapshots_FullMethodName: {scheduler},
 	nodev1.Collector_BuildStep_FullMethodName:     {scheduler},
+	nodev1.Collector_StampImages_FullMethodName:   {scheduler},
 	nodev1.Collector_StorePiece_FullMethodName:    {scheduler},
 
 	nodev1.Witness_Relay_FullMethodName: {worker, scheduler},

@@ -114,6 +114,9 @@ func (c buildCluster) Step(ctx context.Context, req *nodev1.BuildStepRequest) (r
 			return err
 		})
 	}
+	if err == nil && req.Replace && (req.IsNamed || req.Parent == nil) {
+		c.images.StampEveryCell(ctx)
+	}
 	if req.IsNamed && resp.GetImage() != nil { // which saves the next create a look-up
 		c.snapshots.note(req.Root, askedAt, &nodev1.FoundSnapshot{State: apiv1.Snapshot_stored, Image: resp.Image}, nil)
 	}

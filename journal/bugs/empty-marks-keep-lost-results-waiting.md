@@ -1,13 +1,13 @@
-# In S3, results that were stored while the `id-` object was empty cannot be given up as the repair table says
+# Empty marks kept lost results waiting
 
-**Open.** No fix has landed.
+**Found by** a model that tested the operator's tools: `empty_marks_keep_lost_results_waiting`.
 
-**Found by** a model that tested the operator's tools.
+**How it showed.** In S3, a segment that was stored while `id-` was empty was later deleted, as the repair table says. Its results got 503, and not `result_lost`.
 
-**How it shows.** In S3, results that were stored while the `id-` object was empty cannot be given up as the repair table says. They get 503 until they expire.
+**Cause.** There a mark is a copy of `id-`, and a read cannot tell an empty object from a missing one.
 
-Trigger: the operator empties `id-` to give up an old copy's results, and later writes text to it again, as operations.md says. One segment of the time between is then deleted,
-"but not its .written mark". With --control `id-` is never empty.
-Promise (O6, R2): the results of such a segment read result_lost.
+**Fix.** A mark that cannot be read is looked for by name.
 
-**Test.** [`empty_marks_keep_lost_results_waiting`](../../test/known/operator/empty_marks_keep_lost_results_waiting.py), which is expected to fail.
+**Test.** `TestAnEmptyMarkShowsThatItsSegmentIsLost`.
+
+**Cost.** One listing, for a segment that is short and has no readable mark.

@@ -1,13 +1,13 @@
-# While collectors are on an old copy of the store, a create in build:TAG silently runs the image that the tag had before
+# An old copy of the store gave a tag's old build
 
-**Open.** No fix has landed.
+**Found by** a model that tested the operator's tools: `old_copy_of_store_gives_old_build`.
 
-**Found by** a model that tested the operator's tools.
+**How it showed.** A tag was built again between two copies of a store. On the first copy, a create in `build:TAG` ran the earlier image.
 
-**How it shows.** While collectors are on an old copy of the store, a create in build:TAG silently runs the image that the tag had before.
+**Cause.** Nothing dated the folder of images.
 
-Trigger: a store is moved with two copies, and the collector is started on the new place before the last copy. The tag was built again between the two.
-Results of that time get 503, as promised. With --control the last copy comes first.
-Promise (D5, R2): a create that is sent after a tagged build has returned gets the new image, and a store that is old gives 503.
+**Fix.** [It has a stamp](results-are-confirmed-into-an-old-copy.md). At first only the cell that moved the tag was stamped. The scheduler then took that cell's refusal to another, which gave the old build. So a move or a removal now stamps every cell that is up.
 
-**Test.** [`old_copy_of_store_gives_old_build`](../../test/known/operator/old_copy_of_store_gives_old_build.py), which is expected to fail.
+**Test.** `TestNoCellGivesAnOldBuildFromAnOldCopyOfTheStore`.
+
+**Cost.** A tagged build or a removal makes one call to each cell, and waits up to 2 s for one that is silent.

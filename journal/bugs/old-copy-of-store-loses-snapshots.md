@@ -1,14 +1,11 @@
-# A stored snapshot is lost for good if anyone asks for it while collectors are on an old copy of the store
+# A moment on an old copy of the store lost snapshots for good
 
-**Open.** No fix has landed.
+**Found by** a model that tested the operator's tools: `old_copy_of_store_loses_snapshots`.
 
-**Found by** a model that tested the operator's tools.
+**How it showed.** Collectors were started on a store's new place before the last copy. A snapshot whose state was read then stayed `lost` once the copy was whole.
 
-**How it shows.** A stored snapshot is lost for good if anyone asks for it while collectors are on an old copy of the store.
+**Cause.** A missing record was believed, and answered with a tombstone.
 
-Trigger: a store is moved with two copies, and the collector is started on the new place before the last copy. Results then get 503, as promised.
-The operator sees that, stops the collector, makes the last copy and starts it again. No object was ever deleted or damaged.
-With --control the last copy comes first.
-Promise (R2, N3): a store that is old gives 503, and a stored snapshot outlives every node.
+**Fix and cost.** [The folder of images has a stamp](results-are-confirmed-into-an-old-copy.md), and a look-up gets 503 without it.
 
-**Test.** [`old_copy_of_store_loses_snapshots`](../../test/known/operator/old_copy_of_store_loses_snapshots.py), which is expected to fail.
+**Test.** `TestAMomentOnAnOldCopyOfTheStoreLosesNoSnapshot`.

@@ -11,7 +11,7 @@ One mark for each collector would be cheaper, but a copy that is a second old wo
 **Test.** `collector/written_test.go`.
 
 **Cost.** One more small write and one check for each segment, and twice as many names to sweep. A store that loses a segment together with its mark gives 503 until an operator empties the ID's object.
-A collector still writes to an old copy. Those results get 503 from the right store, until their objects are copied there.
+Collectors still wrote to an old copy, until [a later fix](results-are-confirmed-into-an-old-copy.md).
 
 **A balancer went on taking segments.** One that sent a fifth of the calls astray, at random, got a segment confirmed in the second store again and again. A read-back that found nothing was simply repeated, and nothing was learnt from it.
 Now it fails its write, and for an hour each write is read back 16 times at once (`TestABalancerThatHasShownItselfGetsNoSegmentConfirmed`). That costs nothing until then.

@@ -13,6 +13,8 @@ type Guard interface {
 	// Check returns nil if the store is the right one now.
 	Check(context.Context) error
 	Unguarded() store.Store
+	// Changed makes every copy of the store that was taken before the call an old one.
+	Changed(context.Context)
 }
 
 // inOneLook has reads that are believed only if the store was the right one before and after them. They must not write.
@@ -42,4 +44,10 @@ func (s *shelf) unguarded() *shelf {
 		return s
 	}
 	return &shelf{store: guard.Unguarded(), folder: s.folder, decoder: s.decoder}
+}
+
+func (s *shelf) changed(ctx context.Context) {
+	if guard, ok := s.store.(Guard); ok {
+		guard.Changed(ctx)
+	}
 }

@@ -155,6 +155,7 @@ func (s *shelf) writeCopies(ctx context.Context, name string, record *nodev1.Ima
 			return err
 		}
 	}
+	s.changed(ctx)
 	return nil
 }
 
@@ -203,6 +204,9 @@ func (l *Library) DropRoots(ctx context.Context, prefix string) error {
 	names, err := l.shelf.find(ctx, recordPrefix+rootPrefix+prefix)
 	for i := 0; err == nil && i < len(names); i++ {
 		err = l.shelf.remove(ctx, names[i])
+	}
+	if err == nil {
+		l.shelf.changed(ctx)
 	}
 	return unavailable(err)
 }

@@ -216,6 +216,9 @@ func (s *shelf) keep(ctx context.Context, image *nodev1.Image, names ...listed) 
 			}
 		default:
 			err = s.writeRecord(ctx, name.record, &nodev1.ImageRecord{Image: image, Name: name.name})
+			if err == nil && old != nil && !isSameImage(old.Image, image) {
+				s.changed(ctx)
+			}
 		}
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -58,6 +59,21 @@ func (c *Cache) FindBuilt(ctx context.Context, req *nodev1.BuildStepRequest) (*n
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	return Hedge(ctx, c, c.choose(c.collectors(), req.Root), readPatience, nodev1.CollectorClient.BuildStep, req)
+}
+
+// StampEveryCell follows a change to a built image, for which any cell answers. A cell that is down goes without.
+func (c *Cache) StampEveryCell(ctx context.Context) {
+	if c.fleet.Cells() == 1 { // the change has stamped it
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for cell := range uint32(c.fleet.Cells()) {
+		peers := c.Collectors(func(other uint32) bool { return other == cell })
+		calls.Go(func() { _, _ = Hedge(ctx, c, peers, readPatience, nodev1.CollectorClient.StampImages, &apiv1.Empty{}) })
+	}
+	calls.Wait()
 }
 
 // Hedge returns the first answer of some collectors. It asks one more whenever one has failed, or has been silent for some time.

@@ -36,6 +36,7 @@ func (s *State) beginLife(life, generation uint64) {
 	// Keys whose home is here may have sandboxes in other cells, so the map starts from what is published.
 	h.Panel = &nodev1.Panel{Cell: uint32(s.cfg.Cell), Life: life, Epoch: 1, Base: 1, Rebuild: true}
 	h.EpochBeganMs, h.SlowSinceMs = s.steadyMs(), s.steadyMs()
+	h.ImageStamp = 0 // an old disk's may have been swept
 	clear(s.logged)
 	s.sawLifeBegin = s.HasCaughtUp()
 }

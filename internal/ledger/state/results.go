@@ -29,6 +29,7 @@ func nameOf(s *nodev1.Segment) segmentName {
 // commit makes a segment's results visible. A sandbox's result counts only if no earlier commit
 // has one for it: that is the exactly-once.
 func (s *State) commit(req *nodev1.CommitRequest) {
+	s.head.ImageStamp = max(s.head.ImageStamp, req.ImageStamp)
 	if !slices.ContainsFunc(req.Entries, s.awaitsOwner) && s.keepSegment(req.Segment, req.Collector) {
 		s.noted(req.Notes)
 		s.feedResults(req.Entries, s.store)
@@ -127,6 +128,7 @@ func (s *State) store(e *nodev1.CommitRequest_Entry, segment uint32) *record {
 func (s *State) Committed(req *nodev1.CommitRequest) *nodev1.CommitResponse {
 	// An earlier life's segment may have been indexed again while it was still being written, and so only in part.
 	resp := &nodev1.CommitResponse{TooOld: !s.segments[nameOf(req.Segment)] || req.Segment.GetFolder() != s.head.Folder}
+	resp.StoreProof, resp.Life = s.StoreProof(), s.Life()
 	if len(req.Entries) > 0 || len(s.live) > 0 { // an idle ledger may be a restored one, whose latest disks will yet come back
 		resp.Receipt, resp.NextIncarnation = s.Receipt(), s.head.NextIncarnation
 	}
@@ -163,4 +165,14 @@ func (s *State) Garbage(req *nodev1.Segments) *nodev1.Segments {
 		}
 	}
 	return garbage
+}
+
+// StoreProof returns what shows a collector that its store is not an old copy.
+func (s *State) StoreProof() *nodev1.StoreProof {
+	h := s.head
+	proof := &nodev1.StoreProof{ImageStamp: h.ImageStamp, SegmentVersion: uint64(s.segmentCount()) + uint64(h.SegmentsDropped)}
+	if n := len(h.Segments); n > 0 && h.Segments[n-1].Name.GetFolder() == h.Folder {
+		proof.Segment = h.Segments[n-1].Name
+	}
+	return proof
 }

@@ -1322,6 +1322,8 @@ type Header struct {
 	ShownLifeRank uint64 `protobuf:"varint,141,opt,name=shown_life_rank,json=shownLifeRank,proto3" json:"shown_life_rank,omitempty"`
 	// Stands for this log in the store, in place of its founding, once it has gone on after a rollback or an accepted loss.
 	StoreMark uint64 `protobuf:"fixed64,143,opt,name=store_mark,json=storeMark,proto3" json:"store_mark,omitempty"`
+	// The latest stamp in the store's folder of images, in this life.
+	ImageStamp uint64 `protobuf:"fixed64,1060,opt,name=image_stamp,json=imageStamp,proto3" json:"image_stamp,omitempty"`
 	// The stretches of the feed that have not expired, oldest first.
 	Eras []*Era `protobuf:"bytes,142,rep,name=eras,proto3" json:"eras,omitempty"`
 	// All that Command.stored_foundings has named.
@@ -1543,6 +1545,13 @@ func (x *Header) GetShownLifeRank() uint64 {
 func (x *Header) GetStoreMark() uint64 {
 	if x != nil {
 		return x.StoreMark
+	}
+	return 0
+}
+
+func (x *Header) GetImageStamp() uint64 {
+	if x != nil {
+		return x.ImageStamp
 	}
 	return 0
 }
@@ -3380,7 +3389,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xa0\x14\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xc2\x14\n" +
 	"\x06Header\x12/\n" +
 	"\x03map\x18\xb8\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x1e\n" +
 	"\n" +
@@ -3407,7 +3416,9 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tlife_rank\x18\x8c\x01 \x01(\x04R\blifeRank\x12'\n" +
 	"\x0fshown_life_rank\x18\x8d\x01 \x01(\x04R\rshownLifeRank\x12\x1e\n" +
 	"\n" +
-	"store_mark\x18\x8f\x01 \x01(\x06R\tstoreMark\x12,\n" +
+	"store_mark\x18\x8f\x01 \x01(\x06R\tstoreMark\x12 \n" +
+	"\vimage_stamp\x18\xa4\b \x01(\x06R\n" +
+	"imageStamp\x12,\n" +
 	"\x04eras\x18\x8e\x01 \x03(\v2\x17.swarmbox.ledger.v1.EraR\x04eras\x12)\n" +
 	"\x10stored_foundings\x18: \x03(\x06R\x0fstoredFoundings\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x06R\x06folder\x12\x1e\n" +

@@ -525,6 +525,7 @@ func (m *Header) CloneVT() *Header {
 	r.LifeRank = m.LifeRank
 	r.ShownLifeRank = m.ShownLifeRank
 	r.StoreMark = m.StoreMark
+	r.ImageStamp = m.ImageStamp
 	r.Folder = m.Folder
 	r.Generation = m.Generation
 	r.LifeFirstIncarnation = m.LifeFirstIncarnation
@@ -2755,6 +2756,14 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ImageStamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ImageStamp))
+		i--
+		dAtA[i] = 0x42
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.PausesNotedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausesNotedMs))
@@ -5962,6 +5971,9 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.PausesNotedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PausesNotedMs))
+	}
+	if m.ImageStamp != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11444,6 +11456,16 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1060:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImageStamp", wireType)
+			}
+			m.ImageStamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImageStamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20099,6 +20121,16 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1060:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImageStamp", wireType)
+			}
+			m.ImageStamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImageStamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

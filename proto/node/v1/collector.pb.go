@@ -1119,8 +1119,7 @@ const file_node_v1_collector_proto_rawDesc = "" +
 	"\rRecallRequest\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.swarmbox.node.v1.ExtentR\aextents\"$\n" +
 	"\x0eRecallResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x03(\fR\x04data2\xfb\n" +
-	"\n" +
+	"\x04data\x18\x01 \x03(\fR\x04data2\xb2\v\n" +
 	"\tCollector\x12E\n" +
 	"\x04Ship\x12\x1d.swarmbox.node.v1.ShipRequest\x1a\x1e.swarmbox.node.v1.ShipResponse\x12@\n" +
 	"\x04Read\x12\x18.swarmbox.node.v1.Extent\x1a\x1e.swarmbox.node.v1.ReadResponse\x12V\n" +
@@ -1141,7 +1140,8 @@ const file_node_v1_collector_proto_rawDesc = "" +
 	"\tKeepImage\x12\".swarmbox.node.v1.KeepImageRequest\x1a#.swarmbox.node.v1.KeepImageResponse\x12T\n" +
 	"\tBuildStep\x12\".swarmbox.node.v1.BuildStepRequest\x1a#.swarmbox.node.v1.BuildStepResponse\x12E\n" +
 	"\n" +
-	"StorePiece\x12#.swarmbox.node.v1.StorePieceRequest\x1a\x12.swarmbox.v1.EmptyB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
+	"StorePiece\x12#.swarmbox.node.v1.StorePieceRequest\x1a\x12.swarmbox.v1.Empty\x125\n" +
+	"\vStampImages\x12\x12.swarmbox.v1.Empty\x1a\x12.swarmbox.v1.EmptyB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
 
 var (
 	file_node_v1_collector_proto_rawDescOnce sync.Once
@@ -1188,11 +1188,11 @@ var file_node_v1_collector_proto_goTypes = []any{
 	(*KeepImageRequest)(nil),       // 28: swarmbox.node.v1.KeepImageRequest
 	(*BuildStepRequest)(nil),       // 29: swarmbox.node.v1.BuildStepRequest
 	(*StorePieceRequest)(nil),      // 30: swarmbox.node.v1.StorePieceRequest
-	(*FoundSnapshot)(nil),          // 31: swarmbox.node.v1.FoundSnapshot
-	(*StoredSnapshots)(nil),        // 32: swarmbox.node.v1.StoredSnapshots
-	(*PrepareImageResponse)(nil),   // 33: swarmbox.node.v1.PrepareImageResponse
-	(*v1.ListImagesResponse)(nil),  // 34: swarmbox.v1.ListImagesResponse
-	(*v1.Empty)(nil),               // 35: swarmbox.v1.Empty
+	(*v1.Empty)(nil),               // 31: swarmbox.v1.Empty
+	(*FoundSnapshot)(nil),          // 32: swarmbox.node.v1.FoundSnapshot
+	(*StoredSnapshots)(nil),        // 33: swarmbox.node.v1.StoredSnapshots
+	(*PrepareImageResponse)(nil),   // 34: swarmbox.node.v1.PrepareImageResponse
+	(*v1.ListImagesResponse)(nil),  // 35: swarmbox.v1.ListImagesResponse
 	(*ConvertLayerProgress)(nil),   // 36: swarmbox.node.v1.ConvertLayerProgress
 	(*FindLayerResponse)(nil),      // 37: swarmbox.node.v1.FindLayerResponse
 	(*ReadLayerResponse)(nil),      // 38: swarmbox.node.v1.ReadLayerResponse
@@ -1234,25 +1234,27 @@ var file_node_v1_collector_proto_depIdxs = []int32{
 	28, // 30: swarmbox.node.v1.Collector.KeepImage:input_type -> swarmbox.node.v1.KeepImageRequest
 	29, // 31: swarmbox.node.v1.Collector.BuildStep:input_type -> swarmbox.node.v1.BuildStepRequest
 	30, // 32: swarmbox.node.v1.Collector.StorePiece:input_type -> swarmbox.node.v1.StorePieceRequest
-	2,  // 33: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	8,  // 34: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	31, // 35: swarmbox.node.v1.Collector.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
-	32, // 36: swarmbox.node.v1.Collector.ListSnapshots:output_type -> swarmbox.node.v1.StoredSnapshots
-	10, // 37: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	33, // 38: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	34, // 39: swarmbox.node.v1.Collector.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	35, // 40: swarmbox.node.v1.Collector.RemoveImage:output_type -> swarmbox.v1.Empty
-	36, // 41: swarmbox.node.v1.Collector.ConvertLayer:output_type -> swarmbox.node.v1.ConvertLayerProgress
-	37, // 42: swarmbox.node.v1.Collector.FindLayer:output_type -> swarmbox.node.v1.FindLayerResponse
-	38, // 43: swarmbox.node.v1.Collector.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
-	39, // 44: swarmbox.node.v1.Collector.UseImage:output_type -> swarmbox.node.v1.UseImageResponse
-	26, // 45: swarmbox.node.v1.Collector.FindCollectors:output_type -> swarmbox.node.v1.CellCollectors
-	35, // 46: swarmbox.node.v1.Collector.StoreLayer:output_type -> swarmbox.v1.Empty
-	40, // 47: swarmbox.node.v1.Collector.KeepImage:output_type -> swarmbox.node.v1.KeepImageResponse
-	41, // 48: swarmbox.node.v1.Collector.BuildStep:output_type -> swarmbox.node.v1.BuildStepResponse
-	35, // 49: swarmbox.node.v1.Collector.StorePiece:output_type -> swarmbox.v1.Empty
-	33, // [33:50] is the sub-list for method output_type
-	16, // [16:33] is the sub-list for method input_type
+	31, // 33: swarmbox.node.v1.Collector.StampImages:input_type -> swarmbox.v1.Empty
+	2,  // 34: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	8,  // 35: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	32, // 36: swarmbox.node.v1.Collector.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	33, // 37: swarmbox.node.v1.Collector.ListSnapshots:output_type -> swarmbox.node.v1.StoredSnapshots
+	10, // 38: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	34, // 39: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	35, // 40: swarmbox.node.v1.Collector.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	31, // 41: swarmbox.node.v1.Collector.RemoveImage:output_type -> swarmbox.v1.Empty
+	36, // 42: swarmbox.node.v1.Collector.ConvertLayer:output_type -> swarmbox.node.v1.ConvertLayerProgress
+	37, // 43: swarmbox.node.v1.Collector.FindLayer:output_type -> swarmbox.node.v1.FindLayerResponse
+	38, // 44: swarmbox.node.v1.Collector.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
+	39, // 45: swarmbox.node.v1.Collector.UseImage:output_type -> swarmbox.node.v1.UseImageResponse
+	26, // 46: swarmbox.node.v1.Collector.FindCollectors:output_type -> swarmbox.node.v1.CellCollectors
+	31, // 47: swarmbox.node.v1.Collector.StoreLayer:output_type -> swarmbox.v1.Empty
+	40, // 48: swarmbox.node.v1.Collector.KeepImage:output_type -> swarmbox.node.v1.KeepImageResponse
+	41, // 49: swarmbox.node.v1.Collector.BuildStep:output_type -> swarmbox.node.v1.BuildStepResponse
+	31, // 50: swarmbox.node.v1.Collector.StorePiece:output_type -> swarmbox.v1.Empty
+	31, // 51: swarmbox.node.v1.Collector.StampImages:output_type -> swarmbox.v1.Empty
+	34, // [34:52] is the sub-list for method output_type
+	16, // [16:34] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name

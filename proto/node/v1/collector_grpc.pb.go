@@ -39,6 +39,7 @@ const (
 	Collector_KeepImage_FullMethodName      = "/swarmbox.node.v1.Collector/KeepImage"
 	Collector_BuildStep_FullMethodName      = "/swarmbox.node.v1.Collector/BuildStep"
 	Collector_StorePiece_FullMethodName     = "/swarmbox.node.v1.Collector/StorePiece"
+	Collector_StampImages_FullMethodName    = "/swarmbox.node.v1.Collector/StampImages"
 )
 
 // CollectorClient is the client API for Collector service.
@@ -77,6 +78,8 @@ type CollectorClient interface {
 	BuildStep(ctx context.Context, in *BuildStepRequest, opts ...grpc.CallOption) (*BuildStepResponse, error)
 	// StorePiece keeps a piece of a build's context for some hours.
 	StorePiece(ctx context.Context, in *StorePieceRequest, opts ...grpc.CallOption) (*v1.Empty, error)
+	// StampImages is for a change that another cell has made to a shared store. This cell then refuses copies from before it.
+	StampImages(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*v1.Empty, error)
 }
 
 type collectorClient struct {
@@ -269,6 +272,16 @@ func (c *collectorClient) StorePiece(ctx context.Context, in *StorePieceRequest,
 	return out, nil
 }
 
+func (c *collectorClient) StampImages(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*v1.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Empty)
+	err := c.cc.Invoke(ctx, Collector_StampImages_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CollectorServer is the server API for Collector service.
 // All implementations must embed UnimplementedCollectorServer
 // for forward compatibility.
@@ -305,6 +318,8 @@ type CollectorServer interface {
 	BuildStep(context.Context, *BuildStepRequest) (*BuildStepResponse, error)
 	// StorePiece keeps a piece of a build's context for some hours.
 	StorePiece(context.Context, *StorePieceRequest) (*v1.Empty, error)
+	// StampImages is for a change that another cell has made to a shared store. This cell then refuses copies from before it.
+	StampImages(context.Context, *v1.Empty) (*v1.Empty, error)
 	mustEmbedUnimplementedCollectorServer()
 }
 
@@ -365,6 +380,9 @@ func (UnimplementedCollectorServer) BuildStep(context.Context, *BuildStepRequest
 }
 func (UnimplementedCollectorServer) StorePiece(context.Context, *StorePieceRequest) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method StorePiece not implemented")
+}
+func (UnimplementedCollectorServer) StampImages(context.Context, *v1.Empty) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method StampImages not implemented")
 }
 func (UnimplementedCollectorServer) mustEmbedUnimplementedCollectorServer() {}
 func (UnimplementedCollectorServer) testEmbeddedByValue()                   {}
@@ -675,6 +693,24 @@ func _Collector_StorePiece_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Collector_StampImages_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CollectorServer).StampImages(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Collector_StampImages_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CollectorServer).StampImages(ctx, req.(*v1.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Collector_ServiceDesc is the grpc.ServiceDesc for Collector service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -741,6 +777,10 @@ var Collector_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "StorePiece",
 			Handler:    _Collector_StorePiece_Handler,
+		},
+		{
+			MethodName: "StampImages",
+			Handler:    _Collector_StampImages_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -3636,7 +3636,8 @@ func (x *AnnounceRequest) GetFormerCellId() string {
 }
 
 type AnnounceResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	StoreProof *StoreProof            `protobuf:"bytes,1060,opt,name=store_proof,json=storeProof,proto3" json:"store_proof,omitempty"`
 	// The cell is being founded, so the collector is to draw a cell ID if its store has none.
 	DrawCellId bool `protobuf:"varint,440,opt,name=draw_cell_id,json=drawCellId,proto3" json:"draw_cell_id,omitempty"`
 	// As in the map.
@@ -3696,6 +3697,13 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
 	return file_node_v1_ledger_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *AnnounceResponse) GetStoreProof() *StoreProof {
+	if x != nil {
+		return x.StoreProof
+	}
+	return nil
 }
 
 func (x *AnnounceResponse) GetDrawCellId() bool {
@@ -3813,6 +3821,8 @@ type CommitRequest struct {
 	Reindex bool `protobuf:"varint,60,opt,name=reindex,proto3" json:"reindex,omitempty"`
 	// If so, how long before that life's last segment it was born.
 	AgeMs int64 `protobuf:"varint,61,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// In place of a segment: a stamp that has just been written to the store's folder of images.
+	ImageStamp uint64 `protobuf:"fixed64,1060,opt,name=image_stamp,json=imageStamp,proto3" json:"image_stamp,omitempty"`
 	// What the segment holds, if that is notes.
 	Notes         *Notes `protobuf:"bytes,100,opt,name=notes,proto3" json:"notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3884,6 +3894,13 @@ func (x *CommitRequest) GetAgeMs() int64 {
 	return 0
 }
 
+func (x *CommitRequest) GetImageStamp() uint64 {
+	if x != nil {
+		return x.ImageStamp
+	}
+	return 0
+}
+
 func (x *CommitRequest) GetNotes() *Notes {
 	if x != nil {
 		return x.Notes
@@ -3901,8 +3918,11 @@ type CommitResponse struct {
 	// stores the receipt before it acknowledges anything. Neither is set for the notes of a cell that has no workers.
 	Receipt         []byte `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	NextIncarnation uint32 `protobuf:"varint,4,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The proof after this commit, and the life that it is of.
+	StoreProof    *StoreProof `protobuf:"bytes,1060,opt,name=store_proof,json=storeProof,proto3" json:"store_proof,omitempty"`
+	Life          uint64      `protobuf:"fixed64,1061,opt,name=life,proto3" json:"life,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
@@ -3959,6 +3979,20 @@ func (x *CommitResponse) GetReceipt() []byte {
 func (x *CommitResponse) GetNextIncarnation() uint32 {
 	if x != nil {
 		return x.NextIncarnation
+	}
+	return 0
+}
+
+func (x *CommitResponse) GetStoreProof() *StoreProof {
+	if x != nil {
+		return x.StoreProof
+	}
+	return nil
+}
+
+func (x *CommitResponse) GetLife() uint64 {
+	if x != nil {
+		return x.Life
 	}
 	return 0
 }
@@ -4449,6 +4483,69 @@ func (x *IndexFile) GetEnds() []uint32 {
 	return nil
 }
 
+// StoreProof names the objects that the cell's store has, and an old copy of it lacks.
+type StoreProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest of this life, unless that has expired.
+	Segment *Segment `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	// Both of these only grow in one life.
+	SegmentVersion uint64 `protobuf:"varint,2,opt,name=segment_version,json=segmentVersion,proto3" json:"segment_version,omitempty"`
+	ImageStamp     uint64 `protobuf:"fixed64,3,opt,name=image_stamp,json=imageStamp,proto3" json:"image_stamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StoreProof) Reset() {
+	*x = StoreProof{}
+	mi := &file_node_v1_ledger_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreProof) ProtoMessage() {}
+
+func (x *StoreProof) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreProof.ProtoReflect.Descriptor instead.
+func (*StoreProof) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *StoreProof) GetSegment() *Segment {
+	if x != nil {
+		return x.Segment
+	}
+	return nil
+}
+
+func (x *StoreProof) GetSegmentVersion() uint64 {
+	if x != nil {
+		return x.SegmentVersion
+	}
+	return 0
+}
+
+func (x *StoreProof) GetImageStamp() uint64 {
+	if x != nil {
+		return x.ImageStamp
+	}
+	return 0
+}
+
 // A column has one free amount for each worker, in order of incarnation.
 type Digest_Column struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4460,7 +4557,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_ledger_proto_msgTypes[48]
+	mi := &file_node_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4472,7 +4569,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[48]
+	mi := &file_node_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4513,7 +4610,7 @@ type Digest_Want struct {
 
 func (x *Digest_Want) Reset() {
 	*x = Digest_Want{}
-	mi := &file_node_v1_ledger_proto_msgTypes[49]
+	mi := &file_node_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4525,7 +4622,7 @@ func (x *Digest_Want) String() string {
 func (*Digest_Want) ProtoMessage() {}
 
 func (x *Digest_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[49]
+	mi := &file_node_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +4670,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[51]
+	mi := &file_node_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4585,7 +4682,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[51]
+	mi := &file_node_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4662,7 +4759,7 @@ type FeedResponse_Chunk struct {
 
 func (x *FeedResponse_Chunk) Reset() {
 	*x = FeedResponse_Chunk{}
-	mi := &file_node_v1_ledger_proto_msgTypes[52]
+	mi := &file_node_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4674,7 +4771,7 @@ func (x *FeedResponse_Chunk) String() string {
 func (*FeedResponse_Chunk) ProtoMessage() {}
 
 func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[52]
+	mi := &file_node_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5045,8 +5142,10 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\rother_cell_id\x18\x8d\x01 \x01(\tR\votherCellId\x12&\n" +
 	"\x0estore_searched\x18\xb8\x03 \x01(\bR\rstoreSearched\x12)\n" +
 	"\x10store_has_served\x18\xb9\x03 \x01(\bR\x0estoreHasServed\x12%\n" +
-	"\x0eformer_cell_id\x18\xba\x03 \x01(\tR\fformerCellIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xd0\x03\n" +
-	"\x10AnnounceResponse\x12!\n" +
+	"\x0eformer_cell_id\x18\xba\x03 \x01(\tR\fformerCellIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x90\x04\n" +
+	"\x10AnnounceResponse\x12>\n" +
+	"\vstore_proof\x18\xa4\b \x01(\v2\x1c.swarmbox.node.v1.StoreProofR\n" +
+	"storeProof\x12!\n" +
 	"\fdraw_cell_id\x18\xb8\x03 \x01(\bR\n" +
 	"drawCellId\x12$\n" +
 	"\rfeature_level\x18\xb9\x03 \x01(\rR\ffeatureLevel\x12 \n" +
@@ -5065,13 +5164,15 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\ffile_through\x18\x05 \x01(\x04R\vfileThrough\x12\x18\n" +
 	"\areindex\x18< \x01(\bR\areindex\x12\x1c\n" +
 	"\trecent_ms\x18\xc8\x01 \x01(\x03R\brecentMs\x12\x1b\n" +
-	"\tnotes_due\x18d \x01(\bR\bnotesDueJ\x04\b\x03\x10\x04\"\xd3\x03\n" +
+	"\tnotes_due\x18d \x01(\bR\bnotesDueJ\x04\b\x03\x10\x04\"\xf5\x03\n" +
 	"\rCommitRequest\x123\n" +
 	"\asegment\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\asegment\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12?\n" +
 	"\aentries\x18\x03 \x03(\v2%.swarmbox.node.v1.CommitRequest.EntryR\aentries\x12\x18\n" +
 	"\areindex\x18< \x01(\bR\areindex\x12\x15\n" +
-	"\x06age_ms\x18= \x01(\x03R\x05ageMs\x12-\n" +
+	"\x06age_ms\x18= \x01(\x03R\x05ageMs\x12 \n" +
+	"\vimage_stamp\x18\xa4\b \x01(\x06R\n" +
+	"imageStamp\x12-\n" +
 	"\x05notes\x18d \x01(\v2\x17.swarmbox.node.v1.NotesR\x05notes\x1a\xcd\x01\n" +
 	"\x05Entry\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12,\n" +
@@ -5080,12 +5181,15 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x16\n" +
 	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x12\n" +
 	"\x04size\x18\x06 \x01(\rR\x04size\x12\x18\n" +
-	"\adamaged\x18< \x01(\bR\adamaged\"\x88\x01\n" +
+	"\adamaged\x18< \x01(\bR\adamaged\"\xdd\x01\n" +
 	"\x0eCommitResponse\x12\x17\n" +
 	"\atoo_old\x18\x01 \x01(\bR\x06tooOld\x12\x18\n" +
 	"\arefused\x18\x02 \x03(\rR\arefused\x12\x18\n" +
 	"\areceipt\x18\x03 \x01(\fR\areceipt\x12)\n" +
-	"\x10next_incarnation\x18\x04 \x01(\rR\x0fnextIncarnation\"\xdb\x01\n" +
+	"\x10next_incarnation\x18\x04 \x01(\rR\x0fnextIncarnation\x12>\n" +
+	"\vstore_proof\x18\xa4\b \x01(\v2\x1c.swarmbox.node.v1.StoreProofR\n" +
+	"storeProof\x12\x13\n" +
+	"\x04life\x18\xa5\b \x01(\x06R\x04life\"\xdb\x01\n" +
 	"\vFeedRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
@@ -5129,7 +5233,13 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
 	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
 	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
-	"\x04ends\x18\a \x03(\rR\x04ends2\xba\x16\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends\"\x8b\x01\n" +
+	"\n" +
+	"StoreProof\x123\n" +
+	"\asegment\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\asegment\x12'\n" +
+	"\x0fsegment_version\x18\x02 \x01(\x04R\x0esegmentVersion\x12\x1f\n" +
+	"\vimage_stamp\x18\x03 \x01(\x06R\n" +
+	"imageStamp2\xba\x16\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12D\n" +
@@ -5188,7 +5298,7 @@ func file_node_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_node_v1_ledger_proto_goTypes = []any{
 	(AuditResponse_Fate)(0),         // 0: swarmbox.node.v1.AuditResponse.Fate
 	(*WorkerInfo)(nil),              // 1: swarmbox.node.v1.WorkerInfo
@@ -5239,75 +5349,76 @@ var file_node_v1_ledger_proto_goTypes = []any{
 	(*FeedEntry)(nil),               // 46: swarmbox.node.v1.FeedEntry
 	(*FeedResponse)(nil),            // 47: swarmbox.node.v1.FeedResponse
 	(*IndexFile)(nil),               // 48: swarmbox.node.v1.IndexFile
-	(*Digest_Column)(nil),           // 49: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),             // 50: swarmbox.node.v1.Digest.Want
-	nil,                             // 51: swarmbox.node.v1.Digest.ShortOfEntry
-	(*CommitRequest_Entry)(nil),     // 52: swarmbox.node.v1.CommitRequest.Entry
-	(*FeedResponse_Chunk)(nil),      // 53: swarmbox.node.v1.FeedResponse.Chunk
-	(*v1.Resources)(nil),            // 54: swarmbox.v1.Resources
-	(*Panel)(nil),                   // 55: swarmbox.node.v1.Panel
-	(*SeqSet)(nil),                  // 56: swarmbox.node.v1.SeqSet
-	(*ClusterMap)(nil),              // 57: swarmbox.node.v1.ClusterMap
-	(*Change)(nil),                  // 58: swarmbox.node.v1.Change
-	(v1.Supply)(0),                  // 59: swarmbox.v1.Supply
-	(*v1.Counts)(nil),               // 60: swarmbox.v1.Counts
-	(*ID)(nil),                      // 61: swarmbox.node.v1.ID
-	(*v1.Sandbox)(nil),              // 62: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),                // 63: swarmbox.v1.Error
-	(*Extent)(nil),                  // 64: swarmbox.node.v1.Extent
-	(v1.State)(0),                   // 65: swarmbox.v1.State
-	(*Binding)(nil),                 // 66: swarmbox.node.v1.Binding
-	(*Segment)(nil),                 // 67: swarmbox.node.v1.Segment
-	(*Notes)(nil),                   // 68: swarmbox.node.v1.Notes
-	(*v1.Empty)(nil),                // 69: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),      // 70: swarmbox.v1.ListRunsRequest
-	(*v1.AcceptKeyLossRequest)(nil), // 71: swarmbox.v1.AcceptKeyLossRequest
-	(*FoundRequest)(nil),            // 72: swarmbox.node.v1.FoundRequest
-	(*MapNews)(nil),                 // 73: swarmbox.node.v1.MapNews
-	(*ClusterMap_Move)(nil),         // 74: swarmbox.node.v1.ClusterMap.Move
-	(*Segments)(nil),                // 75: swarmbox.node.v1.Segments
-	(*v1.ListRunsResponse)(nil),     // 76: swarmbox.v1.ListRunsResponse
-	(*CopyChunk)(nil),               // 77: swarmbox.node.v1.CopyChunk
-	(*CellDescription)(nil),         // 78: swarmbox.node.v1.CellDescription
-	(*ReplicaDescription)(nil),      // 79: swarmbox.node.v1.ReplicaDescription
+	(*StoreProof)(nil),              // 49: swarmbox.node.v1.StoreProof
+	(*Digest_Column)(nil),           // 50: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),             // 51: swarmbox.node.v1.Digest.Want
+	nil,                             // 52: swarmbox.node.v1.Digest.ShortOfEntry
+	(*CommitRequest_Entry)(nil),     // 53: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),      // 54: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.Resources)(nil),            // 55: swarmbox.v1.Resources
+	(*Panel)(nil),                   // 56: swarmbox.node.v1.Panel
+	(*SeqSet)(nil),                  // 57: swarmbox.node.v1.SeqSet
+	(*ClusterMap)(nil),              // 58: swarmbox.node.v1.ClusterMap
+	(*Change)(nil),                  // 59: swarmbox.node.v1.Change
+	(v1.Supply)(0),                  // 60: swarmbox.v1.Supply
+	(*v1.Counts)(nil),               // 61: swarmbox.v1.Counts
+	(*ID)(nil),                      // 62: swarmbox.node.v1.ID
+	(*v1.Sandbox)(nil),              // 63: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),                // 64: swarmbox.v1.Error
+	(*Extent)(nil),                  // 65: swarmbox.node.v1.Extent
+	(v1.State)(0),                   // 66: swarmbox.v1.State
+	(*Binding)(nil),                 // 67: swarmbox.node.v1.Binding
+	(*Segment)(nil),                 // 68: swarmbox.node.v1.Segment
+	(*Notes)(nil),                   // 69: swarmbox.node.v1.Notes
+	(*v1.Empty)(nil),                // 70: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),      // 71: swarmbox.v1.ListRunsRequest
+	(*v1.AcceptKeyLossRequest)(nil), // 72: swarmbox.v1.AcceptKeyLossRequest
+	(*FoundRequest)(nil),            // 73: swarmbox.node.v1.FoundRequest
+	(*MapNews)(nil),                 // 74: swarmbox.node.v1.MapNews
+	(*ClusterMap_Move)(nil),         // 75: swarmbox.node.v1.ClusterMap.Move
+	(*Segments)(nil),                // 76: swarmbox.node.v1.Segments
+	(*v1.ListRunsResponse)(nil),     // 77: swarmbox.v1.ListRunsResponse
+	(*CopyChunk)(nil),               // 78: swarmbox.node.v1.CopyChunk
+	(*CellDescription)(nil),         // 79: swarmbox.node.v1.CellDescription
+	(*ReplicaDescription)(nil),      // 80: swarmbox.node.v1.ReplicaDescription
 }
 var file_node_v1_ledger_proto_depIdxs = []int32{
-	54,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	55,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	1,   // 1: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	55,  // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
-	56,  // 3: swarmbox.node.v1.JoinRequest.previous_exits:type_name -> swarmbox.node.v1.SeqSet
-	57,  // 4: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
-	55,  // 5: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
-	58,  // 6: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	56,  // 7: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
-	54,  // 8: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	54,  // 9: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	59,  // 10: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
+	56,  // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
+	57,  // 3: swarmbox.node.v1.JoinRequest.previous_exits:type_name -> swarmbox.node.v1.SeqSet
+	58,  // 4: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
+	56,  // 5: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
+	59,  // 6: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	57,  // 7: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
+	55,  // 8: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	55,  // 9: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	60,  // 10: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
 	31,  // 11: swarmbox.node.v1.PublishRequest.pauses:type_name -> swarmbox.node.v1.PauseProgress
 	6,   // 12: swarmbox.node.v1.PublishRequest.uses:type_name -> swarmbox.node.v1.Use
-	55,  // 13: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	56,  // 13: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
 	30,  // 14: swarmbox.node.v1.PublishResponse.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
-	54,  // 15: swarmbox.node.v1.Use.held:type_name -> swarmbox.v1.Resources
-	54,  // 16: swarmbox.node.v1.Use.freed_per_ks:type_name -> swarmbox.v1.Resources
-	54,  // 17: swarmbox.node.v1.Use.asked_per_ks:type_name -> swarmbox.v1.Resources
+	55,  // 15: swarmbox.node.v1.Use.held:type_name -> swarmbox.v1.Resources
+	55,  // 16: swarmbox.node.v1.Use.freed_per_ks:type_name -> swarmbox.v1.Resources
+	55,  // 17: swarmbox.node.v1.Use.asked_per_ks:type_name -> swarmbox.v1.Resources
 	6,   // 18: swarmbox.node.v1.DemandRequest.uses:type_name -> swarmbox.node.v1.Use
 	6,   // 19: swarmbox.node.v1.DemandResponse.uses:type_name -> swarmbox.node.v1.Use
 	6,   // 20: swarmbox.node.v1.DemandResponse.own:type_name -> swarmbox.node.v1.Use
 	1,   // 21: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	49,  // 22: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	49,  // 23: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	49,  // 24: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	55,  // 25: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	57,  // 26: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
-	60,  // 27: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	50,  // 28: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	50,  // 22: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	50,  // 23: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	50,  // 24: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	56,  // 25: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	58,  // 26: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
+	61,  // 27: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	51,  // 28: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
 	6,   // 29: swarmbox.node.v1.Digest.uses:type_name -> swarmbox.node.v1.Use
-	51,  // 30: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
+	52,  // 30: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
 	1,   // 31: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	61,  // 32: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	62,  // 33: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	63,  // 34: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	64,  // 35: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	62,  // 32: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	63,  // 33: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	64,  // 34: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	65,  // 35: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
 	14,  // 36: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
 	25,  // 37: swarmbox.node.v1.KeptKill.resume:type_name -> swarmbox.node.v1.SetRunPausedRequest
 	16,  // 38: swarmbox.node.v1.FoundKills.kills:type_name -> swarmbox.node.v1.KeptKill
@@ -5315,123 +5426,126 @@ var file_node_v1_ledger_proto_depIdxs = []int32{
 	28,  // 40: swarmbox.node.v1.FoundKills.date:type_name -> swarmbox.node.v1.PauseDate
 	16,  // 41: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
 	16,  // 42: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
-	65,  // 43: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	61,  // 44: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	62,  // 45: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	66,  // 43: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	62,  // 44: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	63,  // 45: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
 	23,  // 46: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
 	25,  // 47: swarmbox.node.v1.CancelRunRequest.resume:type_name -> swarmbox.node.v1.SetRunPausedRequest
 	25,  // 48: swarmbox.node.v1.ReadPausesRequest.paused:type_name -> swarmbox.node.v1.SetRunPausedRequest
 	25,  // 49: swarmbox.node.v1.PauseCalls.calls:type_name -> swarmbox.node.v1.SetRunPausedRequest
 	16,  // 50: swarmbox.node.v1.PauseCalls.left_out:type_name -> swarmbox.node.v1.KeptKill
-	66,  // 51: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	66,  // 52: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	55,  // 53: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	61,  // 54: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	67,  // 51: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	67,  // 52: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	56,  // 53: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	62,  // 54: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
 	0,   // 55: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	66,  // 56: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	67,  // 57: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	61,  // 58: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	61,  // 59: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	67,  // 60: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	52,  // 61: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	68,  // 62: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	64,  // 63: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	61,  // 64: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	61,  // 65: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	46,  // 66: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	53,  // 67: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	67,  // 68: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	54,  // 69: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	59,  // 70: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
-	58,  // 71: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	64,  // 72: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	2,   // 73: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	4,   // 74: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	4,   // 75: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
-	69,  // 76: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	11,  // 77: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	9,   // 78: swarmbox.node.v1.Ledger.Meet:input_type -> swarmbox.node.v1.MeetRequest
-	7,   // 79: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
-	13,  // 80: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	21,  // 81: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	70,  // 82: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	69,  // 83: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	24,  // 84: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	25,  // 85: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	25,  // 86: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	26,  // 87: swarmbox.node.v1.Ledger.ReadPauses:input_type -> swarmbox.node.v1.ReadPausesRequest
-	18,  // 88: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
-	19,  // 89: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
-	18,  // 90: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
-	18,  // 91: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
-	69,  // 92: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
-	32,  // 93: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	34,  // 94: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	35,  // 95: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	37,  // 96: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	71,  // 97: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	69,  // 98: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	69,  // 99: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
-	72,  // 100: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	73,  // 101: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
-	57,  // 102: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
-	57,  // 103: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
-	74,  // 104: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
-	40,  // 105: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	42,  // 106: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	44,  // 107: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	45,  // 108: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	48,  // 109: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	39,  // 110: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	75,  // 111: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	38,  // 112: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	69,  // 113: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	3,   // 114: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	5,   // 115: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	23,  // 116: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.node.v1.Moment
-	23,  // 117: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	12,  // 118: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	10,  // 119: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
-	8,   // 120: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
-	15,  // 121: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	22,  // 122: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	76,  // 123: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	23,  // 124: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	69,  // 125: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	28,  // 126: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
-	29,  // 127: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
-	27,  // 128: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
-	69,  // 129: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
-	18,  // 130: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
-	69,  // 131: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
-	17,  // 132: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
-	20,  // 133: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
-	33,  // 134: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	77,  // 135: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	36,  // 136: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	69,  // 137: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	69,  // 138: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	78,  // 139: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	79,  // 140: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
-	69,  // 141: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	73,  // 142: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
-	69,  // 143: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
-	69,  // 144: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
-	69,  // 145: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
-	41,  // 146: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	43,  // 147: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	47,  // 148: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	47,  // 149: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	69,  // 150: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	69,  // 151: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	75,  // 152: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	75,  // 153: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	68,  // 154: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	114, // [114:155] is the sub-list for method output_type
-	73,  // [73:114] is the sub-list for method input_type
-	73,  // [73:73] is the sub-list for extension type_name
-	73,  // [73:73] is the sub-list for extension extendee
-	0,   // [0:73] is the sub-list for field type_name
+	67,  // 56: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	68,  // 57: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	62,  // 58: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	62,  // 59: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	49,  // 60: swarmbox.node.v1.AnnounceResponse.store_proof:type_name -> swarmbox.node.v1.StoreProof
+	68,  // 61: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	53,  // 62: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	69,  // 63: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	49,  // 64: swarmbox.node.v1.CommitResponse.store_proof:type_name -> swarmbox.node.v1.StoreProof
+	65,  // 65: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	62,  // 66: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	62,  // 67: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	46,  // 68: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	54,  // 69: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	68,  // 70: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	68,  // 71: swarmbox.node.v1.StoreProof.segment:type_name -> swarmbox.node.v1.Segment
+	55,  // 72: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	60,  // 73: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
+	59,  // 74: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	65,  // 75: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	2,   // 76: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	4,   // 77: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	4,   // 78: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
+	70,  // 79: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	11,  // 80: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	9,   // 81: swarmbox.node.v1.Ledger.Meet:input_type -> swarmbox.node.v1.MeetRequest
+	7,   // 82: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
+	13,  // 83: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	21,  // 84: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	71,  // 85: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	70,  // 86: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	24,  // 87: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	25,  // 88: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	25,  // 89: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	26,  // 90: swarmbox.node.v1.Ledger.ReadPauses:input_type -> swarmbox.node.v1.ReadPausesRequest
+	18,  // 91: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
+	19,  // 92: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
+	18,  // 93: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
+	18,  // 94: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
+	70,  // 95: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
+	32,  // 96: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	34,  // 97: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	35,  // 98: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	37,  // 99: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	72,  // 100: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	70,  // 101: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	70,  // 102: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
+	73,  // 103: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	74,  // 104: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
+	58,  // 105: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
+	58,  // 106: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
+	75,  // 107: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
+	40,  // 108: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	42,  // 109: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	44,  // 110: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	45,  // 111: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	48,  // 112: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	39,  // 113: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	76,  // 114: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	38,  // 115: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	70,  // 116: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	3,   // 117: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	5,   // 118: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	23,  // 119: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.node.v1.Moment
+	23,  // 120: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	12,  // 121: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	10,  // 122: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
+	8,   // 123: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
+	15,  // 124: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	22,  // 125: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	77,  // 126: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	23,  // 127: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	70,  // 128: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	28,  // 129: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
+	29,  // 130: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
+	27,  // 131: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
+	70,  // 132: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	18,  // 133: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	70,  // 134: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	17,  // 135: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
+	20,  // 136: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	33,  // 137: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	78,  // 138: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	36,  // 139: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	70,  // 140: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	70,  // 141: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	79,  // 142: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	80,  // 143: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
+	70,  // 144: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	74,  // 145: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	70,  // 146: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
+	70,  // 147: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
+	70,  // 148: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
+	41,  // 149: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	43,  // 150: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	47,  // 151: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	47,  // 152: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	70,  // 153: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	70,  // 154: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	76,  // 155: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	76,  // 156: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	69,  // 157: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	117, // [117:158] is the sub-list for method output_type
+	76,  // [76:117] is the sub-list for method input_type
+	76,  // [76:76] is the sub-list for extension type_name
+	76,  // [76:76] is the sub-list for extension extendee
+	0,   // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_ledger_proto_init() }
@@ -5451,7 +5565,7 @@ func file_node_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_ledger_proto_rawDesc), len(file_node_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
