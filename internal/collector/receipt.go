@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
@@ -68,7 +69,7 @@ func (c *collector) storeReceiptOf(commit *nodev1.CommitResponse) error {
 func (c *collector) readReceiptLoop() {
 	for c.ctx.Err() == nil {
 		switch err := c.ready(); {
-		case err != nil && !errors.Is(err, errOldCopy): // it may be the ledger that is old
+		case err != nil && !errors.Is(err, errOldCopy) && !errors.Is(err, syscall.ENOSPC): // those can be read, and the ledger waits
 			ctxtime.Sleep(c.ctx, announceSooner)
 		case c.loadReceipt() != nil:
 			ctxtime.Sleep(c.ctx, storeReceiptEvery)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -10,12 +11,17 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/wal"
 )
 
-const pieceBytes = 256 << 10
+const (
+	pieceBytes = 256 << 10
+	// An object is written to a temporary file, and then renamed. One that is abandonedAfter old has lost its writer.
+	temporaryPrefix, abandonedAfter = ".put-", time.Hour
+)
 
 // directory keeps each object in a file.
 type directory string
@@ -29,8 +35,8 @@ func (d directory) MakeFolder(_ context.Context, folder string) error {
 }
 
 func (d directory) Put(ctx context.Context, folder, name string, data []byte) error {
-	path := d.path(folder, name)
-	f, err := wal.OS.Create(path)
+	path, temporary := d.path(folder, name), d.path(folder, temporaryPrefix+rand.Text())
+	f, err := wal.OS.Create(temporary)
 	if err != nil {
 		return err
 	}
@@ -39,12 +45,24 @@ func (d directory) Put(ctx context.Context, folder, name string, data []byte) er
 		err = f.Sync()
 	}
 	wal.DropCache(f) // collectors keep their own copies, and a day of results would push all else out of the host's memory
-	err = errors.Join(err, f.Close())
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = renameInTime(ctx, temporary, path)
+	}
 	if err != nil {
-		_ = os.Remove(path) // a full disk needs the room; failing that, it is swept as garbage
+		_ = os.Remove(temporary) // a full disk needs the room; failing that, a listing removes it
 		return err
 	}
 	return wal.OS.SyncDir(d.path(folder))
+}
+
+// renameInTime replaces nothing for a caller that has given up, since a later call may have written it.
+func renameInTime(ctx context.Context, temporary, path string) error {
+	if ctx.Err() != nil {
+		if _, err := os.Lstat(path); err == nil {
+			return ctx.Err()
+		}
+	}
+	return os.Rename(temporary, path)
 }
 
 // Mark goes through one descriptor of the folder, which no change of mounts can move.
@@ -121,10 +139,21 @@ func (d directory) List(_ context.Context, folder string, visit func(names []str
 		if err != nil {
 			return err
 		}
-		if err := visit(names); err != nil {
+		if err := visit(slices.DeleteFunc(names, func(name string) bool { return d.skipTemporary(folder, name) })); err != nil {
 			return err
 		}
 	}
+}
+
+// skipTemporary reports whether a file is no object, and removes it if it has been abandoned.
+func (d directory) skipTemporary(folder, name string) bool {
+	if !strings.HasPrefix(name, temporaryPrefix) {
+		return false
+	}
+	if info, err := os.Lstat(d.path(folder, name)); err == nil && time.Since(info.ModTime()) > abandonedAfter {
+		_ = os.Remove(d.path(folder, name)) // or else the next listing does
+	}
+	return true
 }
 
 func (d directory) Find(ctx context.Context, folder, prefix string) (found []string, err error) {

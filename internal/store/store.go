@@ -1,4 +1,4 @@
-// Package store keeps immutable objects durably, in a directory or in S3.
+// Package store keeps objects durably, in a directory or in S3.
 package store
 
 import (
@@ -22,7 +22,7 @@ type Store interface {
 	// MakeFolder makes a folder if it is missing. Nothing else ever does, so a store that has
 	// vanished fails until it is back, rather than start afresh.
 	MakeFolder(ctx context.Context, folder string) error
-	// Put returns once the object is durable. If it fails, part of the object may exist.
+	// Put returns once the object is durable. Whether or not it fails, readers find all of the old object or all of the new.
 	Put(ctx context.Context, folder, name string, data []byte) error
 	// Mark writes the object mark, durably. It returns nil only if one and the same store has the mark, the anchor and each of
 	// the marked, although its address may lead to several. The marked must share the mark's name up to its last dot.

@@ -107,6 +107,30 @@ func TestVanishedDirectoryFailsUntilItIsBack(t *testing.T) {
 	require.NoError(t, s.Put(t.Context(), "a", "x", []byte("x")))
 }
 
+func TestADirectoryKeepsTheOldObjectUntilTheNewIsWhole(t *testing.T) {
+	s := open(t, t.TempDir())
+	require.NoError(t, s.Put(t.Context(), ".", "x", []byte("old")))
+	isOld := func() {
+		got := make([]byte, 4)
+		require.Equal(t, store.Short(3), s.Get(t.Context(), ".", "x", 0, got))
+		require.Equal(t, "old", string(got[:3]))
+		require.Equal(t, []string{"x"}, list(t, s, "."))
+	}
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	require.Error(t, s.Put(progress.Listen(ctx, func() { isOld(); giveUp() }), ".", "x", make([]byte, 1<<20)))
+	isOld()
+}
+
+func TestADirectoryFreesWhatADeadWriterLeft(t *testing.T) {
+	dir := t.TempDir()
+	left := filepath.Join(dir, ".put-X")
+	require.NoError(t, os.WriteFile(left, nil, 0o600))
+	require.NoError(t, os.Chtimes(left, time.Time{}, time.Now().Add(-2*time.Hour)))
+	require.Empty(t, list(t, open(t, dir), "."))
+	require.NoFileExists(t, left)
+}
+
 func TestS3(t *testing.T) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "tester")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", rand.Text())

@@ -27,7 +27,7 @@ const (
 	maxReceives = 4
 )
 
-// A root has two copies, since a write that fails can destroy the object that it was to replace.
+// A root has two copies, since nothing could make up for damage to its only one.
 var rootCopies = []string{".a", ".b"}
 
 var rootPattern = regexp.MustCompile(`^[A-Za-z0-9_.-]+$`)
