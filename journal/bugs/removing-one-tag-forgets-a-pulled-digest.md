@@ -1,15 +1,15 @@
-# Removing a tag also forgets the digest that was pulled by itself and through another tag, so that stops running when the registry is down
+# Removing a tag forgot a digest that had been pulled by itself
 
-**Open.** No fix has landed.
+**Found by** a model that tested snapshots: `removing_one_tag_forgets_a_pulled_digest`.
 
-**Found by** a model that tested snapshots.
+**How it showed.** Two tags and their digest were pulled, and one tag was removed. With the registry down, a create by the digest got 429.
 
-**How it shows.** Removing a tag also forgets the digest that was pulled by itself and through another tag, so that stops running when the registry is down.
+**Cause.** A tag's pull also records its digest, and its removal deleted that record whoever else had written it.
 
-task:v1 and task:latest are one image. Both are pulled, and so is task@DIGEST. task:latest is
-removed. Then the registry goes down, and the scheduler restarts.
+**Fix.** Each name through which a digest is pulled leaves a small record of its own. A removal takes the digest only with the last of those.
+Removing only the name that was given would be simpler, but would leave a removed image listed, and its layers stored, for a week.
 
-I3: "A pulled image runs with its registry down, even after all nodes restart." With --control
-nothing is removed.
+**Test.** `TestRemovingATagLeavesADigestThatWasPulledByItself`.
 
-**Test.** [`removing_one_tag_forgets_a_pulled_digest`](../../test/known/snapshots/removing_one_tag_forgets_a_pulled_digest.py), which is expected to fail.
+**Cost.** One more record for each name, and one more read at each check of it. A name that an earlier version pulled is protected from its next use.
+A missing record no longer costs a write to see whether the store is up, since the guard shows that.

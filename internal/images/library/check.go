@@ -186,8 +186,15 @@ func (l *Library) tryToRecord(n *name) (done bool) {
 		records = append(records, listed{record: recordOfDigest(n.source, image.Digest)})
 	}
 	// So the digest that a pull prints needs no registry either. Its record keeps the credentials that fetched it.
-	if image.File != nil && !n.source.IsDigest() {
-		records = append(records, listed{n.recordOfPinned(l, image.Digest), sandbox.Scoped(tenant, n.source.Repository()+"@"+image.Digest)})
+	if image.File != nil {
+		pinned := n.record()
+		if !n.source.IsDigest() {
+			pinned = n.recordOfPinned(l, image.Digest)
+		}
+		records = append(records, listed{record: referencesTo(pinned) + n.record()})
+		if !n.source.IsDigest() {
+			records = append(records, listed{pinned, sandbox.Scoped(tenant, n.source.Repository()+"@"+image.Digest)})
+		}
 	}
 	err := l.shelf.keep(l.ctx, image, records...)
 	missing, _ := err.(missingLayers)

@@ -92,29 +92,3 @@ func (l *Library) ListSnapshots(ctx context.Context, req *nodev1.StoredSnapshots
 		})
 	}))
 }
-
-// Remove deletes the records that a pull of a name wrote. The name's own goes last, so that a call which fails can be repeated.
-func (l *Library) Remove(ctx context.Context, req *apiv1.RemoveImageRequest) error {
-	source, err := l.registry.Source(req.Image, req.RegistryAuth)
-	if err != nil {
-		return err
-	}
-	names := []string{req.Image}
-	image, err := l.shelf.lookUp(ctx, l.recordOfName(req.Image, req.RegistryAuth))
-	if err != nil {
-		return unavailable(err)
-	}
-	if image.GetFile() == nil {
-		return sandbox.NotFound("image %s has not been pulled, or was pulled with other credentials", req.Image)
-	}
-	err = l.shelf.remove(ctx, recordPrefix+recordOfDigest(source, image.Digest))
-	for _, name := range slices.Backward(append(names, source.Repository()+"@"+image.Digest)) {
-		l.mu.Lock()
-		delete(l.names, sandbox.ImageKeyOf(name, req.RegistryAuth))
-		l.mu.Unlock()
-		if err == nil {
-			err = l.shelf.remove(ctx, recordPrefix+l.recordOfName(name, req.RegistryAuth))
-		}
-	}
-	return unavailable(err)
-}

@@ -164,7 +164,7 @@ func (s *shelf) readCopies(ctx context.Context, name string) (*nodev1.ImageRecor
 	copies, errs := make([][]byte, len(rootCopies)), make([]error, len(rootCopies))
 	var reads sync.WaitGroup
 	for i, suffix := range rootCopies {
-		reads.Go(func() { copies[i], errs[i] = s.readOnce(ctx, recordPrefix+name+suffix, maxRecordBytes) })
+		reads.Go(func() { copies[i], errs[i] = s.read(ctx, recordPrefix+name+suffix, maxRecordBytes) })
 	}
 	reads.Wait()
 	for i, err := range errs {

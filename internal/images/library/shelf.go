@@ -101,19 +101,6 @@ func (s *shelf) write(ctx context.Context, name string, data []byte) error {
 	return s.put(ctx, name, s.encoder.EncodeAll(data, nil))
 }
 
-// read returns errDamaged for an object that is missing. A store that has vanished has no objects either,
-// so that is believed only if the store can be written to.
-func (s *shelf) read(ctx context.Context, name string, maxBytes int) ([]byte, error) {
-	data, err := s.readOnce(ctx, name, maxBytes)
-	if err != errDamaged {
-		return data, err
-	}
-	if err := s.probe(ctx); err != nil {
-		return nil, fmt.Errorf("the store is down: %w", err)
-	}
-	return s.readOnce(ctx, name, maxBytes)
-}
-
 // probe uses a new name each time, since some stores take only one write a second to a name.
 func (s *shelf) probe(ctx context.Context) error {
 	name := fmt.Sprintf("%s-%016x", probePrefix, rand.Uint64())
@@ -133,8 +120,8 @@ func insist(ctx context.Context, write func() error) error {
 	return err
 }
 
-// readOnce is read without the probe. An object that is there takes one round trip.
-func (s *shelf) readOnce(ctx context.Context, name string, maxBytes int) ([]byte, error) {
+// read returns errDamaged for an object that is missing. One that is there takes one round trip.
+func (s *shelf) read(ctx context.Context, name string, maxBytes int) ([]byte, error) {
 	checked, direct := make(chan error, 1), s.unguarded()
 	go func() { checked <- s.check(ctx) }()
 	data, err := direct.readFrame(ctx, name, maxBytes)

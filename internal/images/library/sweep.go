@@ -57,7 +57,7 @@ func (s *shelf) sweepLoop(ctx context.Context, self string, logger *slog.Logger)
 
 // claimSweeps only saves work: the collector that swept last goes on, unless it has long been silent.
 func (s *shelf) claimSweeps(ctx context.Context, self string) (ours bool, err error) {
-	claim, err := s.readOnce(ctx, sweeperName, maxRecordBytes)
+	claim, err := s.read(ctx, sweeperName, maxRecordBytes)
 	if err != nil && err != errDamaged {
 		return false, err
 	}
@@ -79,7 +79,7 @@ func isLive(record *nodev1.ImageRecord) bool {
 }
 
 func (s *shelf) checkNotDoomed(ctx context.Context, key string) error {
-	doom, err := s.readOnce(ctx, doomPrefix+key, maxRecordBytes)
+	doom, err := s.read(ctx, doomPrefix+key, maxRecordBytes)
 	if err == errDamaged { // a sweep that is still writing it has yet to read the holds
 		return nil
 	}

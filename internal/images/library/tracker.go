@@ -108,8 +108,8 @@ func (l *Library) recallStartup(key string) []*nodev1.StartupReads {
 	found := make(chan []*nodev1.StartupReads, 1)
 	go func() {
 		record := &nodev1.StartupRecord{}
-		data, _ := l.shelf.readOnce(l.ctx, objectOf(key, startupPart), maxRecordBytes) // there may be none
-		_ = record.UnmarshalVT(data)                                                   // it had a checksum
+		data, _ := l.shelf.read(l.ctx, objectOf(key, startupPart), maxRecordBytes) // there may be none
+		_ = record.UnmarshalVT(data)                                               // it had a checksum
 		found <- record.Reports
 	}()
 	select {

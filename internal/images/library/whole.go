@@ -88,7 +88,7 @@ func (s *shelf) noteFailedRead(ctx context.Context, read *nodev1.ReadLayerReques
 
 // failedRead returns nil if none has been noted.
 func (s *shelf) failedRead(ctx context.Context, layer *nodev1.ImageLayer) ([]*nodev1.ByteRange, error) {
-	data, err := s.readOnce(ctx, objectOf(layerKey(layer), failedPart), maxRecordBytes)
+	data, err := s.read(ctx, objectOf(layerKey(layer), failedPart), maxRecordBytes)
 	read := &nodev1.ReadLayerRequest{}
 	if err == errDamaged || read.UnmarshalVT(data) != nil {
 		return nil, nil

@@ -1,0 +1,50 @@
+package library
+
+import (
+	"context"
+	"slices"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// referencesTo begins the name of a record for each name through which REPOSITORY@DIGEST has been pulled, be that a tag or itself.
+func referencesTo(pinnedRecord string) string { return "reference-" + pinnedRecord + "-" }
+
+// Remove deletes the records that a pull of a name wrote, unless another name needs them. The name's own goes last, so that
+// a call which fails can be repeated.
+func (l *Library) Remove(ctx context.Context, req *apiv1.RemoveImageRequest) error {
+	source, err := l.registry.Source(req.Image, req.RegistryAuth)
+	if err != nil {
+		return err
+	}
+	own := l.recordOfName(req.Image, req.RegistryAuth)
+	image, err := l.shelf.lookUp(ctx, own)
+	if err != nil {
+		return unavailable(err)
+	}
+	if image.GetFile() == nil {
+		return sandbox.NotFound("image %s has not been pulled, or was pulled with other credentials", req.Image)
+	}
+	pinnedName := source.Repository() + "@" + image.Digest
+	pinned := l.recordOfName(pinnedName, req.RegistryAuth)
+	references, err := l.shelf.findRecords(ctx, referencesTo(pinned))
+	if err != nil {
+		return err
+	}
+	records := []string{referencesTo(pinned) + own}
+	l.mu.Lock()
+	delete(l.names, sandbox.ImageKeyOf(req.Image, req.RegistryAuth))
+	if !slices.ContainsFunc(references, func(name string) bool { return name != recordPrefix+records[0] }) {
+		delete(l.names, sandbox.ImageKeyOf(pinnedName, req.RegistryAuth))
+		records = append(records, recordOfDigest(source, image.Digest), pinned)
+	}
+	l.mu.Unlock()
+	for _, record := range append(records, own) {
+		if err := l.shelf.remove(ctx, recordPrefix+record); err != nil {
+			return unavailable(err)
+		}
+	}
+	l.shelf.changed(ctx)
+	return nil
+}
