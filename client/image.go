@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
 	"strings"
 	"time"
@@ -56,7 +57,7 @@ func (c *Client) ListImages(ctx context.Context) (images []*apiv1.StoredImage, e
 
 // RemoveImage forgets a name that was pulled with some credentials, which may be nil. Its sandboxes go on.
 func (c *Client) RemoveImage(ctx context.Context, name string, auth *apiv1.RegistryAuth) error {
-	_, err := call(ctx, c, (*scheduler).RemoveImage, &apiv1.RemoveImageRequest{Image: name, RegistryAuth: auth}, manner{wait: storeWait})
+	_, err := call(ctx, c, (*scheduler).RemoveImage, &apiv1.RemoveImageRequest{Image: name, RegistryAuth: auth, Key: rand.Text()}, manner{wait: storeWait})
 	return err
 }
 

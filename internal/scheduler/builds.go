@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/build"
@@ -54,9 +55,9 @@ func (s *Scheduler) prepareBuilt(ctx context.Context, name string) (*apiv1.Image
 	return &apiv1.Image{Name: name, Ready: true, Digest: found.Image.Digest, Config: found.Image.Config}, nil
 }
 
-func (s *Scheduler) removeBuilt(ctx context.Context, name string) error {
+func (s *Scheduler) removeBuilt(ctx context.Context, name, key string) error {
 	root := sandbox.BuiltRoot(tenants.Of(ctx), name)
-	_, err := buildCluster{s}.Step(ctx, &nodev1.BuildStepRequest{Root: root, Replace: true})
+	_, err := buildCluster{s}.Step(ctx, &nodev1.BuildStepRequest{Root: root, Replace: true, Key: key})
 	s.noteSnapshot(root, &nodev1.FoundSnapshot{}, err)
 	return err
 }
@@ -106,6 +107,9 @@ func (c buildCluster) FindImage(ctx context.Context, tenant, name string, auth *
 
 func (c buildCluster) Step(ctx context.Context, req *nodev1.BuildStepRequest) (resp *nodev1.BuildStepResponse, err error) {
 	askedAt := time.Now()
+	if req.Replace && req.Key == "" {
+		req.Key = rand.Text()
+	}
 	if req.IsNamed && req.Parent == nil {
 		resp, err = c.images.FindBuilt(ctx, req)
 	} else {

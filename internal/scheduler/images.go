@@ -1,7 +1,9 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 
 	"github.com/swarmbox/swarmbox/internal/images/names"
 	"github.com/swarmbox/swarmbox/internal/rpc"
@@ -42,14 +44,18 @@ func (s *Scheduler) ListImages(ctx context.Context, req *apiv1.ListImagesRequest
 }
 
 func (s *Scheduler) RemoveImage(ctx context.Context, req *apiv1.RemoveImageRequest) (*apiv1.Empty, error) {
+	req.Key = cmp.Or(req.Key, rand.Text())
 	if err := sandbox.CheckImage(req.Image, req.RegistryAuth); err != nil {
+		return nil, err
+	}
+	if err := sandbox.CheckKey(req.Key); err != nil {
 		return nil, err
 	}
 	if sandbox.IsSnapshot(req.Image) {
 		return &apiv1.Empty{}, s.removeSnapshot(ctx, req.Image)
 	}
 	if sandbox.IsBuilt(req.Image) {
-		return &apiv1.Empty{}, s.removeBuilt(ctx, req.Image)
+		return &apiv1.Empty{}, s.removeBuilt(ctx, req.Image, req.Key)
 	}
 	return &apiv1.Empty{}, s.images.Remove(ctx, req)
 }

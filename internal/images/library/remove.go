@@ -11,14 +11,19 @@ import (
 // referencesTo begins the name of a record for each name through which REPOSITORY@DIGEST has been pulled, be that a tag or itself.
 func referencesTo(pinnedRecord string) string { return "reference-" + pinnedRecord + "-" }
 
-// Remove deletes the records that a pull of a name wrote, unless another name needs them. The name's own goes last, so that
-// a call which fails can be repeated.
+// Remove forgets a name.
 func (l *Library) Remove(ctx context.Context, req *apiv1.RemoveImageRequest) error {
+	own := l.recordOfName(req.Image, req.RegistryAuth)
+	return l.shelf.once(ctx, own, req.Key, func() error { return l.removeRecords(ctx, own, req) })
+}
+
+// removeRecords deletes those that a pull of a name wrote, unless another name needs them. The name's own goes last, so that
+// a call which fails can be repeated.
+func (l *Library) removeRecords(ctx context.Context, own string, req *apiv1.RemoveImageRequest) error {
 	source, err := l.registry.Source(req.Image, req.RegistryAuth)
 	if err != nil {
 		return err
 	}
-	own := l.recordOfName(req.Image, req.RegistryAuth)
 	image, err := l.shelf.lookUp(ctx, own)
 	if err != nil {
 		return unavailable(err)

@@ -1,7 +1,10 @@
 package library
 
 import (
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,4 +23,66 @@ func TestRemovingATagLeavesADigestThatWasPulledByItself(t *testing.T) {
 	s.registry.Close()
 	require.Equal(t, digest, s.settle(s.newLibrary(), byDigest).Image.GetDigest())
 	require.Nil(t, s.pull(s.newLibrary()).Image)
+}
+
+func TestALateCopyOfARemovalUndoesNoLaterPull(t *testing.T) {
+	s := newSite(t)
+	l, digest := s.newLibrary(), s.push("any")
+	refused, done := &apiv1.RemoveImageRequest{Image: s.tag, Key: "1"}, &apiv1.RemoveImageRequest{Image: s.tag, Key: "2"}
+	require.ErrorContains(t, l.Remove(t.Context(), refused), "has not been pulled")
+	s.pull(l)
+	require.NoError(t, l.Remove(t.Context(), done))
+	s.pull(l)
+
+	require.ErrorContains(t, s.newLibrary().Remove(t.Context(), refused), "has not been pulled")
+	require.NoError(t, s.newLibrary().Remove(t.Context(), done))
+	s.registry.Close()
+	require.Equal(t, digest, s.pull(s.newLibrary()).Image.GetDigest())
+}
+
+const tagRoot = "built-tag"
+
+// setTag removes the tag if the image is nil.
+func setTag(t *testing.T, s *shelf, image *nodev1.Image, key string) {
+	_, err := (&Library{shelf: s}).BuildStep(t.Context(), &nodev1.BuildStepRequest{Root: tagRoot, Replace: true, Parent: image, Key: key})
+	require.NoError(t, err)
+}
+
+func findTag(t *testing.T, s *shelf) *nodev1.Image {
+	found, err := (&Library{shelf: s}).BuildStep(t.Context(), &nodev1.BuildStepRequest{Root: tagRoot, IsNamed: true})
+	require.NoError(t, err)
+	return found.Image
+}
+
+func imageFor(user string) *nodev1.Image {
+	return &nodev1.Image{File: imageOf().File, Config: &apiv1.ImageConfig{User: user}}
+}
+
+func TestALateCopyOfARemovalOrAMoveUndoesNoLaterBuild(t *testing.T) {
+	s := shelfOn(&sync.Map{}, sound)
+	for key, earlier := range map[string]*nodev1.Image{"removal": nil, "move": imageFor("earlier")} {
+		setTag(t, s, earlier, key)
+		setTag(t, s, imageFor("later"), "after the "+key)
+		setTag(t, s, earlier, key)
+		require.Equal(t, "later", findTag(t, s).GetConfig().GetUser())
+	}
+}
+
+func TestALookUpThatRenewsATagUndoesNoChangeToIt(t *testing.T) {
+	for _, next := range []*nodev1.Image{nil, imageFor("new")} {
+		synctest.Test(t, func(t *testing.T) {
+			objects := &sync.Map{}
+			other := shelfOn(objects, sound)
+			setTag(t, other, imageFor("old"), "")
+			time.Sleep(2 * touchEvery)
+			var change sync.Once
+			findTag(t, shelfOn(objects, func(call, _ string) error {
+				if call == "put" {
+					change.Do(func() { setTag(t, other, next, "") })
+				}
+				return nil
+			}))
+			require.Equal(t, next.GetConfig().GetUser(), findTag(t, other).GetConfig().GetUser())
+		})
+	}
 }

@@ -161,6 +161,10 @@ func (s *shelf) writeCopies(ctx context.Context, name string, record *nodev1.Ima
 
 // readCopies returns the first copy that is sound and live, or nil.
 func (s *shelf) readCopies(ctx context.Context, name string) (*nodev1.ImageRecord, error) {
+	return s.firstCopy(ctx, name, isLive)
+}
+
+func (s *shelf) firstCopy(ctx context.Context, name string, wanted func(*nodev1.ImageRecord) bool) (*nodev1.ImageRecord, error) {
 	copies, errs := make([][]byte, len(rootCopies)), make([]error, len(rootCopies))
 	var reads sync.WaitGroup
 	for i, suffix := range rootCopies {
@@ -171,20 +175,11 @@ func (s *shelf) readCopies(ctx context.Context, name string) (*nodev1.ImageRecor
 		if err != nil && err != errDamaged {
 			return nil, err
 		}
-		if record := new(nodev1.ImageRecord); err == nil && record.UnmarshalVT(copies[i]) == nil && isLive(record) {
+		if record := new(nodev1.ImageRecord); err == nil && record.UnmarshalVT(copies[i]) == nil && wanted(record) {
 			return record, nil
 		}
 	}
 	return nil, nil
-}
-
-// KeepRoot is KeepImage for an image that should be in the store already.
-func (l *Library) KeepRoot(ctx context.Context, root string, image *nodev1.Image, until time.Time) error {
-	resp, err := l.KeepImage(ctx, &nodev1.KeepImageRequest{Root: root, Image: image, UntilS: until.Unix()})
-	if err == nil && len(resp.Missing) > 0 {
-		return sandbox.NotFound("the store lacks %d of the image's layers", len(resp.Missing))
-	}
-	return err
 }
 
 // Root returns a root's image and when that expires, or nil if there is none or it has expired.

@@ -63,6 +63,9 @@ func (s *shelf) call(ctx context.Context, do func(ctx context.Context, folder st
 	if err != nil {
 		return err
 	}
+	if err := ctx.Err(); err != nil { // which a directory does not heed, though a paused collector must not undo a later call
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	return do(ctx, folder)

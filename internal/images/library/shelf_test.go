@@ -105,6 +105,12 @@ func imageOf(layers ...testLayer) *nodev1.Image {
 	return &nodev1.Image{File: images.FileOf(manifest)}
 }
 
+func keepRoot(t *testing.T, s *shelf, root string, image *nodev1.Image, keep time.Duration) {
+	resp, err := (&Library{shelf: s}).KeepImage(t.Context(), &nodev1.KeepImageRequest{Root: root, Image: image, UntilS: time.Now().Add(keep).Unix()})
+	require.NoError(t, err)
+	require.Empty(t, resp.Missing)
+}
+
 func TestASweepDeletesOnlyWhatNothingNamesOrUses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, s := t.Context(), shelfOn(&sync.Map{}, sound)
@@ -115,7 +121,7 @@ func TestASweepDeletesOnlyWhatNothingNamesOrUses(t *testing.T) {
 		}
 		base, named, unused, snapshot, underSnapshot, running := put(), put(), put(), put(), put(), put()
 		require.NoError(t, s.keep(ctx, imageOf(base, unused, underSnapshot, running), listed{record: "name-of-unused"}))
-		require.NoError(t, (&Library{shelf: s}).KeepRoot(ctx, "snapshot", imageOf(underSnapshot, snapshot), time.Now().Add(30*24*time.Hour)))
+		keepRoot(t, s, "snapshot", imageOf(underSnapshot, snapshot), 30*24*time.Hour)
 		w := &sweeper{shelf: s}
 		for range 8 * 24 {
 			require.NoError(t, s.keep(ctx, imageOf(base, named), listed{record: "name-of-used"}))

@@ -16,7 +16,9 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// The cache of builds is a root for each step. It lasts for keepFor after its last use.
+// The cache of builds is a root for each step. It lasts for keepFor after its last use. That is noted in a record beside the root,
+// since to write the root again could undo what another collector has just done to it.
+const usePrefix = "use-"
 
 const (
 	// maxSteps may be under way or waiting, and fewer of one tenant's edits. A call waits for one for stepPatience.
@@ -43,14 +45,14 @@ func (l *Library) BuildStep(ctx context.Context, req *nodev1.BuildStepRequest) (
 		return nil, sandbox.BadRequest("%.100q is not the root of a step", req.Root)
 	}
 	if req.Replace && req.Parent != nil { // it ends with its call, or a collector that had been paused would undo a later one
-		return l.makeStep(ctx, req)
+		return l.replaceStep(ctx, req)
 	}
 	s, err := l.joinStep(req)
 	switch {
 	case err != nil:
 		return nil, err
 	case s == nil && req.Replace:
-		return &nodev1.BuildStepResponse{}, l.DropRoots(ctx, req.Root)
+		return &nodev1.BuildStepResponse{}, l.shelf.once(ctx, req.Root, req.Key, func() error { return l.DropRoots(ctx, req.Root) })
 	case s == nil:
 		return l.findStep(ctx, req)
 	}
@@ -60,6 +62,17 @@ func (l *Library) BuildStep(ctx context.Context, req *nodev1.BuildStepRequest) (
 	case <-time.After(stepPatience):
 		return &nodev1.BuildStepResponse{UnderWay: true}, nil
 	}
+}
+
+func (l *Library) replaceStep(ctx context.Context, req *nodev1.BuildStepRequest) (resp *nodev1.BuildStepResponse, err error) {
+	err = l.shelf.once(ctx, req.Root, req.Key, func() (err error) {
+		resp, err = l.makeStep(ctx, req)
+		return err
+	})
+	if resp == nil && err == nil {
+		return l.findStep(ctx, req)
+	}
+	return resp, err
 }
 
 // joinStep returns nil if the step is not under way, and the request only looks.
@@ -94,9 +107,13 @@ func (l *Library) joinStep(req *nodev1.BuildStepRequest) (*step, error) {
 }
 
 func (l *Library) findStep(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev1.BuildStepResponse, error) {
-	record, err := l.shelf.readCopies(ctx, rootPrefix+req.Root)
-	image, until := record.GetImage(), time.Unix(record.GetUntilS(), 0)
-	if image == nil {
+	record, err := l.shelf.firstCopy(ctx, rootPrefix+req.Root, func(*nodev1.ImageRecord) bool { return true })
+	if record == nil {
+		return &nodev1.BuildStepResponse{}, unavailable(err)
+	}
+	image := record.Image
+	until, err := l.shelf.keptUntil(ctx, req.Root, record)
+	if err != nil || time.Now().After(until) {
 		return &nodev1.BuildStepResponse{}, unavailable(err)
 	}
 	layers := layersOf(image.File)
@@ -108,9 +125,25 @@ func (l *Library) findStep(ctx context.Context, req *nodev1.BuildStepRequest) (*
 		return &nodev1.BuildStepResponse{Lost: true}, unavailable(err)
 	}
 	if time.Until(until) < keepFor-touchEvery {
-		_ = l.changeRoot(ctx, req.Root, func() error { return l.KeepRoot(ctx, req.Root, image, time.Now().Add(keepFor)) }) // or else its next use does
+		l.shelf.noteUse(ctx, req.Root, image)
 	}
 	return &nodev1.BuildStepResponse{Image: image}, nil
+}
+
+// keptUntil returns when a step's root expires, to within touchEvery.
+func (s *shelf) keptUntil(ctx context.Context, root string, record *nodev1.ImageRecord) (time.Time, error) {
+	if until := time.Unix(record.UntilS, 0); time.Until(until) >= keepFor-touchEvery {
+		return until, nil
+	}
+	use, err := s.readCopies(ctx, usePrefix+root)
+	return time.Unix(max(record.UntilS, use.GetUntilS()), 0), err
+}
+
+// noteUse ignores failures, since the next use makes up for them.
+func (s *shelf) noteUse(ctx context.Context, root string, image *nodev1.Image) {
+	if missing, err := s.adopt(ctx, layersOf(image.File)); err == nil && len(missing) == 0 {
+		_ = s.writeCopies(ctx, usePrefix+root, &nodev1.ImageRecord{UntilS: time.Now().Add(keepFor).Unix()})
+	}
 }
 
 func (l *Library) makeStep(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev1.BuildStepResponse, error) {
@@ -139,7 +172,7 @@ func (l *Library) makeStep(ctx context.Context, req *nodev1.BuildStepRequest) (*
 	return &nodev1.BuildStepResponse{Image: image}, unavailable(err)
 }
 
-// changeRoot keeps a renewal, which reads a record and writes it again, from undoing a replacement.
+// changeRoot keeps two replacements from each writing one of the copies last.
 func (l *Library) changeRoot(ctx context.Context, root string, change func() error) error {
 	unlock, err := l.shelf.writing.lock(ctx, root)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -78,6 +80,18 @@ func isLive(record *nodev1.ImageRecord) bool {
 	return age(record.GetUsedS()) <= keepFor
 }
 
+// readRenewed is readRecord, but gives a step's root the time of its last use.
+func (s *shelf) readRenewed(ctx context.Context, name string) (*nodev1.ImageRecord, error) {
+	record, err := s.readRecord(ctx, name)
+	root, isRoot := strings.CutPrefix(strings.TrimSuffix(name, path.Ext(name)), rootPrefix)
+	if record == nil || isLive(record) || !isRoot || !sandbox.IsBuiltRoot(root) {
+		return record, err
+	}
+	until, err := s.keptUntil(ctx, root, record)
+	record.UntilS = until.Unix()
+	return record, err
+}
+
 func (s *shelf) checkNotDoomed(ctx context.Context, key string) error {
 	doom, err := s.read(ctx, doomPrefix+key, maxRecordBytes)
 	if err == errDamaged { // a sweep that is still writing it has yet to read the holds
@@ -138,7 +152,7 @@ func (w *sweeper) sweep(ctx context.Context) error {
 	litter = slices.DeleteFunc(append(litter, dead...), func(name string) bool { return !isDue(name) })
 	err = each(ctx, litter, func(ctx context.Context, name string) error {
 		if record, ok := strings.CutPrefix(name, recordPrefix); ok && !strings.HasPrefix(record, convertedPrefix) {
-			if now, err := w.readRecord(ctx, record); err != nil || isLive(now) { // it has been used since the marking
+			if now, err := w.readRenewed(ctx, record); err != nil || isLive(now) { // it has been used since the marking
 				return err
 			}
 		}
@@ -157,7 +171,7 @@ func (w *sweeper) mark(ctx context.Context, records []string, stored map[string]
 	var mu sync.Mutex
 	marked = map[string]bool{}
 	err = each(ctx, records, func(ctx context.Context, name string) error {
-		record, err := w.readRecord(ctx, strings.TrimPrefix(name, recordPrefix))
+		record, err := w.readRenewed(ctx, strings.TrimPrefix(name, recordPrefix))
 		layers := layersOf(record.GetImage().GetFile())
 		mu.Lock()
 		defer mu.Unlock()

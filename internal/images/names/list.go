@@ -29,7 +29,7 @@ func (c *Cache) List(ctx context.Context, req *apiv1.ListImagesRequest) (page *a
 
 // Remove has this scheduler, the name's collector and the store forget a name.
 func (c *Cache) Remove(ctx context.Context, req *apiv1.RemoveImageRequest) error {
-	req = &apiv1.RemoveImageRequest{Image: canonical(req.Image), RegistryAuth: req.RegistryAuth}
+	req = &apiv1.RemoveImageRequest{Image: canonical(req.Image), RegistryAuth: req.RegistryAuth, Key: req.Key}
 	c.mu.Lock()
 	delete(c.names, sandbox.ImageKeyOf(req.Image, req.RegistryAuth))
 	c.mu.Unlock()

@@ -1439,7 +1439,9 @@ type RemoveImageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Image string                 `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
 	// Those that it was pulled with.
-	RegistryAuth  *RegistryAuth `protobuf:"bytes,2,opt,name=registry_auth,json=registryAuth,proto3" json:"registry_auth,omitempty"`
+	RegistryAuth *RegistryAuth `protobuf:"bytes,2,opt,name=registry_auth,json=registryAuth,proto3" json:"registry_auth,omitempty"`
+	// Give each call a new one, and repeat it in retries. A copy that arrives late then undoes no later pull or build.
+	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,6 +1488,13 @@ func (x *RemoveImageRequest) GetRegistryAuth() *RegistryAuth {
 		return x.RegistryAuth
 	}
 	return nil
+}
+
+func (x *RemoveImageRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 // ImageConfig is what an image says about how to run it.
@@ -7518,10 +7527,11 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12!\n" +
 	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\x12\x17\n" +
-	"\aused_us\x18\x04 \x01(\x03R\x06usedUs\"j\n" +
+	"\aused_us\x18\x04 \x01(\x03R\x06usedUs\"|\n" +
 	"\x12RemoveImageRequest\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12>\n" +
-	"\rregistry_auth\x18\x02 \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\"\xa1\x03\n" +
+	"\rregistry_auth\x18\x02 \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\xa1\x03\n" +
 	"\vImageConfig\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x123\n" +
 	"\x03env\x18\x02 \x03(\v2!.swarmbox.v1.ImageConfig.EnvEntryR\x03env\x12\x1f\n" +

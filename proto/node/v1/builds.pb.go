@@ -38,7 +38,9 @@ type BuildStepRequest struct {
 	// Whose pieces it reads.
 	Tenant string `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// Forget any image that the root has.
-	Replace       bool `protobuf:"varint,7,opt,name=replace,proto3" json:"replace,omitempty"`
+	Replace bool `protobuf:"varint,7,opt,name=replace,proto3" json:"replace,omitempty"`
+	// Of the calls that replace one root with one key, only the first takes effect.
+	Key           string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +122,13 @@ func (x *BuildStepRequest) GetReplace() bool {
 		return x.Replace
 	}
 	return false
+}
+
+func (x *BuildStepRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 // BuildStepResponse is empty if nothing is known of the step.
@@ -513,7 +522,7 @@ var File_node_v1_builds_proto protoreflect.FileDescriptor
 
 const file_node_v1_builds_proto_rawDesc = "" +
 	"\n" +
-	"\x14node/v1/builds.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x14node/v1/images.proto\"\x89\x02\n" +
+	"\x14node/v1/builds.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x14node/v1/images.proto\"\x9b\x02\n" +
 	"\x10BuildStepRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x19\n" +
 	"\bis_named\x18\x02 \x01(\bR\aisNamed\x12/\n" +
@@ -521,7 +530,8 @@ const file_node_v1_builds_proto_rawDesc = "" +
 	"\x05edits\x18\x04 \x03(\v2\x1b.swarmbox.node.v1.ImageEditR\x05edits\x120\n" +
 	"\x06config\x18\x05 \x01(\v2\x18.swarmbox.v1.ImageConfigR\x06config\x12\x16\n" +
 	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x18\n" +
-	"\areplace\x18\a \x01(\bR\areplace\"\xa6\x01\n" +
+	"\areplace\x18\a \x01(\bR\areplace\x12\x10\n" +
+	"\x03key\x18\b \x01(\tR\x03key\"\xa6\x01\n" +
 	"\x11BuildStepResponse\x12-\n" +
 	"\x05image\x18\x01 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12\x1b\n" +
 	"\tunder_way\x18\x02 \x01(\bR\bunderWay\x121\n" +

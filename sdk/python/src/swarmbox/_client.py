@@ -190,7 +190,7 @@ class AsyncClient:
 
     async def remove_image(self, image: str, registry_auth: tuple[str, str] | None = None) -> None:
         """Forget an image, or delete a snapshot. Its sandboxes go on."""
-        request = pb.RemoveImageRequest(image=image)
+        request = pb.RemoveImageRequest(image=image, key=uuid.uuid4().hex)
         if registry_auth:
             request.registry_auth.username, request.registry_auth.password = registry_auth
         await self._transport.call("RemoveImage", request, pb.Empty, reading(_STORE_WAIT_S))

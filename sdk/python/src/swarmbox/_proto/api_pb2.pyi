@@ -288,12 +288,14 @@ class StoredImage(_message.Message):
     def __init__(self, name: _Optional[str] = ..., digest: _Optional[str] = ..., stored_bytes: _Optional[int] = ..., used_us: _Optional[int] = ...) -> None: ...
 
 class RemoveImageRequest(_message.Message):
-    __slots__ = ("image", "registry_auth")
+    __slots__ = ("image", "registry_auth", "key")
     IMAGE_FIELD_NUMBER: _ClassVar[int]
     REGISTRY_AUTH_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
     image: str
     registry_auth: RegistryAuth
-    def __init__(self, image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ...) -> None: ...
+    key: str
+    def __init__(self, image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., key: _Optional[str] = ...) -> None: ...
 
 class ImageConfig(_message.Message):
     __slots__ = ("command", "env", "working_dir", "user", "entrypoint_words", "shell", "on_build", "labels")
