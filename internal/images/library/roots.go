@@ -47,7 +47,7 @@ func (s *shelf) hold(ctx context.Context, layers []*nodev1.ImageLayer) error {
 	if len(record.Held) == 0 {
 		return nil
 	}
-	if err := s.writeRecord(ctx, fmt.Sprintf("%s%016x", holdPrefix, rand.Uint64()), record); err != nil {
+	if err := s.writeRecord(ctx, fmt.Sprintf("%s%d-%016x", holdPrefix, record.UntilS, rand.Uint64()), record); err != nil {
 		return err
 	}
 	s.mu.Lock()

@@ -1,11 +1,10 @@
 package library
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
-	"log/slog"
-	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -14,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/store"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -33,43 +32,20 @@ const (
 	doomedAtOnce            = 256
 	sweepCallsAtOnce        = 64
 
-	doomPrefix, sweeperName = "doomed-", "sweeper"
+	// More records than this that give errors are an outage, and not damage.
+	maxUnreadable = 16
+
+	doomPrefix = "doomed-"
 )
 
 // A sweeper remembers since when each layer and other object has seemed to be garbage.
 type sweeper struct {
 	*shelf
 	garbageSince map[string]time.Time
-}
-
-func (s *shelf) sweepLoop(ctx context.Context, self string, logger *slog.Logger) {
-	for w := (&sweeper{shelf: s}); ctxtime.Sleep(ctx, sweepEvery+rand.N(sweepEvery/4)); {
-		ours, err := s.claimSweeps(ctx, self)
-		if ours {
-			err = w.sweep(ctx)
-		}
-		if err != nil {
-			logger.Warn("cannot sweep the store for unused images", "error", err)
-		}
-		if !ours {
-			w.garbageSince = nil
-		}
-	}
-}
-
-// claimSweeps only saves work: the collector that swept last goes on, unless it has long been silent.
-func (s *shelf) claimSweeps(ctx context.Context, self string) (ours bool, err error) {
-	claim, err := s.read(ctx, sweeperName, maxRecordBytes)
-	if err != nil && err != errDamaged {
-		return false, err
-	}
-	var atS int64
-	var holder string
-	if _, err := fmt.Sscan(string(claim), &atS, &holder); err == nil && holder != self && age(atS).Abs() < 3*sweepEvery {
-		return false, nil
-	}
-	err = s.write(ctx, sweeperName, fmt.Appendln(nil, time.Now().Unix(), self))
-	return err == nil, err
+	markedAt     time.Time // when that was last brought up to date
+	triedAt      time.Time
+	// fullFor is how long the store has taken no write. No hold can be renewed meanwhile, so none lapses.
+	fullFor time.Duration
 }
 
 // isLive takes a record that may be nil.
@@ -80,14 +56,17 @@ func isLive(record *nodev1.ImageRecord) bool {
 	return age(record.GetUsedS()) <= keepFor
 }
 
-// readRenewed is readRecord, but gives a step's root the time of its last use.
-func (s *shelf) readRenewed(ctx context.Context, name string) (*nodev1.ImageRecord, error) {
-	record, err := s.readRecord(ctx, name)
-	root, isRoot := strings.CutPrefix(strings.TrimSuffix(name, path.Ext(name)), rootPrefix)
+// readRenewed is readRecord, but gives a step's root the time of its last use, and a hold the renewals that the store has refused.
+func (w *sweeper) readRenewed(ctx context.Context, name string) (*nodev1.ImageRecord, error) {
+	record, err := w.readRecord(ctx, name)
+	if len(record.GetHeld()) > 0 {
+		record.UntilS += int64(w.fullFor.Seconds())
+	}
+	root, isRoot := strings.CutPrefix(withoutCopy(name), rootPrefix)
 	if record == nil || isLive(record) || !isRoot || !sandbox.IsBuiltRoot(root) {
 		return record, err
 	}
-	until, err := s.keptUntil(ctx, root, record)
+	until, err := w.keptUntil(ctx, root, record)
 	record.UntilS = until.Unix()
 	return record, err
 }
@@ -136,13 +115,12 @@ func (w *sweeper) sweep(ctx context.Context) error {
 			litter = append(litter, name)
 		}
 	}
-	if err := each(ctx, buriedRoots(records), w.remove); err != nil {
-		return err
-	}
+	failed := tryEach(ctx, buriedRoots(records), w.remove)
 	marked, dead, err := w.mark(ctx, records, layers)
 	if err != nil {
 		return err
 	}
+	w.markedAt = time.Now()
 	var due []string
 	for key := range layers {
 		if !marked[key] && isDue(key) {
@@ -150,7 +128,7 @@ func (w *sweeper) sweep(ctx context.Context) error {
 		}
 	}
 	litter = slices.DeleteFunc(append(litter, dead...), func(name string) bool { return !isDue(name) })
-	err = each(ctx, litter, func(ctx context.Context, name string) error {
+	err = tryEach(ctx, litter, func(ctx context.Context, name string) error {
 		if record, ok := strings.CutPrefix(name, recordPrefix); ok && !strings.HasPrefix(record, convertedPrefix) {
 			if now, err := w.readRenewed(ctx, record); err != nil || isLive(now) { // it has been used since the marking
 				return err
@@ -159,23 +137,28 @@ func (w *sweeper) sweep(ctx context.Context) error {
 		return w.remove(ctx, name)
 	})
 	for some := range slices.Chunk(due, doomedAtOnce) {
-		if err == nil {
-			err = w.deleteLayers(ctx, some, layers)
-		}
+		err = cmp.Or(err, w.deleteLayers(ctx, some, layers))
 	}
-	return err
+	return cmp.Or(failed, err)
 }
 
 // mark returns the layers that some records keep, and the records that are of no more use.
 func (w *sweeper) mark(ctx context.Context, records []string, stored map[string][]string) (marked map[string]bool, dead []string, err error) {
 	var mu sync.Mutex
 	marked = map[string]bool{}
+	unreadable, sound := map[string]error{}, map[string]bool{}
 	err = each(ctx, records, func(ctx context.Context, name string) error {
 		record, err := w.readRenewed(ctx, strings.TrimPrefix(name, recordPrefix))
 		layers := layersOf(record.GetImage().GetFile())
 		mu.Lock()
 		defer mu.Unlock()
+		if record != nil {
+			sound[withoutCopy(name)] = true
+		}
 		switch isConverted := strings.HasPrefix(name, recordPrefix+convertedPrefix); {
+		case store.MayBeDamage(err) && len(unreadable) < maxUnreadable:
+			unreadable[name] = err
+			return nil
 		case isConverted && len(layers) > 0 && stored[layerKey(layers[0])] != nil:
 		case isConverted || !isLive(record):
 			dead = append(dead, name)
@@ -189,7 +172,23 @@ func (w *sweeper) mark(ctx context.Context, records []string, stored map[string]
 		}
 		return err
 	})
+	for name, why := range unreadable {
+		if err == nil && !sound[withoutCopy(name)] && !w.canDoWithout(name) {
+			err = fmt.Errorf("put back or delete the object %s, which may keep any layer: %w", name, why)
+		}
+	}
 	return marked, dead, err
+}
+
+func withoutCopy(name string) string { return strings.TrimSuffix(name, path.Ext(name)) }
+
+// canDoWithout reports whether a record that cannot be read keeps no layer that a registry lacks. Several records keep each pulled image.
+func (w *sweeper) canDoWithout(name string) bool {
+	var untilS int64
+	if _, err := fmt.Sscanf(name, recordPrefix+holdPrefix+"%d-", &untilS); err == nil {
+		return age(untilS) > w.fullFor
+	}
+	return !strings.HasPrefix(name, recordPrefix+holdPrefix) && !strings.HasPrefix(name, recordPrefix+rootPrefix)
 }
 
 func (w *sweeper) deleteLayers(ctx context.Context, keys []string, objects map[string][]string) error {
@@ -197,20 +196,24 @@ func (w *sweeper) deleteLayers(ctx context.Context, keys []string, objects map[s
 	defer cancel()
 	nowS := time.Now().Unix()
 	var doomed sync.Map
-	err := each(ctx, keys, func(ctx context.Context, key string) error {
+	dropBallast := sync.OnceValue(func() error { return w.remove(ctx, ballastName) })
+	undoomed := tryEach(ctx, keys, func(ctx context.Context, key string) error {
 		switch err := w.checkNotDoomed(ctx, key); err {
 		case nil:
-			doomed.Store(key, true)
-			return w.write(ctx, doomPrefix+key, fmt.Append(nil, nowS))
+			doom := func() error { return w.write(ctx, doomPrefix+key, fmt.Append(nil, nowS)) }
+			if err = doom(); err != nil && dropBallast() == nil {
+				err = doom()
+			}
+			if err == nil {
+				doomed.Store(key, true)
+			}
+			return err
 		case errDoomed: // another sweep has it, and a rewrite would hide that for a moment
 			return nil
 		default:
 			return err
 		}
 	})
-	if err != nil {
-		return err
-	}
 	holds, err := w.find(ctx, recordPrefix+holdPrefix)
 	if err != nil {
 		return err
@@ -219,7 +222,7 @@ func (w *sweeper) deleteLayers(ctx context.Context, keys []string, objects map[s
 	if err != nil {
 		return err
 	}
-	return each(ctx, keys, func(ctx context.Context, key string) error {
+	err = tryEach(ctx, keys, func(ctx context.Context, key string) error {
 		if _, ours := doomed.Load(key); !ours || held[key] {
 			return nil
 		}
@@ -233,6 +236,17 @@ func (w *sweeper) deleteLayers(ctx context.Context, keys []string, objects map[s
 		}
 		return nil
 	})
+	return cmp.Or(undoomed, err)
+}
+
+// tryEach returns the first error, but goes on, so that one object cannot keep all the others.
+func tryEach(ctx context.Context, names []string, do func(ctx context.Context, name string) error) error {
+	var group errgroup.Group
+	group.SetLimit(sweepCallsAtOnce)
+	for _, name := range names {
+		group.Go(func() error { return do(ctx, name) })
+	}
+	return group.Wait()
 }
 
 // each stops at the first error.
