@@ -254,6 +254,7 @@ func (c *command) parseExit(ending frame) (*apiv1.ExecEvent_Exit, error) {
 	}
 	c.judgeCPUTime(result)
 	c.process.loseIfCutShort(c.timeout, result)
+	result.Usage.Starved = c.process.stalls.starved(c.timeout)
 	kills, err := c.process.vouchForCommand(result, c.delaysBefore)
 	if err != nil {
 		return nil, err

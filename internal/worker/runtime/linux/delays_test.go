@@ -144,3 +144,30 @@ func TestADiskThatStalledBeforeAProgramBeganDoesNotExcuseItsTimeout(t *testing.T
 	require.NoError(t, s.SetTimeout(time.Millisecond))
 	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_timeout, 137)
 }
+
+func TestAStarvedRunnerThatGivesUpOnATestIsNotScoredThoughItExitsWithZero(t *testing.T) {
+	needTracing(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{})
+	for runner, unscorable := range map[string]bool{
+		"timeout 0.1 sleep 1000": true,
+		`python3 -S -c 'import subprocess; subprocess.run(["sleep", "1000"], timeout=0.1)'`: true,
+		`python3 -S -c 'import signal; signal.setitimer(0, 0.1); signal.pause()'`:           true,
+		"sleep 1000 & false": false,
+	} {
+		script := "until [ -e go ]; do sleep 0.05; done; " + runner + " || echo FAILED"
+		job, agent := h.Begin(runtimetest.Shell(script)), h.Begin(&sandbox.Spec{Idle: true})
+		agent.Output("timeout 0.01 sleep 1000; true") // which is nothing to the next command
+		command := execute(t, agent, script)
+		for _, s := range []*runtimetest.Sandbox{job, agent} {
+			linux.Starve(s.Process)
+			_ = s.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may end before the answer
+		}
+		for _, outcome := range []sandbox.Outcome{job.Wait(), exitOf(t, command)} {
+			require.Zero(t, outcome.GetExitCode())
+			require.Equal(t, unscorable, outcome.GetUnscorable() != "", runner)
+		}
+		agent.Kill()
+		agent.Wait()
+	}
+}

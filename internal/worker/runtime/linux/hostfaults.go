@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -128,6 +129,7 @@ type delays struct {
 	at          time.Duration // on the awake clock
 	stopped     time.Duration // by a program of the host; it is 0 at the sandbox's start
 	paused      time.Duration // by its user; likewise
+	alarms      int64         // its own, which a delay may set off; likewise
 }
 
 // A slow disk may be why a program timed out if it has taken so much of its time, and at least this fraction.
@@ -176,7 +178,8 @@ func (p *process) delaysBeforeCommand() delays {
 	d := p.delays()
 	p.hostFaults.mu.Lock()
 	defer p.hostFaults.mu.Unlock()
-	d.stopped = p.hostFaults.traces.account.HostFaults().AllStops - p.hostFaults.ownStops
+	faults := p.hostFaults.traces.account.HostFaults()
+	d.stopped, d.alarms = faults.AllStops-p.hostFaults.ownStops, faults.Alarms
 	d.paused = p.hostFaults.paused
 	return d
 }
@@ -184,6 +187,10 @@ func (p *process) delaysBeforeCommand() delays {
 // doubtLocked loses a sandbox whose program or command has failed, if a shortage, or a delay that counted against its timeout, may be why.
 func (p *process) doubtLocked(result *apiv1.Result, before delays) {
 	stopsCounted := p.noteFreezesLocked(result, before)
+	// A test runner can exit with 0 though it has given up on a test.
+	if result.Usage.Starved && result.Reason == apiv1.Reason_completed && p.hostFaults.traces.hostFaults().Alarms > before.alarms {
+		result.Unscorable = cmp.Or(sandbox.WhyUnscorable(result), sandbox.Starved)
+	}
 	var why error
 	switch {
 	case p.hostFaults.settled:

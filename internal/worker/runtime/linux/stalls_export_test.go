@@ -37,3 +37,11 @@ func PretendTheDiskStalledDuringTheStart(p runtime.Process) {
 	defer s.mu.Unlock()
 	s.delays.stalls--
 }
+
+// Starve marks whatever is running in a sandbox as starved.
+func Starve(p runtime.Process) {
+	defer BeLate(p)()
+	for _, t := range p.(*process).stalls.timeouts {
+		t.starved = true
+	}
+}

@@ -38,6 +38,8 @@ type account struct {
 	stopped, stoppedSinceNs, longestStopNs, allStopsNs int64
 
 	disksRead uint64 // a bit for each class
+
+	alarms int64
 }
 
 // failedReads counts them for each class of disks.
@@ -60,7 +62,7 @@ func openHostTracer(kernel layout, sandboxes Sandboxes, hostDir string) (*hostTr
 		return nil, err
 	}
 	// The number changes with the programs, so that a worker never takes another version's.
-	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-7-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-8-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +114,7 @@ func newHostTracer(kernel layout, sandboxes Sandboxes) (*hostTracer, error) {
 			allocations{kernel: kernel, sandboxes: sandboxes, samples: samples, untracedCallers: callers, accounts: accounts}.attach(&m.links),
 			m.links.attach("signal_generate", countSignals(kernel, sandboxes, accounts, stopped)),
 			m.links.attach("signal_generate", endStopsOfTheDead(kernel, sandboxes, accounts, stopped)),
+			m.links.attach("signal_generate", countAlarms(kernel, sandboxes, accounts)),
 			m.links.attachForHolds(kernel, sandboxes, accounts, stopped),
 			m.links.attach("block_bio_queue", noteDisksRead(kernel, sandboxes, accounts)),
 			m.links.attach("block_rq_error", countFailedReadRequests(kernel, failures)),
@@ -205,12 +208,15 @@ type HostFaults struct {
 	BadDisk, BadLoopDevice bool
 	// LongestStop and AllStops measure the spells in which a program of the host had any of its processes stopped.
 	LongestStop, AllStops time.Duration
+	// Alarms counts the signals by which it may have given up on a part of itself, as it would after a delay.
+	Alarms int64
 }
 
 // HostFaults includes a stop that is still going on.
 func (a *Account) HostFaults() HostFaults {
 	now := a.read()
 	faults := HostFaults{Signalled: now.signals > 0, LongestStop: time.Duration(now.longestStopNs), AllStops: time.Duration(now.allStopsNs)}
+	faults.Alarms = now.alarms
 	if now.stoppedSinceNs != 0 {
 		var clock unix.Timespec
 		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &clock) // it fails only for a clock that does not exist

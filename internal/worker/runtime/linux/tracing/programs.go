@@ -21,6 +21,7 @@ const (
 	stoppedSinceField = int16(unsafe.Offsetof(account{}.stoppedSinceNs))
 	longestStopField  = int16(unsafe.Offsetof(account{}.longestStopNs))
 	allStopsField     = int16(unsafe.Offsetof(account{}.allStopsNs))
+	alarmsField       = int16(unsafe.Offsetof(account{}.alarms))
 	disksReadField    = int16(unsafe.Offsetof(account{}.disksRead))
 )
 
@@ -62,6 +63,27 @@ func countSignals(kernel layout, sandboxes Sandboxes, accounts, stopped int) *pr
 	p.callOnMap(helperDelete, stopped, process)
 	p.endIf(unix.BPF_JNE, 0)
 	p.endStop()
+	return p.end()
+}
+
+// countAlarms runs at each signal. A test runner that runs out of patience gets SIGALRM, or signals its test to end.
+func countAlarms(kernel layout, sandboxes Sandboxes, accounts int) *program {
+	p := newProgram(kernel)
+	p.argument(signal)
+	fromAnybody := p.jumpIf(unix.BPF_JEQ, uint32(unix.SIGALRM)) // a timer fires in whatever is running
+	var ends []jump
+	for _, ending := range []unix.Signal{unix.SIGKILL, unix.SIGTERM, unix.SIGINT, unix.SIGQUIT} {
+		ends = append(ends, p.jumpIf(unix.BPF_JEQ, uint32(ending)))
+	}
+	p.leave()
+	p.land(ends...)
+	p.call(helperCurrentTask)
+	p.readUID()
+	p.endIf(unix.BPF_JLT, sandboxes.FirstUID)
+	p.land(fromAnybody)
+	p.keepKeyOf(sandboxes, func() { p.argument(victim) })
+	p.findAccount(accounts)
+	p.addTo(entry, alarmsField, 1)
 	return p.end()
 }
 
