@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -116,7 +117,19 @@ func (i cpuInterval) waitRatio() float64 {
 
 // stall is how much sooner the work would have been done, had no neighbour wanted a CPU. It is negative for a sandbox that is ahead
 // of its quota. rest is the part of the interval in which the sandbox is not known to have wanted one.
-func (i cpuInterval) stall() (stall, rest time.Duration) {
+func (i cpuInterval) stall() (stall, rest time.Duration) { return i.stallIfAwakeTogether(1) }
+
+// surestStall is for threads that outnumber their CPUs, whose waits may be for each other. They are taken to be awake together in
+// the number that the look found runnable, or all at once if it found none.
+func (i cpuInterval) surestStall(countRunnable func() int) time.Duration {
+	if len(i.threads) <= usableCPUs(i.demand()) {
+		return i.length
+	}
+	stall, _ := i.stallIfAwakeTogether(cmp.Or(countRunnable(), len(i.threads)))
+	return max(stall, 0)
+}
+
+func (i cpuInterval) stallIfAwakeTogether(threads int) (stall, rest time.Duration) {
 	var ran, waited, longest float64
 	demand, wantedOf := i.demand(), map[unix.CPUSet]float64{}
 	stolenFrom, stolen := i.stolen()
@@ -137,7 +150,7 @@ func (i cpuInterval) stall() (stall, rest time.Duration) {
 	// Threads may have taken turns, so their times add up. But not if they were waiting for each other or for their quota.
 	// Threads that crowd their CPUs and then sleep leave the same counts as threads that take turns behind a neighbour.
 	// Only the second kind are still runnable at each look.
-	busy := wanted
+	busy := max(wanted/float64(threads), min(longest, wanted))
 	if i.throttled || cpus < float64(len(i.threads)) && cpus <= i.limitCores && !i.isRunnable() {
 		busy = longest
 	} else if cpus >= float64(len(i.threads)) {
@@ -227,12 +240,16 @@ func (c *cgroups) threadsSince(earlier map[int]threadTimes) (all map[int]threadT
 func (c *cgroups) hasRunnableThread() bool { return c.hasThreadIn("R") }
 
 func (c *cgroups) hasThreadIn(state string) bool {
-	for _, tid := range c.threads() {
-		if status, _ := readStart(fmt.Sprint("/proc/", tid, "/status")); strings.Contains(status, "\nState:\t"+state) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(c.threads(), func(tid int) bool { return isInState(tid, state) })
+}
+
+func (c *cgroups) countRunnableThreads() int {
+	return len(slices.DeleteFunc(c.threads(), func(tid int) bool { return !isInState(tid, "R") }))
+}
+
+func isInState(tid int, state string) bool {
+	status, _ := readStart(fmt.Sprint("/proc/", tid, "/status")) // it may have ended
+	return strings.Contains(status, "\nState:\t"+state)
 }
 
 func (c *cgroups) threads() []int {

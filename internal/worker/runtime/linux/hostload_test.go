@@ -73,3 +73,26 @@ func TestAStallAfterAProgramHasHadItsTimeExcusesNothing(t *testing.T) {
 	m.stalled += time.Hour
 	require.False(t, m.cutShort(limit, time.Now().Add(time.Millisecond)))
 }
+
+func TestThreadsThatWakeTogetherOnAFullHostDoNotStarveTheirProgram(t *testing.T) {
+	const ms = time.Millisecond
+	full := slices.Repeat([]procfs.CPUStat{{User: 1}}, 4)
+	for name, test := range map[string]struct {
+		waited   time.Duration
+		runnable int
+		stall    time.Duration
+	}{
+		"asleep between bursts": {20 * ms, 0, 0},
+		"caught in a burst":     {20 * ms, 100, 0},
+		"taking turns":          {20 * ms, 1, 900 * ms},
+		"all waiting all along": {1000 * ms, 200, 900 * ms},
+	} {
+		interval := oneSecondOf(full, 200, threadTimes{ms / 2, test.waited, 20})
+		require.InDelta(t, test.stall, interval.surestStall(func() int { return test.runnable }), float64(ms), name)
+	}
+
+	limit := &timeout{began: time.Now().Add(-time.Minute)}
+	m := &stallMeter{timeouts: []*timeout{limit}, lookedAt: limit.began.Add(30 * time.Second), stalled: 27 * time.Second, rate: 0.9}
+	m.doubt(m.stalled, 30*time.Second)
+	require.False(t, m.starved(limit))
+}

@@ -52,8 +52,9 @@ type stallMeter struct {
 	due        time.Time
 	timeouts   []*timeout
 
-	stalled time.Duration // until lookedAt
-	rate    float64       // the fraction of the last interval that was a stall
+	stalled      time.Duration // until lookedAt
+	rate         float64       // the fraction of the last interval that was a stall
+	doubtfulRate float64       // the part of that rate which its own threads may have caused
 	// recentRate is the highest rate of late. One interval can miss a stall, and a late look must not then lose the sandbox.
 	recentRate float64
 	holds      int  // by evictors, during which all its time is a stall
@@ -81,6 +82,7 @@ type timeout struct {
 	leastStall    time.Duration // by its helper's reading, if its program ended unwatched
 	extended      time.Duration
 	forImage      time.Duration
+	doubtful      time.Duration // the part of its stall that its own threads may have caused. That extends it, but starves nothing.
 	// leastExcess is the lowest that its stall, less starvedFraction of its age, has been. The worst stretch begins there.
 	leastExcess time.Duration
 	starved     bool
@@ -92,7 +94,7 @@ type timeout struct {
 func (t *timeout) usedUpBy(at time.Time) bool { return !t.usedUpAt.IsZero() && t.usedUpAt.Before(at) }
 
 func (t *timeout) noteStall(stalled time.Duration, now time.Time) {
-	excess := stalled - now.Sub(t.began)/starvedFraction
+	excess := stalled - t.doubtful - now.Sub(t.began)/starvedFraction
 	t.leastExcess = min(t.leastExcess, excess)
 	t.starved = t.starved || excess-t.leastExcess > starvedAfter
 }
@@ -117,7 +119,9 @@ func (m *stallMeter) end() {
 	m.catchUp()
 	if m.rate > 0 && m.cgroups != nil { // it may have slept since the last look, and its threads are gone
 		used, _ := m.cgroups.cpuUsed()
-		m.stalled += m.projected(time.Now(), used)
+		projected := m.projected(time.Now(), used)
+		m.stalled += projected
+		m.doubt(time.Duration(float64(projected)*min(m.doubtfulRate/m.rate, 1)), time.Since(m.lookedAt))
 	}
 	m.cgroups, m.rate, m.threads = nil, 0, nil
 	if m.timer != nil {
@@ -135,7 +139,7 @@ func (m *stallMeter) noteHoldLocked(begins bool) {
 	m.stalled, m.lookedAt, m.rate, m.uncounted = m.total(now), now, 0, 0
 	m.used, _ = m.cgroups.cpuUsed() // if these fail, so will the next look
 	if m.holds > 0 {
-		m.rate = 1
+		m.rate, m.doubtfulRate = 1, 0
 	} else {
 		m.throttles, _ = m.cgroups.timesThrottled()
 		m.threads, _ = m.cgroups.threadsSince(nil)
@@ -261,7 +265,7 @@ func (m *stallMeter) starved(t *timeout) bool {
 		return false
 	}
 	if now := time.Now(); !m.paused { // a timeout's age includes a pause until the resume
-		t.noteStall(m.during(t, now), now)
+		t.noteStall(m.during(t, now)-time.Duration(min(m.doubtfulRate, m.rate)*float64(now.Sub(m.lookedAt))), now)
 	}
 	return t.starved
 }
@@ -391,12 +395,13 @@ func (m *stallMeter) measure(now time.Time) {
 	isRunnable := sync.OnceValue(m.cgroups.hasRunnableThread)
 	if used == m.used && diskStall == 0 && isRunnable() { // it has had no CPU at all, and the interval goes on until it does
 		if !throttled {
-			m.rate = 1
+			m.rate, m.doubtfulRate = 1, 0
 		}
 		m.wasAsleep = false
 		return
 	}
 	length := now.Sub(m.lookedAt)
+	m.doubtfulRate = 0
 	interval := cpuInterval{length: length + m.uncounted, carried: m.uncounted, used: used - m.used, limitCores: m.limitCores, throttled: throttled, earlierWait: m.waitRatio, wasRunnable: !m.wasAsleep, isRunnable: isRunnable}
 	m.threads, interval.threads = m.cgroups.threadsSince(m.threads)
 	sample := m.host.sample(min(max(length/ageFraction, hostTick), staleSample))
@@ -412,6 +417,9 @@ func (m *stallMeter) measure(now time.Time) {
 	if stall < 0 || !m.check.believes(float64(stall)/float64(length), isRunnable) {
 		stall = 0
 	}
+	if stall > 0 {
+		m.doubt(stall-interval.surestStall(m.cgroups.countRunnableThreads), length)
+	}
 	stall = max(stall, min(stall+diskStall, idle, length))
 	m.stalled, m.rate = m.stalled+stall, min(float64(stall)/float64(length), 1)
 	m.waitRatio, m.uncounted = max(interval.waitRatio(), m.waitRatio*recentDecay), 0
@@ -423,6 +431,17 @@ func (m *stallMeter) measure(now time.Time) {
 		m.uncounted = min(rest, length)
 	}
 	m.lookedAt, m.used = now, used
+}
+
+// doubt takes a part of an interval's stall.
+func (m *stallMeter) doubt(part, length time.Duration) {
+	if part <= 0 {
+		return
+	}
+	m.doubtfulRate = float64(part) / float64(length)
+	for _, t := range m.timeouts {
+		t.doubtful += part
+	}
 }
 
 // loseIfCutShort is called with the ending of a sandbox or a command, and the timeout that it had.
