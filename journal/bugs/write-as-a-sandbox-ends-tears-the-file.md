@@ -1,9 +1,13 @@
-# If a sandbox with no image ends while a file of over 256 KiB is written again, its result has half of each version
+# A sandbox that ended during a write had half of each version in its result
 
-**Open.** No fix has landed.
+**Found by** a model that tested the fixes of other bugs, with `write_as_a_sandbox_ends_tears_the_file`.
 
-**Found by** a model that tested the fixes of other bugs.
+**How it showed.** A sandbox with no image ended while a file of 12 MB was written again. Its output file began with the new bytes and ended with the old.
 
-**How it shows.** If a sandbox with no image ends while a file of over 256 KiB is written again, its result has half of each version.
+**Cause.** A large file in memory is overwritten in place, since a second copy would take the program's memory. The sandbox's end killed the writer, and then read the output files.
 
-**Test.** [`write_as_a_sandbox_ends_tears_the_file`](../../test/known/workers/write_as_a_sandbox_ends_tears_the_file.py), which is expected to fail.
+**Fix.** The writer and its visitor share one flag. Either the write is given up before it changes the file, or the end waits for it. If it is not done in the 5 s that an end waits for calls, as when the worker is paused, a sandbox that has output files is `lost`.
+
+**Test.** `TestASandboxThatEndsDuringAWriteHasAWholeFile`.
+
+**Cost.** A kill or a timeout during such a write comes up to 5 s later.

@@ -19,6 +19,8 @@ const fileTime = time.Minute
 
 var errHeldUp = sandbox.Conflict("the sandbox's own programs held up the call for %v", fileTime)
 
+var errWriteCutShort = errors.New("a write was cut short at its end, so an output file may be torn")
+
 // ReadFile writes what serve_read reads, in helper/src/visitor.c.
 func (p *process) ReadFile(ctx context.Context, req *apiv1.ReadFileRequest, emit func(*nodev1.FilePiece) error) error {
 	if err := p.container.checkUser(req.User); err != nil {
@@ -65,6 +67,7 @@ func (p *process) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) er
 		_, _ = content.Write(req.File.GetContent()) // the visitor says why, if this fails
 		content.hangUp()
 	}()
+	p.writes.Add(1)
 	overwriting := false // the writer sends a frame before it changes the file in place
 	err = p.visitFile(ctx, q, func(frame) error {
 		overwriting = true
@@ -74,6 +77,7 @@ func (p *process) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) er
 		why := apiv1.ErrorOf(err)
 		return apiv1.Errorf(why.Code, "%s; the file may be partly overwritten", why.Message)
 	}
+	p.writes.Add(-1)
 	return err
 }
 

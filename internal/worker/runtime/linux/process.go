@@ -36,6 +36,7 @@ type process struct {
 	startedUs      int64
 	visits         atomic.Int32
 	visitsEver     atomic.Int32
+	writes         atomic.Int32 // of files, that are in progress or were cut short in place
 	dialled        atomic.Int32
 	needsWorker    atomic.Bool // it has been dialled, or has called for a broker, so a pause of the worker can hold it up
 	hostFaults     hostFaults

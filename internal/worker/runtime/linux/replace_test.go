@@ -99,3 +99,22 @@ func TestWritingAFileAgainTakesNoMoreMemory(t *testing.T) {
 	require.NoError(t, s.WriteFile(t.Context(), fileOfMiB(t, "f", 30)))
 	s.Output("true")
 }
+
+func TestASandboxThatEndsDuringAWriteHasAWholeFile(t *testing.T) {
+	t.Parallel()
+	spec := runtimetest.Command("python3", "-S", "-c", `
+import os
+old = open("f", "wb+", 0); old.write(bytes(4 << 20)); open("ready", "w")
+while os.pread(old.fileno(), 1, 0) != b"n": pass
+os._exit(0)`)
+	spec.OutputFiles, spec.MaxResultBytes, spec.CpuMillis = []string{"f"}, 8<<20, 2000
+	s, file := enclose(t, linux.Config{}).Begin(spec), fileOfMiB(t, "f", 4)
+	file.Content[0] = 'n'
+	awaitFile(t, s, "ready")
+	err := s.WriteFile(t.Context(), file)
+	if result := s.Wait(); result == nil { // its host was too slow to finish the write
+		require.ErrorContains(t, err, "partly overwritten")
+	} else {
+		require.True(t, bytes.Equal(file.Content, result.Files[0].Content))
+	}
+}

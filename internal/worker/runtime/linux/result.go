@@ -132,6 +132,10 @@ func (p *process) readResult() (*apiv1.Result, error) {
 			if err != nil {
 				return nil, err
 			}
+			if last.undrained && len(files) > 0 && p.writes.Load() > 0 {
+				p.logLoss(errWriteCutShort)
+				p.lose(errWriteCutShort)
+			}
 			p.forgetDiskDelaysOfStart(time.UnixMicro(result.EndedUs), last)
 			result.Files, result.UnreadFiles, result.StartedUs = files, unread, p.startedUs
 			return result, nil
@@ -152,6 +156,7 @@ type lastReading struct {
 	waitedForWorker time.Duration // its output and input did
 	lived           time.Duration // since its exec
 	overdue         time.Duration // it ran on past its deadline, which was not yet final
+	undrained       bool          // calls in its sandbox were cut short
 }
 
 // parseEnding reads what send_ending writes, in helper/src/program.c, for the program that has this timeout.
@@ -163,7 +168,7 @@ func (p *process) parseEnding(f frame, t *timeout) (*apiv1.Result, lastReading, 
 	if len(body) < headerBytes || field(3) < 0 || int(field(3)) > len(body)-headerBytes {
 		return nil, lastReading{}, errBadFrame
 	}
-	const truncated, failedWithNetwork = 1, 2
+	const truncated, failedWithNetwork, undrained = 1, 2, 4
 	if field(2)&failedWithNetwork != 0 {
 		p.hostFaults.sentPackets.Store(true)
 	}
@@ -177,7 +182,7 @@ func (p *process) parseEnding(f frame, t *timeout) (*apiv1.Result, lastReading, 
 	micros := func(i int) time.Duration { return time.Duration(counter(i)) * time.Microsecond }
 	last := lastReading{
 		threads:         lastThreads{time.Duration(counter(2)), time.Duration(counter(3)), counter(4), counter(5)},
-		waitedForWorker: micros(6), lived: micros(7), overdue: micros(8),
+		waitedForWorker: micros(6), lived: micros(7), overdue: micros(8), undrained: field(2)&undrained != 0,
 	}
 	p.stalls.noteEnding(t, ending, last, t != p.timeout)
 	if last.overdue > 0 && ending.Reason == apiv1.Reason_completed && !p.stalls.wasOwed(t, time.UnixMicro(ending.EndedUs)) {

@@ -6,7 +6,8 @@
 #include <sys/socket.h>
 
 // A drain takes under a millisecond. A visitor gives it up by itself if the sandbox holds the lock of a pipe
-// (output.c). So this bound is met only by a visitor that its host does not run, whose call then fails.
+// (output.c). So this bound is met only by a visitor that its host does not run, or whose file is slow to be
+// overwritten. Its call then fails.
 enum { DRAIN_US = 5 * 1000 * 1000 };
 
 static int init_end = -1;
@@ -20,12 +21,13 @@ void prepare_for_drain(void) {
     drain_request = ends[1];
 }
 
-void drain_visitors(void) {
-    if (init_end < 0) return;
+bool drain_visitors(void) {
+    if (init_end < 0) return true;
     shutdown(init_end, SHUT_WR);
     leave_drain();
     for (int64_t until_us = running_us() + DRAIN_US; running_us() < until_us;)
-        if (poll(&(struct pollfd){init_end, POLLIN, 0}, 1, TICK_MS) != 0) return;
+        if (poll(&(struct pollfd){init_end, POLLIN, 0}, 1, TICK_MS) != 0) return true;
+    return false;
 }
 
 bool is_draining(void) { return poll(&(struct pollfd){drain_request, POLLIN, 0}, 1, 0) > 0; }

@@ -195,7 +195,8 @@ ssize_t read_file(int fd, void *into, size_t size);
 
 // ---- replace.c: writing a file whole or not at all ----
 
-void name_draft(void); // before either of the next two, whose requests go on with the file's path
+bool give_up_write(void); // false if the file is already being changed in place
+void prepare_for_write(void); // before either of the next two, whose requests go on with the file's path
 void replace_file(struct request *, int source);
 void remove_draft(struct request *); // of a writer that was killed
 
@@ -350,7 +351,7 @@ void discard_leftovers(struct output *); // in a visitor, whose channel is close
 // ---- drain.c: sending the last output of commands whose sandbox is ending ----
 
 void prepare_for_drain(void); // in an init, before it forks a visitor
-void drain_visitors(void);    // in an init, before it kills them
+bool drain_visitors(void);    // in an init, before it kills them
 extern int drain_request;     // readable in a visitor once the init has asked
 bool is_draining(void);
 void send_output(int stream, const char *data, size_t size); // during a drain it never waits
@@ -421,6 +422,7 @@ struct program {
         int64_t held_up_us; // its output and input, by the worker
         int64_t lived_us, overdue_us;
     } times; // likewise
+    bool is_undrained; // likewise: its sandbox's visitors were killed at their work
     struct output *output; // NULL if it has none
     void (*obey)(struct program *, struct order);
 };

@@ -114,7 +114,7 @@ static void await_deaths(void) {
 
 static void kill_sandbox(struct program *program) {
     signal_program(program, SIGKILL);
-    drain_visitors();
+    program->is_undrained = !drain_visitors();
     if (!first_child_has_exited(&program->children)) await_child(PROMPT_DEATH_MS);
     if (!has_live_children()) return;
     kill_every_process();

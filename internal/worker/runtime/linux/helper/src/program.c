@@ -270,7 +270,8 @@ void send_ending(struct program *program, enum reason reason, bool truncated,
                  const struct iovec output[2]) {
     int32_t exit_code = reason == COMPLETED ? program->children.exit_code : KILLED_CODE;
     bool failed_with_network = exit_code != 0 && has_sent_packets();
-    int32_t ending[] = {exit_code, reason, truncated | failed_with_network << 1, output[0].iov_len, program->frozen_us / 1000};
+    int32_t flags = truncated | failed_with_network << 1 | program->is_undrained << 2;
+    int32_t ending[] = {exit_code, reason, flags, output[0].iov_len, program->frozen_us / 1000};
     struct iovec parts[] = {{ending, sizeof ending}, {&program->usage, sizeof program->usage},
                             {&program->last_threads, sizeof program->last_threads},
                             {&program->times, sizeof program->times}, output[0], output[1]};

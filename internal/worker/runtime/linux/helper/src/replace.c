@@ -6,6 +6,7 @@
 #include <linux/magic.h>
 #include <linux/mman.h>
 #include <linux/openat2.h>
+#include <stdatomic.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/vfs.h>
@@ -14,7 +15,22 @@
 // A draft has a name from the start, since overlayfs has O_TMPFILE only from Linux 6.10.
 static char draft_name[64];
 
-void name_draft(void) {
+// Shared by the writer and its visitor. Either the writer begins to change the file in place, or it is given up, but not both.
+static atomic_bool *is_decided;
+
+bool give_up_write(void) { return !atomic_exchange(is_decided, true); }
+
+static void begin_overwriting(void) {
+    static bool has_begun;
+    if (has_begun) return;
+    if (atomic_exchange(is_decided, true)) _exit(1);
+    has_begun = true;
+    send_frame(FRAME_FILE, 0, NULL, 0);
+}
+
+void prepare_for_write(void) {
+    is_decided = mmap(NULL, sizeof *is_decided, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (is_decided == MAP_FAILED) fail("map memory");
     snprintf(draft_name, sizeof draft_name, ".swarmbox-write-%d-%llx", getpid(), (long long)now_us(CLOCK_REALTIME));
 }
 
@@ -141,13 +157,13 @@ static void overwrite(const char *path, int old, bool executable, int source, si
     struct stat file;
     int fd = open_regular_file(path, O_RDWR, 0, &file);
     if (fd < 0 && errno == ENOSPC && has_room(old, size)) { // it is an image's file, and only its old content does not fit the disk
-        send_frame(FRAME_FILE, 0, NULL, 0);
+        begin_overwriting();
         fd = open_regular_file(path, O_RDWR | O_TRUNC, 0, &file);
     }
     must(fd, path);
     reserve(fd, &file, size, path);
     if (executable && !make_executable(fd)) fail(path);
-    send_frame(FRAME_FILE, 0, NULL, 0);
+    begin_overwriting();
     if (!receive_content(fd, source, size)) fail(path);
     must(ftruncate(fd, size), path);
 }

@@ -50,10 +50,14 @@ static void serve_write(struct request *request) {
     static struct program writer = {.deadline_us = INT64_MAX};
     writer.stop = drain_request; // so that no draft is left among the sandbox's last files
     int content = take_fd(request);
-    name_draft();
+    prepare_for_write();
     writer.children.first = spawn(FORKED, (int[]){content, -1, -1}, write_as_clerk, request);
     close(content);
     bool has_ended = watch_program(&writer) == COMPLETED;
+    if (!has_ended && !give_up_write()) { // the sandbox's end waits, or its last files would have a torn one
+        writer.stop = -1;
+        has_ended = watch_program(&writer) == COMPLETED;
+    }
     if (has_ended && writer.children.exit_code == 0) return send_frame(FRAME_OK, 0, NULL, 0);
     tidy_after(&writer, request);
     // This is unheard if the writer has said why it failed. Otherwise it was killed, and the worker
