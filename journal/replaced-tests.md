@@ -877,6 +877,14 @@ The debtor now reads for ever. The assertions are the same.
 It required that a command which exits with 3 after a long wait for its reader be scorable, which is [the bug](bugs/held-up-output-fires-a-timer.md). It now requires the opposite, and that the same exit after a short wait is scorable.
 `TestAnExitAndItsRecordAgreeOnWhetherItMayBeScored` requires that a success after a long wait is.
 
+## `test_no_limit_that_nobody_set_is_scored`
+
+It required `SandboxError` for right code that needs 2,100 MiB. That code [now gets its memory](bugs/run-code-calls-a-memory-leak-its-own-error.md), so the test requires `Success`.
+
+## `test_only_a_file_that_is_missing_may_fail_to_come_out`
+
+It removed `tar` to make a download fail, and required that this spoil the trial, which is [the bug](bugs/agent-removes-tar.md). It now makes the download fail on the trainer's side, with the same assertions.
+
 ## Verdicts on the changes since 687ab01f
 
 Models that had not written them read these.

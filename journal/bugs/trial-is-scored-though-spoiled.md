@@ -14,6 +14,6 @@
 
 **Not chosen.** A field in each exit would spare that call, but a grader may only read files.
 
-**Left.** An agent that removes `tar` spoils its own trial. A download still leaves out links that lead outside, where `docker cp` keeps them.
+**Mended later.** [An agent that removed `tar`](agent-removes-tar.md) spoiled its own trial.
 
 **The fix caused a bug**, which a model that tested it found: `harbor_agent_makes_its_failure_the_platforms`. A directory that was too deep for the trainer's machine failed a download, and so spoiled the trial. Such paths are now left out, and tar's own failure spoils nothing.

@@ -9,7 +9,7 @@ import pytest
 
 import swarmbox
 from swarmbox import Job, Reason, State
-from swarmbox._directories import _unpack
+from swarmbox._directories import unpack
 
 from .cluster import Cluster, eventually
 
@@ -175,7 +175,7 @@ def test_no_archive_writes_outside_its_directory(tmp_path: Path) -> None:
             member = tarfile.TarInfo(name)
             member.type, member.linkname = kind, link
             tar.addfile(member)
-    assert set(_unpack(archive, tmp_path / "into", 100)) == set(members) - {"here"}
+    assert set(unpack(archive, tmp_path / "into", 100)) == set(members) - {"here"}
     assert (os.listdir(tmp_path / "into"), secret.read_text()) == (["here"], "kept")
 
 
@@ -197,5 +197,5 @@ def test_a_bad_archive_is_an_error_and_leaves_no_link_out(
             setattr(member, field, value)
         archive.write(member.tobuf(tarfile.GNU_FORMAT))
     with pytest.raises(OSError, match=r"no sound archive|Is a directory"):
-        _unpack(archive, tmp_path, 1 << 30)
+        unpack(archive, tmp_path, 1 << 30)
     assert "out" not in os.listdir(tmp_path)

@@ -103,10 +103,35 @@ async def test_only_a_file_that_is_missing_may_fail_to_come_out(
             await trial.download_directory("/none", tmp_path)
         assert (await trial.exec(["mkdir", "-p", "/new/app" + f"/{'d' * 200}" * 30])).ok
         await trial.download_directory("/new/app", tmp_path / "too deep")
-        assert (await trial.exec(["rm", "/usr/bin/tar"], user="root")).ok
-        for call in trial.download_directory("/new", tmp_path), trial.exec(["true"]):
+        for call in trial.download_directory("/new/app", back / "in a file"), trial.exec(["true"]):
             with pytest.raises(SandboxLost, match="could not be copied"):
                 await call
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+@pytest.mark.parametrize(
+    "damage", ["true", "rm /usr/bin/{tar,sh,cat}", "cp /usr/bin/{false,tar}", "chmod 0 /bin/tar"]
+)
+async def test_files_go_in_and_out_whatever_the_agent_does_to_tar(
+    registry: str, tmp_path: Path, caplog: pytest.LogCaptureFixture, damage: str
+) -> None:
+    sent, back = tmp_path / "sent", tmp_path / "back"
+    (sent / "a/empty").mkdir(parents=True)
+    (sent / "a/.odd *\n").write_bytes(bytes(range(256)))
+    (sent / "run").touch(0o755)
+    (sent / "inside").symlink_to("a/.odd *\n")
+    (sent / "outside").symlink_to("/etc/passwd")
+    async with started(f"{registry}/debian:test") as trial:
+        assert (await trial.exec(["bash", "-c", damage])).ok
+        await trial.upload_directory(sent, "/tests")
+        await trial.upload_file(sent / "run", "/tests/a")
+        await trial.download_directory("/tests", back)
+        assert (await trial.exec(["test", "/tests/outside", "-ef", "/etc/passwd"])).ok
+    assert (back / "inside").is_symlink() and (back / "inside").read_bytes() == bytes(range(256))
+    assert (back / "a/empty").is_dir() and (back / "a/run").stat().st_mode & 0o100
+    assert not (back / "outside").is_symlink()
+    assert "left out 1 entries, such as 'outside'" in caplog.text
 
 
 @pytest.mark.usefixtures("shared")

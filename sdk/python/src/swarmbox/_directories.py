@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import IO, TYPE_CHECKING
 
-from ._transfers import UnreadableDirectory, check_size, explain, receive, send
+from ._transfers import CopyFailed, check_size, explain, receive, send
 
 if TYPE_CHECKING:
     from ._sandbox import AsyncSandbox
@@ -51,12 +51,11 @@ async def download(
     with tempfile.TemporaryFile() as archive:
         done, stderr = await receive(sandbox, pack, user, archive, max_bytes)
         if done.exit_code and not (done.exit_code == 1 and _TAR_SAW_A_CHANGE.search(stderr)):
-            kind = UnreadableDirectory if done.exit_code in (1, 2, _CANNOT_ENTER) else OSError
-            raise kind(f"cannot download {source}: {explain(done, stderr)}")
-        return await asyncio.to_thread(_unpack, archive, target, max_bytes)
+            raise CopyFailed(f"cannot download {source}: {explain(done, stderr)}")
+        return await asyncio.to_thread(unpack, archive, target, max_bytes)
 
 
-def _unpack(archive: IO[bytes], target: LocalPath, max_bytes: int) -> list[str]:
+def unpack(archive: IO[bytes], target: LocalPath, max_bytes: int) -> list[str]:
     """The sandbox's tar is untrusted code, and Python has no filter for that before 3.11.4."""
     root = Path(target).resolve()
     made: set[Path] = set()
@@ -74,7 +73,7 @@ def _unpack(archive: IO[bytes], target: LocalPath, max_bytes: int) -> list[str]:
                     if error.errno != errno.ENAMETOOLONG:
                         raise
     except (tarfile.TarError, ValueError, OverflowError, RecursionError) as error:
-        raise OSError(f"the sandbox sent no sound archive: {error}") from error
+        raise CopyFailed(f"the sandbox sent no sound archive: {error}") from error
     finally:  # where a link leads can depend on all the others
         links = filter(tarfile.TarInfo.issym, kept)
         for link in [link for link in links if not _leads_inside(root / link.name, root)]:

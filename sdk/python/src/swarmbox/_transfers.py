@@ -8,6 +8,7 @@ import stat
 from pathlib import Path
 from typing import IO, TYPE_CHECKING
 
+from ._adapters import check_scorable
 from ._errors import BadRequest, Conflict, mentions
 from ._types import Exit, Output
 
@@ -24,8 +25,8 @@ part=${t%/*}/.swarmbox-part-$$; mkdir -p "${t%/*}/" || exit;
 """.replace("\n", " ")
 
 
-class UnreadableDirectory(OSError):
-    """The source of a download is missing, or its own contents have made tar fail."""
+class CopyFailed(OSError):
+    """A copy has failed inside the sandbox, because of the files or the programs there."""
 
 
 async def send(
@@ -43,7 +44,7 @@ async def send(
         command.kill_soon()
         raise
     if done.exit_code:
-        raise OSError(f"cannot upload to {arguments[0]}: {explain(done, done.stderr)}")
+        raise CopyFailed(f"cannot upload to {arguments[0]}: {explain(done, done.stderr)}")
 
 
 async def receive(
@@ -69,27 +70,31 @@ async def upload_file(sandbox: "AsyncSandbox", source: Path, target: str, user: 
 async def download_file(
     sandbox: "AsyncSandbox", source: str, target: Path, user: str, max_bytes: int
 ) -> None:
-    """`read_file` refuses pipes and devices, which could stream for ever, and so comes first."""
-    content = None
-    try:
-        content = await sandbox.read_file(source, user=user)
-    except BadRequest as error:
-        if not mentions(str(error), errno.EFBIG):
-            raise
     target.parent.mkdir(parents=True, exist_ok=True)
     part = target.with_name(f".swarmbox-part-{secrets.token_hex(8)}")
     try:
         with part.open("xb") as file:
-            if content is None:
-                cat = ["sh", "-c", 'exec cat <"$0"', source]
-                done, stderr = await receive(sandbox, cat, user, file, max_bytes)
-                if done.exit_code:
-                    raise OSError(f"cannot download {source}: {explain(done, stderr)}")
-            else:
-                await asyncio.to_thread(file.write, content)
+            await read_into(sandbox, source, file, user, max_bytes)
         part.replace(target)
     finally:
         part.unlink(missing_ok=True)
+
+
+async def read_into(
+    sandbox: "AsyncSandbox", source: str, file: IO[bytes], user: str, max_bytes: int
+) -> None:
+    """`read_file` refuses pipes and devices, which could stream for ever, and so comes first."""
+    try:
+        await asyncio.to_thread(file.write, await sandbox.read_file(source, user=user))
+        return
+    except BadRequest as error:
+        if not mentions(str(error), errno.EFBIG):
+            raise
+    cat = ["sh", "-c", 'exec cat <"$0"', source]
+    done, stderr = await receive(sandbox, cat, user, file, max_bytes)
+    if done.exit_code:
+        check_scorable(done)
+        raise CopyFailed(f"cannot download {source}: {explain(done, stderr)}")
 
 
 def check_size(size: int, max_bytes: int) -> None:

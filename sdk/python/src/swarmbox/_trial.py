@@ -4,16 +4,18 @@ import asyncio
 import contextlib
 import copy
 import dataclasses
+import logging
 import time
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import Unpack
 
+from . import _file_by_file
 from ._adapters import MEMORY_WITH_NO_LIMIT_MIB, check_scorable, failure_to_start
 from ._client import AsyncClient
 from ._errors import BadRequest, Conflict, Forbidden, NotFound, SandboxLost, SwarmboxError
 from ._sandbox import AsyncSandbox, ExecOptions
-from ._transfers import UnreadableDirectory, download_file, upload_file
+from ._transfers import CopyFailed, download_file, upload_file
 from ._types import MAX_FROZEN_S, ExecResult, Exit, Job
 
 MAX_OUTPUT_BYTES = 16 << 20
@@ -172,7 +174,17 @@ class Trial:
 
     async def upload_file(self, source: Path, target: str) -> None:
         async with self.calling() as sandbox:
-            await upload_file(sandbox, source, target, "root")
+            try:
+                await upload_file(sandbox, source, target, "root")
+            except CopyFailed:
+                await _file_by_file.upload_file(sandbox, source, target, "root")
+
+    async def upload_directory(self, source: Path, target: str) -> None:
+        async with self.calling() as sandbox:
+            try:
+                await sandbox.upload(source, target, user="root")
+            except CopyFailed:  # an agent that has broken tar must still be graded
+                await _file_by_file.upload(sandbox, source, target, "root")
 
     async def download_file(self, source: str, target: Path) -> None:
         async with self._downloading(source) as sandbox:
@@ -180,7 +192,19 @@ class Trial:
 
     async def download_directory(self, source: str, target: Path) -> None:
         async with self._downloading(source) as sandbox:
-            await sandbox.download(source, target, user="root", max_bytes=_MAX_DOWNLOAD_BYTES)
+            limit = _MAX_DOWNLOAD_BYTES
+            try:
+                left_out = await sandbox.download(source, target, user="root", max_bytes=limit)
+            except CopyFailed:
+                left_out = await _file_by_file.download(sandbox, source, target, "root", limit)
+        if left_out:
+            logging.getLogger("swarmbox").warning(
+                "the download of %s left out %d entries, such as %.200r, that are links "
+                "to outside it, special files or unreadable",
+                source,
+                len(left_out),
+                left_out[0],
+            )
 
     @contextlib.asynccontextmanager
     async def _downloading(self, source: str) -> AsyncIterator[AsyncSandbox]:
@@ -189,7 +213,7 @@ class Trial:
             try:
                 yield sandbox
             except OSError as error:
-                if not isinstance(error, UnreadableDirectory):
+                if not isinstance(error, CopyFailed):
                     self._lose(f"{source} could not be copied out of the sandbox: {error}")
                 raise
 

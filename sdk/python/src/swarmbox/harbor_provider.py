@@ -182,8 +182,8 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
             await trial.upload_file(Path(source_path), target_path)
 
     async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
-        async with self._ungraded_if_spoiled() as trial, trial.calling() as sandbox:
-            await sandbox.upload(source_dir, target_dir, user="root")
+        async with self._ungraded_if_spoiled() as trial:
+            await trial.upload_directory(Path(source_dir), target_dir)
 
     async def download_file(self, source_path: str, target_path: Path | str) -> None:
         async with self._ungraded_if_spoiled() as trial:

@@ -89,6 +89,13 @@ def test_a_tasks_dockerfile_is_built(cluster: Cluster, registry: str, tmp_path: 
     assert verdict(trial(cluster, tmp_path, "oracle", dockerfile)) == 1
 
 
+def test_an_agent_that_removes_tar_is_graded(
+    cluster: Cluster, registry: str, tmp_path: Path
+) -> None:
+    files = {"solution/solve.sh": "#!/bin/bash\nrm /usr/bin/tar\n"}
+    assert verdict(trial(cluster, tmp_path, "oracle", f"{registry}/debian:test", more=files)) == 0
+
+
 def with_separate_grader(image: str) -> dict[str, str]:
     return {
         "task.toml": f"""artifacts = ["/app/sum.txt"]

@@ -1,0 +1,101 @@
+"""Copies that need no tar in the sandbox, as `docker cp` needs none.
+
+They take a call for each file, so they are for a sandbox in which tar has failed.
+"""
+
+import asyncio
+import errno
+import os
+import posixpath
+import stat
+import tarfile
+import tempfile
+from pathlib import Path
+
+from ._adapters import check_scorable
+from ._directories import unpack
+from ._errors import BadRequest, Forbidden, NotFound, mentions
+from ._sandbox import AsyncSandbox
+from ._transfers import CopyFailed, check_size, explain, read_into
+
+_MAX_LISTING_BYTES = 64 << 20
+_KINDS = {b"d": tarfile.DIRTYPE, b"l": tarfile.SYMTYPE, b"other": tarfile.FIFOTYPE}
+# It prints each entry's kind, path and target. Only a link's target takes more than bash.
+_LIST = """
+CDPATH= cd -P -- "$0" || exit; shopt -s dotglob nullglob;
+walk() { local f k t; for f in "$1"/*; do t=;
+    if [[ -L $f ]]; then k=l; IFS= read -rd '' t < <(readlink -n "$f"); [[ $t ]] || k=other;
+    elif [[ -d $f ]]; then k=d; elif [[ ! -f $f ]]; then k=other;
+    elif [[ -x $f ]]; then k=x; else k=f; fi;
+    printf '%s\\0' $k "$f" "$t"; [[ $k != d ]] || walk "$f";
+done; };
+walk .
+""".replace("\n", " ")
+
+
+async def download(
+    sandbox: AsyncSandbox, source: str, target: Path, user: str, max_bytes: int
+) -> list[str]:
+    """Return the names that were left out."""
+    fields = iter((await _run(sandbox, ["bash", "-c", _LIST, source], user)).split(b"\0"))
+    with tempfile.TemporaryFile() as archive:
+        with tarfile.open(fileobj=archive, mode="w") as tar:
+            for kind, path, link in zip(fields, fields, fields, strict=False):
+                entry = tarfile.TarInfo(os.fsdecode(path))
+                entry.type, entry.linkname = _KINDS.get(kind, tarfile.REGTYPE), os.fsdecode(link)
+                entry.mode = 0o644 if kind == b"f" else 0o755
+                with tempfile.TemporaryFile() as content:
+                    try:
+                        if entry.isfile():
+                            inside = f"{source}/{entry.name}"
+                            await read_into(sandbox, inside, content, user, max_bytes)
+                            entry.size = content.tell()
+                    except (BadRequest, Forbidden, NotFound, CopyFailed, UnicodeError):
+                        entry.type = tarfile.FIFOTYPE  # so it is left out, and named
+                    content.seek(0)
+                    await asyncio.to_thread(tar.addfile, entry, content)
+                check_size(archive.tell(), max_bytes)
+        return await asyncio.to_thread(unpack, archive, target, max_bytes)
+
+
+async def upload(sandbox: AsyncSandbox, source: Path, target: str, user: str) -> None:
+    entries = await asyncio.to_thread(lambda: list(os.scandir(source)))
+    if not any(entry.is_file(follow_symlinks=False) for entry in entries):  # a write makes it
+        await _run(sandbox, ["mkdir", "-p", "--", target], user)
+    for entry in sorted(entries, key=lambda entry: entry.is_symlink()):
+        inside = posixpath.join(target, entry.name)
+        if entry.is_symlink():
+            await _run(sandbox, ["ln", "-sfn", "--", os.readlink(entry), inside], user)
+        elif entry.is_dir():
+            await upload(sandbox, Path(entry), inside, user)
+        elif entry.is_file():
+            await _write(sandbox, Path(entry), inside, user)
+
+
+async def upload_file(sandbox: AsyncSandbox, source: Path, target: str, user: str) -> None:
+    if not target.endswith("/"):
+        try:
+            return await _write(sandbox, source, target, user)
+        except CopyFailed as error:
+            if not mentions(str(error), errno.EISDIR):
+                raise
+    return await _write(sandbox, source, posixpath.join(target, source.name), user)
+
+
+async def _write(sandbox: AsyncSandbox, source: Path, target: str, user: str) -> None:
+    content = await asyncio.to_thread(source.read_bytes)
+    executable = bool((await asyncio.to_thread(source.stat)).st_mode & stat.S_IXUSR)
+    try:
+        await sandbox.write_file(target, content, executable=executable, user=user)
+    except (BadRequest, Forbidden, NotFound) as error:
+        raise CopyFailed(f"cannot upload to {target}: {error}") from error
+
+
+async def _run(sandbox: AsyncSandbox, command: list[str], user: str) -> bytes:
+    done = await sandbox.exec(
+        command, env={"LC_ALL": "C"}, user=user, max_output_bytes=_MAX_LISTING_BYTES
+    )
+    check_scorable(done)
+    if done.exit_code or done.truncated:
+        raise CopyFailed("too many files" if done.truncated else explain(done, done.stderr))
+    return done.stdout
