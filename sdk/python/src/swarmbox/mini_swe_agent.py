@@ -6,15 +6,19 @@ mini --environment-class swarmbox.mini_swe_agent.SwarmboxEnvironment ...
 import inspect
 import os
 import platform
+import threading
 import traceback
+from collections.abc import Callable
+from pathlib import Path
 from typing import Any, Literal
 
 from minisweagent.exceptions import Submitted
 from pydantic import BaseModel, Field
 
 from ._blocking import Sandbox, _Block
+from ._errors import SandboxLost
 from ._loop import wait
-from ._trial import Trial
+from ._trial import Mark, Trial
 from ._types import Job, Reason
 
 _RUN = "mini-swe-agent"
@@ -50,10 +54,37 @@ class SwarmboxEnvironmentConfig(BaseModel, extra="forbid"):
         return self.sandbox_timeout_s or float(time.rstrip("smhd")) * _SECONDS.get(time[-1], 1)
 
 
-def _from_swe_bench_runner() -> dict[str, str]:
+class _Predictions:
+    """Takes the place of the function by which the SWE-bench runner writes a prediction.
+
+    After any error the runner writes an empty patch, which is scored and is never run again.
+    """
+
+    _installing = threading.Lock()
+
+    def __init__(self, write: Callable[[Path, str, str, str], None]) -> None:
+        self._write = write
+        self._marks: dict[str, Mark] = {}
+
+    def __call__(self, path: Path, instance_id: str, model_name: str, patch: str) -> None:
+        if not self._marks.pop(instance_id, Mark()).error:
+            self._write(path, instance_id, model_name, patch)
+
+    @classmethod
+    def skip_if_spoiled(cls, runner: dict[str, Any], instance_id: str, mark: Mark) -> None:
+        with cls._installing:
+            if not isinstance(runner["update_preds_file"], cls):
+                runner["update_preds_file"] = cls(runner["update_preds_file"])
+            runner["update_preds_file"]._marks[instance_id] = mark
+
+
+def _join_swe_bench_runner(mark: Mark) -> dict[str, str]:
     """Return the image of the runner's instance. It passes that only to classes that it knows."""
     for frame, _ in traceback.walk_stack(inspect.currentframe()):
-        if frame.f_code.co_name == "get_sb_environment":
+        if frame.f_code.co_name == "get_sb_environment" and "image_name" in frame.f_locals:
+            if "update_preds_file" in frame.f_globals:  # trainers copy the function without it
+                instance_id = frame.f_locals["instance"]["instance_id"]
+                _Predictions.skip_if_spoiled(frame.f_globals, instance_id, mark)
             return {"image": frame.f_locals["image_name"]}
     return {}
 
@@ -65,8 +96,8 @@ class SwarmboxEnvironment:
     """
 
     def __init__(self, **kwargs: Any) -> None:
-        if "image" not in kwargs:
-            kwargs |= _from_swe_bench_runner()
+        self._trial = Trial(_RUN, "the environment names no memory_mib")
+        kwargs = _join_swe_bench_runner(self._trial.mark) | kwargs
         self.config = config = SwarmboxEnvironmentConfig(**kwargs)
         job = Job(
             [],
@@ -79,12 +110,12 @@ class SwarmboxEnvironment:
             timeout_s=config.lifetime_s,
             allow_network=config.allow_network,
         )
-        self._trial = Trial(_RUN, "the environment names no memory_mib")
         self._block = _Block[Trial]._of(self._trial).__enter__()
         try:
             self.sandbox = Sandbox._of(wait(self._trial.start(job, config.cwd)))
             self.sandbox.run_entrypoint()
-        except BaseException:
+        except BaseException as error:
+            self._trial.mark.spoil(SandboxLost(f"the sandbox did not start: {error}"))
             self.cleanup()
             raise
 

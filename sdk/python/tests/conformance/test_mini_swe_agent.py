@@ -1,14 +1,17 @@
 """examples/mini_swe_agent.py, in an image that has a real repository."""
 
+import json
 import os
+import re
 import subprocess
 import sys
 import tarfile
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
-from swarmbox import SandboxLost
+from swarmbox import Client, SandboxLost
 
 from ..cluster import REPOSITORY, Cluster, up
 from ..registry import extend_debian
@@ -51,6 +54,45 @@ def test_dockers_settings_are_served_or_refused(
     for setting in {"run_args": ["--gpus=all"]}, {"volumes": ["/a"]}:
         with pytest.raises(ValueError, match=next(iter(setting))):
             SwarmboxEnvironment(image=image, **setting)
+
+
+def test_the_swe_bench_runner_predicts_nothing_for_a_spoiled_instance(
+    cluster: Cluster, client: Client, registry: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("SWARMBOX_URL", ",".join(cluster.urls))
+    monkeypatch.setenv("MSWEA_GLOBAL_CONFIG_DIR", str(tmp_path))
+    from minisweagent.models.test_models import DeterministicModel, make_output
+    from minisweagent.run.benchmarks import swebench
+
+    def run(name: str, tag: str = "test", steps: int = 0) -> None:
+        def kill_after_one_step(_: str, status: str) -> None:
+            if name == "killed" and status.split()[:2] == ["Step", "2"]:
+                client.attach(re.findall(r"sb-[\w.-]+", said.read_text())[-1]).kill()
+
+        said = tmp_path / f"{name}.json"
+        commands = "echo $SWARMBOX_ID", "echo COMPLETE_TASK_AND_SUBMIT_FINAL_OUTPUT; echo patch"
+        replies = [make_output("", [{"command": command}], cost=0) for command in commands]
+        model = DeterministicModel(outputs=replies, cost_per_call=0)  # type: ignore[no-untyped-call]
+        monkeypatch.setattr(swebench, "get_model", lambda config: model)
+        templates = {"system_template": "", "instance_template": ""}
+        swebench.process_instance(
+            {"instance_id": name, "image_name": f"{registry}/debian:{tag}", "problem_statement": ""},
+            tmp_path,
+            {
+                "environment": {"environment_class": "swarmbox.mini_swe_agent.SwarmboxEnvironment"},
+                "agent": {**templates, "step_limit": steps, "output_path": said},
+            },
+            Mock(update_instance_status=kill_after_one_step),
+        )
+
+    run("solved")
+    run("unsolved", steps=1)
+    run("killed")
+    run("never-started", tag="none")
+    predictions = json.loads((tmp_path / "preds.json").read_text())
+    patches = {name: each["model_patch"] for name, each in predictions.items()}
+    assert patches == {"solved": "patch\n", "unsolved": ""}
+    assert '"exit_status": "Conflict"' in (tmp_path / "killed/killed.traj.json").read_text()
 
 
 def test_it_fixes_the_bug_though_schedulers_are_killed(registry: str, tmp_path: Path) -> None:
