@@ -11,3 +11,5 @@
 **Tests.** `test_links_survive_an_upload_and_fail_no_download`.
 
 **Cost.** GNU tar must be 1.27 or later.
+
+**The same mistake** was in the adapters' `upload_file`, whose rename replaced a link to a file. The model that wrote it saw that on reading it again. It now resolves the link first, as `docker cp` does. Test: `test_an_uploaded_file_goes_through_a_link`.

@@ -134,6 +134,22 @@ async def test_files_go_in_and_out_whatever_the_agent_does_to_tar(
     assert "left out 1 entries, such as 'outside'" in caplog.text
 
 
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+@pytest.mark.parametrize("image", ["debian", "busybox"])
+async def test_an_uploaded_file_goes_through_a_link(
+    registry: str, tmp_path: Path, image: str
+) -> None:
+    (tmp_path / "new").write_text("new")
+    async with started(f"{registry}/{image}:test") as trial:
+        links = "cd /tmp; echo old >real; ln -s real one; ln -s tmp/one /two; ln -s tmp/none /loose"
+        assert (await trial.exec(["sh", "-c", links])).ok
+        for link in "/two", "/loose":
+            await trial.upload_file(tmp_path / "new", link)
+        show = "readlink /two; cat /tmp/real /tmp/none"
+        assert (await trial.exec(["sh", "-c", show])).stdout == b"tmp/one\nnewnew"
+
+
 @pytest.mark.usefixtures("shared")
 def test_each_call_may_have_an_event_loop_of_its_own() -> None:
     trial = Trial("trials", "it names no memory")

@@ -20,6 +20,7 @@ _KEPT_ERROR_BYTES = 4096
 # Its arguments are the target, the source's name and its mode. The rename leaves no torn file.
 _RECEIVE = """
 case $0 in /*) t=$0;; *) t=./$0;; esac; case $t in */) t=$t$1;; *) [ ! -d "$t" ] || t=$t/$1;; esac;
+[ ! -L "$t" ] || { t=$(readlink -fn "$t" && echo .) && t=${t%.}; } || exit;
 part=${t%/*}/.swarmbox-part-$$; mkdir -p "${t%/*}/" || exit;
 (umask 077; cat >"$part") && chmod "$2" "$part" && mv -f "$part" "$t" || { rm -f "$part"; exit 1; }
 """.replace("\n", " ")
@@ -61,7 +62,7 @@ async def receive(
 
 
 async def upload_file(sandbox: "AsyncSandbox", source: Path, target: str, user: str) -> None:
-    """As with `docker cp`, the target may be a directory, and the file keeps its mode."""
+    """As with `docker cp`, the target may be a directory or a link, and the mode is kept."""
     mode = stat.S_IMODE((await asyncio.to_thread(source.stat)).st_mode)
     with await asyncio.to_thread(source.open, "rb") as content:
         await send(sandbox, content, _RECEIVE, [target, source.name, f"{mode:o}"], user)
