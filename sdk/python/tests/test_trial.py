@@ -13,6 +13,7 @@ from swarmbox import Job, NotFound, SandboxLost
 from swarmbox._trial import Trial
 
 from .cluster import Cluster, eventually, up
+from .registry import extend_debian
 from .test_frozen import descendants, signal_all
 
 
@@ -29,10 +30,11 @@ def shared(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @contextlib.asynccontextmanager
-async def started(image: str = "", workdir: str = "") -> AsyncIterator[Trial]:
+async def started(image: str = "", workdir: str = "", default_workdir: str = "") -> AsyncIterator[Trial]:
     trial = Trial("trials", "it names no memory")
     try:
-        await trial.start(Job([], image=image, memory_mib=256, disk_mib=512 * bool(image)), workdir)
+        job = Job([], image=image, memory_mib=256, disk_mib=512 * bool(image))
+        await trial.start(job, workdir, default_workdir)
         yield trial
     finally:
         await trial.stop()
@@ -148,6 +150,18 @@ async def test_an_uploaded_file_goes_through_a_link(
             await trial.upload_file(tmp_path / "new", link)
         show = "readlink /two; cat /tmp/real /tmp/none"
         assert (await trial.exec(["sh", "-c", show])).stdout == b"tmp/one\nnewnew"
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+@pytest.mark.parametrize(("images", "expected"), [("", "/app"), ("/usr", "/usr")])
+async def test_a_default_workdir_is_for_an_image_that_names_none(
+    registry: str, images: str, expected: str
+) -> None:
+    image = extend_debian(registry, f"in-{expected[1:]}", {}, WorkingDir=images)
+    async with started(image, default_workdir="/app") as trial:
+        assert trial.workdir == expected
+        assert (await trial.exec(["touch", "answer"], cwd=expected)).ok
 
 
 @pytest.mark.usefixtures("shared")

@@ -56,7 +56,7 @@ class Trial:
     def __init__(self, run: str, no_memory_limit: str) -> None:
         """`no_memory_limit` begins the error for a task that needed more than it was given."""
         self.mark = Mark()
-        self.sandbox_id = ""
+        self.sandbox_id = self.workdir = ""
         self._run, self._no_memory_limit = run, no_memory_limit
         self._client: AsyncClient | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -77,7 +77,8 @@ class Trial:
             raise RuntimeError("the environment has not been started")
         return self.client.attach(self.sandbox_id)
 
-    async def start(self, job: Job, workdir: str | None) -> AsyncSandbox:
+    async def start(self, job: Job, workdir: str | None, default_workdir: str = "") -> AsyncSandbox:
+        """`default_workdir` is used if neither `workdir` nor the image names one."""
         job = dataclasses.replace(job, idle=True)
         self._names_memory = bool(job.memory_mib)
         job.memory_mib = job.memory_mib or MEMORY_WITH_NO_LIMIT_MIB
@@ -90,8 +91,12 @@ class Trial:
         sandbox = await self.client.start(job, run=self._run, progress=False)
         self.sandbox_id, self._started_at = sandbox.id, time.monotonic()
         self._waited_before_s -= self._waited_s  # a wait for room takes none of the agent's time
-        if workdir:
-            await self._make_workdir(workdir, "root" if job.image else "")
+        self.workdir = workdir or ""
+        if default_workdir and not workdir:
+            images = (await self.exec(["sh", "-c", 'printf %s "$PWD"'])).stdout.decode()
+            self.workdir = default_workdir if images == "/" else images
+        if self.workdir:
+            await self._make_workdir(self.workdir, "root" if job.image else "")
         return sandbox
 
     async def _make_workdir(self, path: str, maker: str) -> None:

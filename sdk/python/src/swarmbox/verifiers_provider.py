@@ -31,12 +31,14 @@ from ._trial import MAX_OUTPUT_BYTES, WEB_PORTS, Trial, as_text
 from ._types import Job, Output
 
 _KILL_AT_EXIT_S = 5
+_DEFAULT_WORKDIR = "/app"  # as in verifiers' Docker runtime
 
 
 class SwarmboxConfig(CustomRuntimeConfig, NetworkPolicyConfig):  # type: ignore[misc]
     image: str = "python:3.11-slim"
     """For a task that names none."""
     workdir: str | None = None
+    """By default the task's, or else the image's, or else /app."""
     cpu: float | None = None
     memory: float | None = None
     """In GiB, as `disk` is."""
@@ -78,8 +80,10 @@ class SwarmboxBackend(RuntimeBackend):  # type: ignore[misc]
             allow_network=config.public_network,
         )
         with _as_sandbox_error():
-            await self._trial.start(job, config.workdir)
-            self.info.id = self._trial.sandbox_id
+            await self._trial.start(job, config.workdir, _DEFAULT_WORKDIR)
+        self.info.id, self.info.workdir = self._trial.sandbox_id, self._trial.workdir
+        # A separate grader finds relative artifacts by this.
+        self.config = config.model_copy(update={"workdir": self._trial.workdir})
 
     async def prepare_execution(
         self, routes: list[str] | None, network: NetworkPolicyConfig | None = None

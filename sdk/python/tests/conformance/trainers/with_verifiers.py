@@ -46,14 +46,14 @@ async def main() -> None:
     async with server, vf.make_agent(config, interception=server) as agent:
 
         async def verdict(prompt: str, **more: Any) -> object:
-            data = vf.TaskData(prompt=prompt, image=IMAGE, workdir="/app", **more)
+            data = vf.TaskData(prompt=prompt, image=IMAGE, **more)
             trace = await agent.run(Sum(data))
             print([error.message for error in trace.errors], file=sys.stderr)
             return trace.errors[-1].type if trace.errors else trace.reward
 
         verdicts = [
             await verdict(solve),
-            await verdict(solve, network={"allow": []}),
+            await verdict(solve, workdir="/app", network={"allow": []}),
             await verdict("true"),
             await verdict(solve, network={"block": ["example.com"]}),
             await verdict(solve + " # kill"),
