@@ -6,7 +6,7 @@
 
 **Cause.** No limit became the default of 512 MiB.
 
-**Fix.** Such code runs again with 2 GiB. If that is too little, the answer is `SandboxError`.
+**Fix.** Such code runs again with 2 GiB. At first more than that gave `SandboxError`, which [let a leak escape](run-code-calls-a-memory-leak-its-own-error.md).
 
 **Tests.** `test_no_limit_that_nobody_set_is_scored`.
 

@@ -25,8 +25,9 @@ import (
 const (
 	// maxRuns keeps code that somehow loses its own sandbox from holding up its trainer for good.
 	maxRuns = 10
-	// moreMemoryMiB is for a second run of code that names no limit, and needed more than a sandbox's default.
-	moreMemoryMiB = 2048
+	// Code that names no limit, and needs more than a sandbox's default, is run again with each of these.
+	// The last is the limit of SandboxFusion's own isolation, so code that needs more fails there too.
+	moreMemoryMiB, mostMemoryMiB = 2048, 4096
 	// maxBodyBytes has room for the largest spec in base64.
 	maxBodyBytes = 2 * sandbox.MaxSpecBytes
 	retryPause   = 250 * time.Millisecond
@@ -105,12 +106,10 @@ func (h *handler) score(ctx context.Context, req request) (answer response, err 
 	namesLimit := req.MemoryLimitMB > 0
 	for range maxRuns {
 		answer, err = h.run(ctx, req)
-		if answer.outOfMemory && !namesLimit {
-			err = sandbox.BadRequest("the request names no memory_limit_MB, and its code needed more than it could be given")
-			if req.MemoryLimitMB < moreMemoryMiB {
-				req.MemoryLimitMB = moreMemoryMiB
-				continue
-			}
+		if answer.outOfMemory && !namesLimit && req.MemoryLimitMB < mostMemoryMiB {
+			req.MemoryLimitMB = max(moreMemoryMiB, 2*max(req.MemoryLimitMB, 0))
+			err = errors.New("it ran out of memory below the default limit")
+			continue
 		}
 		if err == nil || isBadRequest(err) || ctx.Err() != nil {
 			return answer, err

@@ -33,11 +33,12 @@ type scripted struct {
 	delay        time.Duration
 
 	keys   []string
+	limits []uint32
 	killed atomic.Bool
 }
 
 func (s *scripted) Create(_ context.Context, spec *sandbox.Spec) (*apiv1.Sandbox, error) {
-	s.keys = append(s.keys, spec.Key)
+	s.keys, s.limits = append(s.keys, spec.Key), append(s.limits, spec.MemoryMib)
 	if len(s.keys) <= len(s.createErrors) {
 		return nil, s.createErrors[len(s.keys)-1]
 	}
@@ -220,4 +221,12 @@ func TestASlowProgramThatPrintsMuchIsNoFaultOfThePlatform(t *testing.T) {
 			require.Len(t, api.keys, 1, "it ran twice")
 		})
 	}
+}
+
+func TestCodeThatAllocatesForEverFailsAtSandboxFusionsLimit(t *testing.T) {
+	api := &scripted{result: &apiv1.Result{Reason: apiv1.Reason_out_of_memory, ExitCode: 137}}
+	w := post(api, hello)
+	require.Equal(t, http.StatusOK, w.Code)
+	require.Contains(t, w.Body.String(), `"status":"Failed"`)
+	require.Equal(t, []uint32{512, 2048, 4096}, api.limits)
 }

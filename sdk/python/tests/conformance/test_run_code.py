@@ -73,7 +73,7 @@ def test_timeout_keeps_what_was_printed(url: str) -> None:
     assert (run["return_code"], run["stdout"]) == (None, "so far\n")
 
 
-@pytest.mark.parametrize(("mib", "status"), [(700, "Success"), (2100, "SandboxError")])
+@pytest.mark.parametrize(("mib", "status"), [(700, "Success"), (2100, "Success")])
 def test_no_limit_that_nobody_set_is_scored(url: str, mib: int, status: str) -> None:
     answer = post(url, f"b'a' * ({mib} << 20)", memory_limit_MB=-1, run_timeout=120)[1]
     assert answer["status"] == status
