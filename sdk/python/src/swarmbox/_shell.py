@@ -5,11 +5,14 @@ has an exit code, usage and a timeout as any command does, and none can hang or 
 """
 
 import asyncio
+import contextlib
 import re
+import secrets
 from typing import TYPE_CHECKING
 
 from ._command import MAX_OUTPUT_BYTES
-from ._types import ExecResult
+from ._errors import SwarmboxError
+from ._types import ExecResult, Reason
 
 if TYPE_CHECKING:
     from ._sandbox import AsyncSandbox
@@ -27,6 +30,9 @@ FUNCNAME GROUPS LINENO PIPESTATUS PPID RANDOM SECONDS SHELLOPTS SRANDOM UID _
 # give `exec` and `exit` a first argument that saves it and expands to nothing. A function would
 # undo the redirections of `exec`. `trap` leaves a mark, in case the command ends in a third way.
 # `&& :` passes the last status on, without running the command's trap on ERR.
+#
+# A command may be killed after such an early save. So that save begins with a comment that has the
+# command's TURN and the state from before it, for _UNDO.
 _SCRIPT = """
 __state=$1-$EUID; printf -v __command %s "${@:2}"; set --; shopt -s expand_aliases;
 if [[ -L $__state || -e $__state && ! -O $__state ]];
@@ -35,13 +41,21 @@ if [ -s "$__state" ]; then shopt -s extglob; unset -v $(compgen -e); . "$__state
 [[ $PWD -ef . ]] || { echo "bash: cannot return to $PWD" >&2; builtin cd .; };
 [[ ! -O ${__state/shell/unsaved} ]] || echo "bash: the last command's state was not saved" >&2;
 __write() {
-    local __name __next=/tmp/.swarmbox-saving-$RANDOM$RANDOM;
+    local __name __first __rest __next=/tmp/.swarmbox-saving-$RANDOM$RANDOM;
     (umask 077; set -C; : >"$__next") && {
+        if (($1)); then
+            { IFS= builtin read -r __first; IFS= builtin read -rd '' __rest; } <"$__state";
+            case $__first in
+                "# TURN "*) builtin printf '%s\\n' "$__first";;
+                "#"*) builtin printf '# TURN %q\\n' "$__rest";;
+                *) builtin printf '# TURN %q\\n' "${__first:+$__first;}$__rest";;
+            esac;
+        fi;
         builtin printf 'builtin cd -- %q\\n' "$PWD";
         for ((__name = ${#DIRSTACK[@]} - 1; __name > 0; __name--));
         do builtin printf 'builtin pushd -n %q >/dev/null\\n' "${DIRSTACK[__name]}"; done;
         while IFS= builtin read -r __name; do case $__name in
-            __state|__command|__status|__name|__next|BASHS_OWN);;
+            __state|__command|__status|__name|__first|__rest|__next|BASHS_OWN);;
             *) builtin declare -p "$__name";;
         esac; done <<<"$(compgen -v)";
         builtin declare -f; builtin umask -p; builtin alias -p; builtin shopt -p extglob;
@@ -52,7 +66,7 @@ __write() {
 __save() {
     { local __status=$? -; set +aeux +C; } 2>/dev/null;
     shopt -u nocasematch;
-    ((BASH_SUBSHELL != $1)) || __write || echo "bash: this command's state was not saved" >&2;
+    ((BASH_SUBSHELL != $1)) || __write "$1" || echo "bash: this command's state was not saved" >&2;
     return $__status;
 };
 alias exec='exec ${__state+$({ __save 1 2>&3 && :; } 3>&2 &>/dev/null)}'
@@ -65,6 +79,12 @@ eval "$__command";
 { __status=$?; set +x; } 2>/dev/null; [[ $(builtin trap -p EXIT) == *__save* ]] || __save 0 || :;
 exit $__status
 """.replace("BASHS_OWN", "|".join(_BASHS_OWN.split())).replace("\n", " ")
+_UNDO = """
+state=$1-$EUID next=/tmp/.swarmbox-saving-$RANDOM$RANDOM; umask 077; set -C;
+[[ ! -L $state && -O $state ]] && read -r _ turn before <"$state" && [[ $turn == "$2" ]] &&
+eval "printf %s $before" >"$next" && command -p mv -f -- "$next" "$state"
+""".replace("\n", " ")
+_MAY_EXEC = re.compile(r"\b(exec|source)\b|(^|[\s;&|])\.\s")
 _PIECE_CHARS = 32_000  # Linux allows an argument 128 KiB
 
 
@@ -77,6 +97,7 @@ class AsyncShell:
         self._sandbox, self._user = sandbox, user
         self._state_file = f"/tmp/.swarmbox-shell-{name}"
         self._turn = asyncio.Lock()
+        self._killed_turn = ""
 
     async def run(
         self,
@@ -89,10 +110,24 @@ class AsyncShell:
         """Run a line or a script of bash. One that is killed leaves the shell as it was before."""
         pieces = [command[i : i + _PIECE_CHARS] for i in range(0, len(command), _PIECE_CHARS)]
         async with self._turn:
-            return await self._sandbox.exec(
-                ["bash", "-c", _SCRIPT, "bash", self._state_file, *pieces],
+            await self._undo_killed()
+            self._killed_turn = turn = secrets.token_hex(8)  # unless it is seen to end by itself
+            done = await self._sandbox.exec(
+                ["bash", "-c", _SCRIPT.replace("TURN", turn), "bash", self._state_file, *pieces],
                 timeout_s=timeout_s,
                 stdin=stdin,
                 user=self._user,
                 max_output_bytes=max_output_bytes,
             )
+            if done.reason is Reason.COMPLETED:
+                self._killed_turn = ""
+            elif _MAY_EXEC.search(command):  # at once, since another process may run the next
+                with contextlib.suppress(SwarmboxError):
+                    await self._undo_killed()
+            return done
+
+    async def _undo_killed(self) -> None:
+        if self._killed_turn:
+            undo = ["bash", "-c", _UNDO, "bash", self._state_file, self._killed_turn]
+            await self._sandbox.exec(undo, user=self._user)
+            self._killed_turn = ""
