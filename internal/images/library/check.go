@@ -74,13 +74,7 @@ func (l *Library) resolve(n *name) (movedTo string, rest time.Duration, err erro
 	case digest == n.movedTo && time.Now().Before(n.restUntil): // only a check changes these
 		return digest, time.Until(n.restUntil), n.err
 	case !l.isUsable(last) || digest != last.Digest:
-		image, rest, err = l.obtain(n, digest)
-		if isFinal(err) { // a proxy's page looks like a missing or damaged layer
-			if _, withdrawn, outage := l.askRegistry(n, last); outage != nil && !withdrawn {
-				err = n.source.AsUnavailable(errRegistryWent)
-			}
-		}
-		if err != nil {
+		if image, rest, err = l.obtainOrBlame(n, digest, last); err != nil {
 			return digest, rest, err
 		}
 	}
@@ -88,6 +82,22 @@ func (l *Library) resolve(n *name) (movedTo string, rest time.Duration, err erro
 	defer l.mu.Unlock()
 	n.learn(&nodev1.Image{Digest: image.Digest, Config: image.Config, File: image.File, HighNames: image.HighNames, Point: image.Point, ConfirmedMs: askedMs, ConfirmedBy: said.From})
 	return "", 0, err
+}
+
+// obtainOrBlame blames an image only if it fails twice, and its registry answers after each failure. A proxy's page looks
+// like a missing or damaged layer, and the outage behind it may be over before anyone can ask.
+func (l *Library) obtainOrBlame(n *name, digest string, last *nodev1.Image) (image *nodev1.Image, rest time.Duration, err error) {
+	for range 2 {
+		var earned time.Duration
+		image, earned, err = l.obtain(n, digest)
+		if rest = min(rest+earned, longestRest); !isFinal(err) {
+			break
+		}
+		if _, withdrawn, outage := l.askRegistry(n, last); outage != nil && !withdrawn {
+			return nil, rest, n.source.AsUnavailable(errRegistryWent)
+		}
+	}
+	return image, rest, err
 }
 
 func (l *Library) askRegistry(n *name, last *nodev1.Image) (_ registry.Answer, withdrawn bool, err error) {
