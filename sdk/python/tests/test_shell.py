@@ -214,3 +214,19 @@ def test_a_bad_archive_is_an_error_and_leaves_no_link_out(
     with pytest.raises(OSError, match=r"no sound archive|Is a directory"):
         unpack(archive, tmp_path, 1 << 30)
     assert "out" not in os.listdir(tmp_path)
+
+
+@pytest.mark.parametrize("tag", ["", "test", "agent"])
+def test_output_that_is_logged_through_tee_or_proc_arrives(
+    client: swarmbox.Client, registry: str, tag: str
+) -> None:
+    scripts = {
+        "exec > >(tee /tmp/log); echo hi": b"hi\n",
+        "exec > >(sleep 0.05; tee /tmp/log | cat) 2>&1; echo hi >&2": b"hi\n",
+        "exec > >(tee /tmp/log); head -c 500000 /dev/zero": bytes(500_000),
+        "echo a >/proc/self/fd/1; echo b >/proc/$$/fd/1; tee /dev/stdout <<<c": b"a\nb\nc\nc\n",
+    }
+    with client.start(Job([], idle=True, image=tag and f"{registry}/debian:{tag}")) as box:
+        for script, printed in [*scripts.items()] * 5:
+            assert box.exec(["bash", "-c", script]).stdout == printed, script
+        assert box.exec(["bash", "-c", "sleep 600 | tee /tmp/log &"]).ok

@@ -348,6 +348,12 @@ void prepare_for_leftovers(void); // in an init, before it forks a visitor
 void forget_leftovers(void);
 void discard_leftovers(struct output *); // in a visitor, whose channel is closed; it may never return
 
+// ---- filters.c: output that is still on its way when a command exits ----
+
+struct program;
+ino_t inode_of(int fd); // or 0
+void await_filters(struct program *command, ino_t input); // input is the pipe that it was given as stdin
+
 // ---- drain.c: sending the last output of commands whose sandbox is ending ----
 
 void prepare_for_drain(void); // in an init, before it forks a visitor

@@ -128,7 +128,7 @@ static void obey_for_command(struct program *command, struct order order) {
 }
 
 // Returns whether it has a feeder.
-static bool start_command(struct program *command, struct request *request) {
+static bool start_command(struct program *command, struct request *request, ino_t *stdin_inode) {
     static struct input input;
     input.from = take_fd(request);
     int64_t terminal_size = take_number(request);
@@ -142,6 +142,7 @@ static bool start_command(struct program *command, struct request *request) {
     // The threads come first, so that if the host has no room for one, nothing has run.
     start_reader(command->output);
     input.program_end = stdin_fd;
+    *stdin_inode = inode_of(stdin_fd);
     input.stop = command->output->stop;
     if (stdin_fd >= 0) start_feeder(&input);
     expect_join();
@@ -186,8 +187,10 @@ static bool serve_exec(struct request *request) {
     command = (struct program){.output = &output, .obey = obey_for_command};
     must(prctl(PR_SET_CHILD_SUBREAPER, 1), "adopt orphans");
     command.stop = drain_request;
-    bool has_feeder = start_command(&command, request);
+    ino_t stdin_inode;
+    bool has_feeder = start_command(&command, request, &stdin_inode);
     enum reason reason = watch_program(&command);
+    if (reason == COMPLETED) await_filters(&command, stdin_inode);
     bool killing = reason != COMPLETED;
     signal_program(&command, SIGKILL);
     for (int round = 0; killing && round < PATIENT_ROUNDS && !is_draining(); round++)
