@@ -14,10 +14,16 @@ import (
 // Snapshot makes an image of a live sandbox's files, but not of its processes. The same key gives the same snapshot, and the empty key
 // a new one. It is kept for keep, or with 0 for as long as its run's results.
 func (c *Client) Snapshot(ctx context.Context, id, key string, keep time.Duration) (*apiv1.Snapshot, error) {
-	if err := c.settle(ctx, id); err != nil {
+	return c.CreateSnapshot(ctx, &apiv1.CreateSnapshotRequest{Id: id, Key: key, KeepS: keep.Seconds()})
+}
+
+// CreateSnapshot is Snapshot, with every field of the request.
+func (c *Client) CreateSnapshot(ctx context.Context, req *apiv1.CreateSnapshotRequest) (*apiv1.Snapshot, error) {
+	if err := c.settle(ctx, req.Id); err != nil {
 		return nil, err
 	}
-	req := &apiv1.CreateSnapshotRequest{Id: id, Key: cmp.Or(key, rand.Text()), KeepS: keep.Seconds()}
+	req = req.CloneVT()
+	req.Key = cmp.Or(req.Key, rand.Text())
 	return call(ctx, c, (*scheduler).CreateSnapshot, req, manner{wait: time.Minute})
 }
 

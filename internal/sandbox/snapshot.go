@@ -34,6 +34,9 @@ func snapshotName(id ID, part string) string {
 	return fmt.Sprintf("%s%s.%08x", snapshotPrefix, text, crc32.ChecksumIEEE([]byte(text)))
 }
 
+// These labels of an image give the size of the sandboxes that E2B's API creates in it.
+const CPULabel, MemoryLabel = "swarmbox.cpu_millis", "swarmbox.memory_mib"
+
 // IsSnapshot reports whether an image's name is meant as a snapshot's.
 func IsSnapshot(image string) bool { return strings.HasPrefix(image, snapshotPrefix+"sb-") }
 

@@ -45,7 +45,7 @@ func (w *worker) CreateSnapshot(ctx context.Context, req *apiv1.CreateSnapshotRe
 	if err != nil {
 		return nil, err
 	}
-	found, err := table.Take(ctx, b.snapshots, sandbox.SnapshotName(b.id, req.Key), sandbox.Seconds(req.KeepS))
+	found, err := table.Take(ctx, b.snapshots, sandbox.SnapshotName(b.id, req.Key), sandbox.Seconds(req.KeepS), req.AsTemplate)
 	if fork := found.GetFork(); fork != nil { // a network that has been closed stays so
 		fork.AllowNetwork = b.process.Network().AllowNetwork
 	}

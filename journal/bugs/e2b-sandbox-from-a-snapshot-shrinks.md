@@ -6,10 +6,10 @@
 
 **Cause.** E2B's create has no size, and the proxy looked one up only for a template that had been built.
 
-**Fix.** It looks a snapshot's labels up too.
+**Fix.** It looks a snapshot's labels up too. That still lost a size that metadata had set, and the sandbox's `envs`. So E2B's snapshots now ask the worker to put both in the snapshot's config.
 
-**Tests.** `test_templates_are_built`.
+**Tests.** `test_templates_are_built` and `test_a_snapshot_keeps_its_sandboxs_size_and_variables`.
 
-**Cost.** One more call for each such create.
+**Cost.** One more call for each such create, and the field `as_template`. `envs` often hold secrets, which are now in the store, and a snapshot is refused if they have over 64 KiB. An older snapshot gets its template's size and variables.
 
-**Not chosen.** Keeping the sandbox's `envs` too. They often hold secrets, which would then be in the store. `fork` keeps them.
+**Not chosen.** Doing so for every snapshot. Other callers can name the size and the variables in their create, and have been told that a snapshot lacks them.

@@ -23,7 +23,7 @@ const (
 	baseTemplate  = "base"
 	templateLabel = "e2b.template"
 	// E2B sizes a sandbox by its template. Here these keys of its metadata do.
-	cpuMetadata, memoryMetadata = "swarmbox.cpu_millis", "swarmbox.memory_mib"
+	cpuMetadata, memoryMetadata = sandbox.CPULabel, sandbox.MemoryLabel
 	// ImageMetadata names the image of a create that has no template.
 	ImageMetadata = "swarmbox.image"
 	// daemonVersion tells the SDKs which features to use. The next has metadata on files.

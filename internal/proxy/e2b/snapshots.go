@@ -12,8 +12,8 @@ import (
 
 const maxForks = 100
 
-func (s server) takeSnapshot(r *http.Request) (*apiv1.Snapshot, error) {
-	snapshot, err := s.client.Snapshot(r.Context(), r.PathValue("id"), "", 0)
+func (s server) takeSnapshot(r *http.Request, asTemplate bool) (*apiv1.Snapshot, error) {
+	snapshot, err := s.client.CreateSnapshot(r.Context(), &apiv1.CreateSnapshotRequest{Id: r.PathValue("id"), AsTemplate: asTemplate})
 	return snapshot, s.blame(r.Context(), r.PathValue("id"), err)
 }
 
@@ -29,7 +29,7 @@ func (s server) snapshot(w http.ResponseWriter, r *http.Request) error {
 	if request.Name != "" || request.Memory {
 		return sandbox.BadRequest("names of snapshots, and snapshots of memory, are not served by Swarmbox: see its docs/e2b.md")
 	}
-	snapshot, err := s.takeSnapshot(r)
+	snapshot, err := s.takeSnapshot(r, true)
 	if err == nil {
 		snapshot, err = s.client.WaitSnapshot(r.Context(), snapshot.Image)
 	}
@@ -88,7 +88,7 @@ func (s server) fork(w http.ResponseWriter, r *http.Request) error {
 	if err := sandbox.CheckTimeout(request.Timeout); err != nil {
 		return err
 	}
-	snapshot, err := s.takeSnapshot(r)
+	snapshot, err := s.takeSnapshot(r, false)
 	if err != nil {
 		return err
 	}

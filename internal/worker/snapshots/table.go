@@ -66,6 +66,7 @@ type snapshot struct {
 	taken chan struct{} // closed once it has an image or an error
 
 	isPromised  bool // by a result
+	isTemplate  bool
 	mayBeStored atomic.Bool
 
 	state apiv1.Snapshot_State
@@ -142,8 +143,8 @@ func (t *Table) find(source *Source, name string) *snapshot {
 
 // Take returns once sandboxes can be created in the snapshot. The work goes on if ctx ends, and a retry joins it.
 // If it fails, the name is free again.
-func (t *Table) Take(ctx context.Context, source *Source, name string, keep time.Duration) (*nodev1.FoundSnapshot, error) {
-	s, err := t.begin(source, name, keep)
+func (t *Table) Take(ctx context.Context, source *Source, name string, keep time.Duration, asTemplate bool) (*nodev1.FoundSnapshot, error) {
+	s, err := t.begin(source, name, keep, asTemplate)
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +164,7 @@ func (t *Table) Take(ctx context.Context, source *Source, name string, keep time
 	return found, nil
 }
 
-func (t *Table) begin(source *Source, name string, keep time.Duration) (*snapshot, error) {
+func (t *Table) begin(source *Source, name string, keep time.Duration, asTemplate bool) (*snapshot, error) {
 	backlog := t.CheckBacklog() // which waits for the disk
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -174,6 +175,8 @@ func (t *Table) begin(source *Source, name string, keep time.Duration) (*snapsho
 		return nil, errFenced
 	case len(source.snapshots) == maxPerSandbox:
 		return nil, sandbox.BadRequest("a sandbox may have %d snapshots", maxPerSandbox)
+	case asTemplate && source.templateConfig().SizeVT() > maxTemplateConfigBytes:
+		return nil, sandbox.BadRequest("a template's command and environment may have %d bytes", maxTemplateConfigBytes)
 	case backlog != nil:
 		return nil, t.explain(backlog)
 	case source.snapshots == nil:
@@ -181,6 +184,7 @@ func (t *Table) begin(source *Source, name string, keep time.Duration) (*snapsho
 	}
 	t.pending.Add(1)
 	s := newSnapshot(name, keep)
+	s.isTemplate = asTemplate
 	source.snapshots[name], t.named[name] = s, s
 	t.busy.Go(func() {
 		if err := t.take(s, source, t.copyLive); err != nil {

@@ -183,6 +183,9 @@ func (t *Table) makeImage(s *snapshot, source *Source, read func(*Source) (newLa
 	if image, err = images.Compose(source.parent, layer.name); err != nil {
 		err = sandbox.BadRequest("%v", err)
 	} else {
+		if s.isTemplate {
+			image = images.WithConfig(image, source.templateConfig())
+		}
 		t.Images.SetMaker(image)
 		err = t.mount(image, s.isPromised)
 	}

@@ -2243,7 +2243,9 @@ type CreateSnapshotRequest struct {
 	// Names the snapshot within its sandbox. Without one the scheduler makes one up, so a retry is a new snapshot.
 	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// How long to keep it, at most 10 years. Default: as long as its run's results. A retry cannot change it.
-	KeepS         float64 `protobuf:"fixed64,3,opt,name=keep_s,json=keepS,proto3" json:"keep_s,omitempty"`
+	KeepS float64 `protobuf:"fixed64,3,opt,name=keep_s,json=keepS,proto3" json:"keep_s,omitempty"`
+	// Adds the sandbox's env to the snapshot's, and so to the store. It also labels the snapshot with the sandbox's size, for E2B's API.
+	AsTemplate    bool `protobuf:"varint,865,opt,name=as_template,json=asTemplate,proto3" json:"as_template,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2297,6 +2299,13 @@ func (x *CreateSnapshotRequest) GetKeepS() float64 {
 		return x.KeepS
 	}
 	return 0
+}
+
+func (x *CreateSnapshotRequest) GetAsTemplate() bool {
+	if x != nil {
+		return x.AsTemplate
+	}
+	return false
 }
 
 type GetSnapshotRequest struct {
@@ -7626,11 +7635,13 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x17UploadBuildPieceRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"P\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"r\n" +
 	"\x15CreateSnapshotRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x15\n" +
-	"\x06keep_s\x18\x03 \x01(\x01R\x05keepS\"A\n" +
+	"\x06keep_s\x18\x03 \x01(\x01R\x05keepS\x12 \n" +
+	"\vas_template\x18\xe1\x06 \x01(\bR\n" +
+	"asTemplate\"A\n" +
 	"\x12GetSnapshotRequest\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x15\n" +
 	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"O\n" +

@@ -720,6 +720,7 @@ func (m *CreateSnapshotRequest) CloneVT() *CreateSnapshotRequest {
 	r.Id = m.Id
 	r.Key = m.Key
 	r.KeepS = m.KeepS
+	r.AsTemplate = m.AsTemplate
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4241,6 +4242,18 @@ func (m *CreateSnapshotRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AsTemplate {
+		i--
+		if m.AsTemplate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x36
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.KeepS != 0 {
 		i -= 8
@@ -9711,6 +9724,9 @@ func (m *CreateSnapshotRequest) SizeVT() (n int) {
 	}
 	if m.KeepS != 0 {
 		n += 9
+	}
+	if m.AsTemplate {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17136,6 +17152,26 @@ func (m *CreateSnapshotRequest) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.KeepS = float64(math.Float64frombits(v))
+		case 865:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsTemplate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsTemplate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -34892,6 +34928,26 @@ func (m *CreateSnapshotRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.KeepS = float64(math.Float64frombits(v))
+		case 865:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsTemplate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsTemplate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

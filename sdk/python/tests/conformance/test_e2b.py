@@ -283,6 +283,17 @@ def test_snapshots_and_forks_copy_files(registry: str) -> None:
                 assert fork.commands.run("cat /note; echo $A; rm /note").stdout == "hib\n"
 
 
+def test_a_snapshot_keeps_its_sandboxs_size_and_variables(registry: str) -> None:
+    size, envs = {"swarmbox.cpu_millis": "1100", "swarmbox.memory_mib": "96"}, {"A": "a", "B": "b"}
+    with e2b.Sandbox.create(f"{registry}/debian:test", metadata=size, envs=envs) as box:
+        snapshot = box.create_snapshot().snapshot_id
+    for metadata, memory_mib in ({}, 96), ({"swarmbox.memory_mib": "64"}, 64):
+        with e2b.Sandbox.create(snapshot, metadata=metadata, envs={"B": "new"}) as copy:
+            info = copy.get_info()
+            assert (info.cpu_count, info.memory_mb) == (2, memory_mib)
+            assert copy.commands.run("echo $A $B").stdout == "a new\n"
+
+
 def test_snapshots_are_listed_and_deleted(registry: str) -> None:
     with e2b.Sandbox.create(f"{registry}/busybox:test") as box:
         first, second = sorted(box.create_snapshot().snapshot_id for _ in range(2))

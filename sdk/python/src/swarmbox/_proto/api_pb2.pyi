@@ -485,14 +485,16 @@ class UploadBuildPieceRequest(_message.Message):
     def __init__(self, run: _Optional[str] = ..., name: _Optional[str] = ..., data: _Optional[bytes] = ...) -> None: ...
 
 class CreateSnapshotRequest(_message.Message):
-    __slots__ = ("id", "key", "keep_s")
+    __slots__ = ("id", "key", "keep_s", "as_template")
     ID_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     KEEP_S_FIELD_NUMBER: _ClassVar[int]
+    AS_TEMPLATE_FIELD_NUMBER: _ClassVar[int]
     id: str
     key: str
     keep_s: float
-    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., keep_s: _Optional[float] = ...) -> None: ...
+    as_template: bool
+    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., keep_s: _Optional[float] = ..., as_template: bool = ...) -> None: ...
 
 class GetSnapshotRequest(_message.Message):
     __slots__ = ("image", "wait_s")
