@@ -87,17 +87,19 @@ func TestAProxysPageInADownloadIsAnOutage(t *testing.T) {
 
 func TestAnOutageThatEndsWithItsDownloadIsNotTheImagesFault(t *testing.T) {
 	for _, status := range []int{http.StatusNotFound, http.StatusForbidden, http.StatusOK} {
-		s := newSite(t)
-		s.push("any")
-		var over atomic.Bool
-		s.registry.Tamper(func(w http.ResponseWriter, r *http.Request) bool {
-			if !strings.Contains(r.URL.Path, "/blobs/") || over.Swap(true) {
-				return false
-			}
-			http.Error(w, "no backend", status)
-			return true
+		t.Run(http.StatusText(status), func(t *testing.T) {
+			s := newSite(t)
+			s.push("any")
+			var over atomic.Bool
+			s.registry.Tamper(func(w http.ResponseWriter, r *http.Request) bool {
+				if !strings.Contains(r.URL.Path, "/blobs/") || over.Swap(true) {
+					return false
+				}
+				http.Error(w, "no backend", status)
+				return true
+			})
+			require.Nil(t, s.pull(s.newLibrary()).Error)
 		})
-		require.Nil(t, s.pull(s.newLibrary()).Error, status)
 	}
 }
 

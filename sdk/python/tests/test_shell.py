@@ -49,7 +49,7 @@ def test_a_shell_keeps_its_state_through_failures(client: swarmbox.Client) -> No
     assert (last.number, last.command[-1], last.last_output) == (8, "echo $PWD $C", b"/work\n")
 
 
-@pytest.mark.parametrize("before", ["", "A=\"it's \\\\ é\"; f() { :; }", "A=1; exec true"])
+@pytest.mark.parametrize("before", ["", 'A="it\'s \\\\ é"; f() { :; }', "A=1; exec true"])
 @pytest.mark.parametrize("hang", ["exec 2>&1; A=3; exec 3>&1; sleep 99", "exec sleep 99"])
 def test_a_timeout_after_an_exec_leaves_a_shell_as_it_was(
     client: swarmbox.Client, before: str, hang: str

@@ -30,7 +30,9 @@ def shared(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @contextlib.asynccontextmanager
-async def started(image: str = "", workdir: str = "", default_workdir: str = "") -> AsyncIterator[Trial]:
+async def started(
+    image: str = "", workdir: str = "", default_workdir: str = ""
+) -> AsyncIterator[Trial]:
     trial = Trial("trials", "it names no memory")
     try:
         job = Job([], image=image, memory_mib=256, disk_mib=512 * bool(image))

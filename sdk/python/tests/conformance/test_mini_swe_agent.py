@@ -76,7 +76,11 @@ def test_the_swe_bench_runner_predicts_nothing_for_a_spoiled_instance(
         monkeypatch.setattr(swebench, "get_model", lambda config: model)
         templates = {"system_template": "", "instance_template": ""}
         swebench.process_instance(
-            {"instance_id": name, "image_name": f"{registry}/debian:{tag}", "problem_statement": ""},
+            {
+                "instance_id": name,
+                "image_name": f"{registry}/debian:{tag}",
+                "problem_statement": "",
+            },
             tmp_path,
             {
                 "environment": {"environment_class": "swarmbox.mini_swe_agent.SwarmboxEnvironment"},
