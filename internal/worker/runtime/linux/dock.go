@@ -125,6 +125,23 @@ func tryDock(hostDir string, number int, owner string, patience time.Duration) (
 	return &dock{number: number, cgroupName: name, file: file, owner: owner}, nil
 }
 
+// clearUp removes the stale cgroups of a worker's own dock, and then those of docks that nobody has taken. A host's workers take
+// turns, since each one's rests would be filled by the others' removals, and every start would wait for the kernel's lock.
+func clearUp(hostDir string, stale []string, opened time.Time) {
+	turn, err := os.OpenFile(filepath.Join(hostDir, "clearing"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return // the worker does all this as it stops
+	}
+	defer turn.Close()
+	if retryWhile(unix.EINTR, func() error { return unix.Flock(int(turn.Fd()), unix.LOCK_EX) }) != nil {
+		return
+	}
+	for _, dir := range stale {
+		_ = cmp.Or(eachSlot(dir, removeAndRest), removeCgroups(dir))
+	}
+	sweepUnlessSwept(hostDir, opened)
+}
+
 // sweepUnlessSwept leaves the sweep to any worker of the host that has begun one since then. Each sweep
 // looks at every dock, so hundreds of workers that start together must not all make their own.
 func sweepUnlessSwept(hostDir string, since time.Time) {

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -388,4 +389,44 @@ func TestASweepRestsBetweenTheCgroupsOfEveryHierarchy(t *testing.T) {
 		require.GreaterOrEqual(t, time.Since(began), slots*time.Millisecond)
 	})
 	require.NoDirExists(t, first.cgroups.cpuDir())
+}
+
+// staleCgroup makes what an earlier worker left, who had inherited other cgroups.
+func (h *testHost) staleCgroup(name string, slots int) string {
+	dir := filepath.Join(h.cgroups.cpuDir(), sandboxesCgroup, name)
+	for number := range slots {
+		require.NoError(h, os.MkdirAll(fmt.Sprint(dir, "/", number), 0o755))
+	}
+	return dir
+}
+
+func TestANewWorkerJoinsBeforeItRemovesStaleCgroups(t *testing.T) {
+	stale := newTestHost(t).staleCgroup("a", 1)
+	opened, err := Open(Config{Dir: t.TempDir(), Slots: 1})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, opened.Close()) }()
+	r := opened.(*linuxRuntime)
+	r.dock.stale = []string{stale}
+	require.NoError(t, r.stockUp(time.Second))
+	require.DirExists(t, stale)
+}
+
+func TestWorkersTakeTurnsToRemoveStaleCgroups(t *testing.T) {
+	const workers, slots, leastRest = 8, 10, 2 * time.Millisecond
+	h := newTestHost(t)
+	turn, err := tryLock(h.dir + "/clearing")
+	require.NoError(t, err)
+	var clearing sync.WaitGroup
+	var dirs []string
+	for number := range workers {
+		dir := h.staleCgroup(fmt.Sprint("worker-", number), slots)
+		dirs = append(dirs, dir)
+		clearing.Go(func() { clearUp(h.dir, []string{dir}, time.Now()) })
+	}
+	require.Never(t, func() bool { return !exists(dirs[0] + "/0") }, 200*time.Millisecond, 10*time.Millisecond)
+	began := time.Now()
+	require.NoError(t, turn.Close())
+	clearing.Wait()
+	require.GreaterOrEqual(t, time.Since(began), workers*slots*leastRest)
+	require.False(t, slices.ContainsFunc(dirs, exists))
 }

@@ -209,8 +209,8 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	if err := r.stockUp(cmp.Or(config.SpareWait, DefaultSpareWait)); err != nil {
 		return err
 	}
-	opened := time.Now()
-	sweep := time.AfterFunc(sweepAfter, func() { sweepUnlessSwept(hostDir, opened) })
+	opened, stale := time.Now(), r.dock.stale
+	sweep := time.AfterFunc(sweepAfter, func() { clearUp(hostDir, stale, opened) })
 	r.undo = append(r.undo, func() error {
 		sweep.Stop()
 		sweepDocks(hostDir, &r.host)

@@ -65,7 +65,6 @@ func (e *enclosure) noteDrawn() { env.Wake(e.drawn) }
 func (r *linuxRuntime) stockUp(patience time.Duration) error {
 	r.releaseSuperblocks = func() {}
 	if !r.returning {
-		r.dock.removeStale()
 		r.releaseSuperblocks = sync.OnceFunc(r.holdSuperblocks())
 	} else if err := r.announceMove(); err != nil {
 		return err
