@@ -42,12 +42,19 @@ const (
 type scenario struct {
 	path string
 	*workload.Workload
+	variant string   // which ends its test's name
+	flags   []string // for the bench
+}
+
+func (s scenario) with(variant, flag string, value any) scenario {
+	s.variant, s.flags = "-"+variant, []string{flag, fmt.Sprint(value)}
+	return s
 }
 
 var (
 	suites = flag.String("suites", "scenarios", "the directories of scenarios to run, with commas between")
 	// A scenario takes under a core, and its deadlines need room to spare.
-	atOnce = flag.Int("at-once", max(1, runtime.NumCPU()/2), "how many scenarios run side by side")
+	atOnce = flag.Int("at-once", max(1, runtime.NumCPU()/2), "the most scenarios that run side by side")
 )
 
 // everyScenarioExercises these rules, besides those that its file names.
@@ -101,6 +108,9 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 func TestScenarios(t *testing.T) {
 	require.Zero(t, os.Geteuid(), "cuts and disk faults need root")
 	require.NoError(t, os.RemoveAll(evidenceDir))
+	host := measureHost(t)
+	sideBySide := min(*atOnce, host.sideBySide())
+	t.Logf("this host starts %.0f processes a second, and runs %d steady scenarios side by side", host, sideBySide)
 	waves := map[string][]scenario{}
 	for suite := range strings.SplitSeq(*suites, ",") {
 		paths, _ := filepath.Glob(suite + "/*.json")
@@ -108,13 +118,13 @@ func TestScenarios(t *testing.T) {
 		for _, path := range paths {
 			w, err := workload.Read(path)
 			require.NoError(t, err)
-			waves[waveOf(w)] = append(waves[waveOf(w)], scenario{path, w})
+			waves[waveOf(w)] = append(waves[waveOf(w)], host.runsOf(scenario{path: path, Workload: w})...)
 		}
 	}
 	// make test runs the simulation beside the first of these.
-	runWave(t, "outage", waves["outage"], min(*atOnce, outagesAtOnce))
-	runWave(t, "steady", waves["steady"], *atOnce)
-	runWave(t, "heavy", waves["heavy"], 1)
+	runWave(t, "outage", waves["outage"], min(*atOnce, outagesAtOnce), host)
+	runWave(t, "steady", waves["steady"], sideBySide, host)
+	runWave(t, "heavy", waves["heavy"], 1, host)
 }
 
 // waveOf says which scenarios may share the machine. Clusters on one kernel hold up each other's
@@ -134,7 +144,8 @@ func waveOf(w *workload.Workload) string {
 	return "steady"
 }
 
-func run(t *testing.T, path string, w *workload.Workload, turn *turn) {
+func run(t *testing.T, s scenario, turn *turn) {
+	w := s.Workload
 	if strings.HasPrefix(w.Name, "trainers-") {
 		runTrainers(t, w)
 		turn.end()
@@ -142,8 +153,8 @@ func run(t *testing.T, path string, w *workload.Workload, turn *turn) {
 		return
 	}
 	dir, out := clustertest.Dir(t), t.TempDir()
-	t.Cleanup(func() { keepEvidence(t, w.Name, dir+"/history", dir+"/logs", out+"/.") })
-	command := []string{clustertest.Binary(t), "bench", path, "--dir", dir, "--keep", "--report", out + "/report.json"}
+	t.Cleanup(func() { keepEvidence(t, w.Name+s.variant, dir+"/history", dir+"/logs", out+"/.") })
+	command := append([]string{clustertest.Binary(t), "bench", s.path, "--dir", dir, "--keep", "--report", out + "/report.json"}, s.flags...)
 	if strings.HasPrefix(w.Name, "s3-") {
 		weed, err := seaweed.Build()
 		require.NoError(t, err)

@@ -19,9 +19,9 @@ const scenariosInARound = 16
 
 // runWave starts the longest scenarios first, so that none is left to run alone at the end. If they run singly each has
 // a round of its own, and the busiest comes last, since it leaves thousands of cgroups to remove.
-func runWave(t *testing.T, name string, wave []scenario, sideBySide int) {
+func runWave(t *testing.T, name string, wave []scenario, sideBySide int, host host) {
 	slices.SortStableFunc(wave, func(a, b scenario) int { return cmp.Compare(b.Length(), a.Length()) })
-	inARound := max(scenariosInARound, sideBySide)
+	inARound := max(min(scenariosInARound, host.sideBySide()), sideBySide)
 	if sideBySide == 1 {
 		inARound = 1
 		slices.SortStableFunc(wave, func(a, b scenario) int { return cmp.Compare(a.peakCreatesPerS(), b.peakCreatesPerS()) })
@@ -42,7 +42,7 @@ func runRound(t *testing.T, round []scenario, sideBySide int) {
 		turn := &turn{roundOver: over, end: sync.OnceFunc(func() { <-turns; loaded.Done() })}
 		running.Go(func() {
 			defer turn.end()
-			t.Run(s.Name, func(t *testing.T) { run(t, s.path, s.Workload, turn) })
+			t.Run(s.Name+s.variant, func(t *testing.T) { run(t, s, turn) })
 		})
 	}
 	loaded.Wait()
