@@ -35,7 +35,7 @@ func (p *process) noteFreezesLocked(result *apiv1.Result, before delays) (stopsC
 		}
 	}
 	result.Usage.FrozenS = max(result.Usage.FrozenS, longest.Round(time.Millisecond).Seconds())
-	if p.hostFaults.interruptedAt > before.at && sandbox.FailedByItself(result) {
+	if p.hostFaults.interruptedAt > before.at && sandbox.FailedByItself(result) || p.hostFaults.hasLostAProcessLocked() {
 		result.Unscorable = sandbox.Frozen
 	}
 	return stoppedAlone > awakeTick && !hostFroze

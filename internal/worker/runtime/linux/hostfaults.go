@@ -34,7 +34,8 @@ type hostFaults struct {
 	ownStops      time.Duration // the part of the traced stops that were the worker's own freezes
 	paused        time.Duration // all of its pauses together
 	ownFreeze     *ownFreeze
-	interruptedAt time.Duration // on the awake clock: when a freeze last made a system call fail
+	interruptedAt time.Duration         // on the awake clock: when a freeze last made a system call fail
+	interruptions map[int]*interruption // by pid: those that were fatal, or may yet be
 	spells        busySpells
 	traces        traces // until it is settled
 }

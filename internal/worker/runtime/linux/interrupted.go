@@ -2,24 +2,94 @@ package linux
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	goruntime "runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 )
 
 // After a freeze, however short, the calls that signal(7) lists fail with EINTR. A program that handles no signal has no
-// reason to expect that, so its failure is not scored.
+// reason to expect that, so its failure is not scored. If it dies of that in the background, as a server may, nor is any later outcome.
+
+// A process has survived its interruption once it is found asleep again, or has had survivalLooks. They are survivalGap apart.
+const survivalGap, survivalLooks = time.Second, 10
+
+// An interruption is of one thread. The mutex of hostFaults guards it.
+type interruption struct {
+	tid, pid int
+	innerPid string
+	alarms   int64 // the sandbox's until then
+	wasFatal bool
+}
 
 // noteInterruptedCalls is called just before a thaw.
 func (p *process) noteInterruptedCalls() {
-	if c := p.slot.cgroups; c != nil && slices.ContainsFunc(c.threads(), isInterrupted) {
-		p.hostFaults.mu.Lock()
-		defer p.hostFaults.mu.Unlock()
-		p.hostFaults.interruptedAt = p.enclosure.awake.now()
+	if p.slot.cgroups == nil {
+		return
 	}
+	found := map[int]*interruption{} // one for each process
+	for _, tid := range p.slot.cgroups.threads() {
+		if !isInterrupted(tid) {
+			continue
+		}
+		if pid, err := readNumber(fmt.Sprint("/proc/", tid, "/status"), "\nTgid:\t"); err == nil {
+			found[int(pid)] = &interruption{tid: tid, pid: int(pid), innerPid: innermostPid(int(pid))}
+		}
+	}
+	if len(found) == 0 {
+		return
+	}
+	s := &p.hostFaults
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.interruptedAt = p.enclosure.awake.now()
+	if s.interruptions == nil {
+		s.interruptions = map[int]*interruption{}
+	}
+	alarms := s.traces.hostFaults().Alarms
+	for pid, i := range found {
+		i.alarms, s.interruptions[pid] = alarms, i
+	}
+	go func() {
+		for look := 1; len(found) > 0 && ctxtime.Sleep(p.live, survivalGap); look++ {
+			maps.DeleteFunc(found, func(_ int, i *interruption) bool { return s.settleInterruption(i, look == survivalLooks) })
+		}
+	}()
+}
+
+// settleInterruption reports whether it is now known to have been fatal, or not.
+func (s *hostFaults) settleInterruption(i *interruption, isLastLook bool) bool {
+	mayYetDie := !isLastLook && (isInState(i.tid, "R") || isInState(i.tid, "D"))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.wasFatalLocked(i) && !mayYetDie && s.interruptions[i.pid] == i {
+		delete(s.interruptions, i.pid)
+	}
+	return i.wasFatal || !mayYetDie
+}
+
+// wasFatalLocked is false if the sandbox may have told the process to end.
+func (s *hostFaults) wasFatalLocked(i *interruption) bool {
+	i.wasFatal = i.wasFatal || s.traces.account.HasFailed(i.pid) && s.traces.hostFaults().Alarms == i.alarms
+	return i.wasFatal
+}
+
+// hasLostAProcessLocked reports whether one has died of an interruption.
+func (s *hostFaults) hasLostAProcessLocked() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.interruptions)), s.wasFatalLocked)
+}
+
+// forgetInterruption is for a command that has ended. Its own exit has told its caller what befell it.
+func (s *hostFaults) forgetInterruption(innerPid uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.interruptions, func(_ int, i *interruption) bool { return i.innerPid == fmt.Sprint(innerPid) })
 }
 
 // isInterrupted reports whether a frozen thread is in a system call that the kernel will not restart.

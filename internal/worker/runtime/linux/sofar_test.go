@@ -116,3 +116,28 @@ func TestAPauseEndsThoughAnotherWorkerTidiedUpMeanwhile(t *testing.T) {
 	late.TimeoutS = 0.5
 	runtimetest.RequireEnding(t, s.Do(late), apiv1.Reason_timeout, runtime.KilledExitCode)
 }
+
+func TestNoCommandIsScoredAfterAFreezeHasKilledAServer(t *testing.T) {
+	needTracing(t)
+	_, s, _ := beginFreezable(t)
+	for _, dies := range []bool{false, true} {
+		mark := marker()
+		s.Output(fmt.Sprintf(`setsid python3 -c '
+import ctypes, socket, struct, sys
+ours, theirs = socket.socketpair()
+ours.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 1000, 0))
+open(sys.argv[2], "w")
+ctypes.CDLL(None).recv(ours.fileno(), b" ", 1, 0)
+exit(sys.argv[1] == "true")' %v %s >/dev/null 2>&1 & until [ -e %[2]s ]; do sleep 0.05; done`, dies, mark))
+		servers := func() []int {
+			return processesWhere("cmdline", func(cmdline string) bool { return strings.HasSuffix(cmdline, "\x00"+mark+"\x00") })
+		}
+		require.Eventually(t, func() bool {
+			pids := servers()
+			return len(pids) == 1 && strings.HasPrefix(procFile(pids[0], "syscall"), fmt.Sprint(unix.SYS_RECVFROM, " "))
+		}, runtimetest.Patience, pollInterval)
+		require.NoError(t, linux.WhileFrozen(s.Process, func() {}))
+		require.Eventually(t, func() bool { return len(servers()) == 0 }, runtimetest.Patience, pollInterval)
+		require.Equal(t, dies, exitOf(t, execute(t, s, "false; echo FAILED")).Unscorable != "")
+	}
+}

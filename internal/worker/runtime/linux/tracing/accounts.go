@@ -40,6 +40,7 @@ type account struct {
 	disksRead uint64 // a bit for each class
 
 	alarms int64
+	failed failedPids
 }
 
 // failedReads counts them for each class of disks.
@@ -62,7 +63,7 @@ func openHostTracer(kernel layout, sandboxes Sandboxes, hostDir string) (*hostTr
 		return nil, err
 	}
 	// The number changes with the programs, so that a worker never takes another version's.
-	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-8-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-9-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +116,7 @@ func newHostTracer(kernel layout, sandboxes Sandboxes) (*hostTracer, error) {
 			m.links.attach("signal_generate", countSignals(kernel, sandboxes, accounts, stopped)),
 			m.links.attach("signal_generate", endStopsOfTheDead(kernel, sandboxes, accounts, stopped)),
 			m.links.attach("signal_generate", countAlarms(kernel, sandboxes, accounts)),
+			m.links.attach("sched_process_exit", noteFailures(kernel, sandboxes, accounts)),
 			m.links.attachForHolds(kernel, sandboxes, accounts, stopped),
 			m.links.attach("block_bio_queue", noteDisksRead(kernel, sandboxes, accounts)),
 			m.links.attach("block_rq_error", countFailedReadRequests(kernel, failures)),
