@@ -21,19 +21,20 @@ const defaultRows, defaultColumns = 24, 80
 // A command is the worker's end of one Exec.
 type command struct {
 	*visit
-	pid          uint32
-	startErr     error // for Follow to report
-	killsBefore  int64
-	delaysBefore delays
-	hostFrozen   time.Duration // the longest freeze of its host, if its sandbox has ended under it
-	stopTimer    func()
-	startedAwake time.Duration
-	timeout      *timeout
-	cpuBudget    *cpuBudget
-	cpuIfAlone   func() time.Duration // nil without a cpuBudget
-	stopBudget   func()
-	stdin        channel       // to the visitor, if the command has any input
-	fed          chan struct{} // closed once the request's own stdin has been written
+	pid, visitorPid uint32 // in the sandbox
+	startErr        error  // for Follow to report
+	killsBefore     int64
+	delaysBefore    delays
+	hostFrozen      time.Duration // the longest freeze of its host, if its sandbox has ended under it
+	stopTimer       func()
+	startedAwake    time.Duration
+	timeout         *timeout
+	cpuBudget       *cpuBudget
+	cpuIfAlone      func() time.Duration                        // nil without a cpuBudget
+	cpuOfEnded      func() (used, sinceLastEnded time.Duration) // likewise
+	stopBudget      func()
+	stdin           channel       // to the visitor, if the command has any input
+	fed             chan struct{} // closed once the request's own stdin has been written
 	// visitorTaken is set by a kill, which hangs up on the visitor, or by the keeping of it for the next command. Only the first happens.
 	visitorTaken atomic.Bool
 }
@@ -73,7 +74,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 	}
 
 	if req.CpuTimeS > 0 {
-		c.cpuIfAlone = p.meterCommand()
+		c.cpuIfAlone, c.cpuOfEnded = p.meterCommand(), c.meterEnded(p)
 	}
 	c.timeout = p.stalls.newTimeout(cmp.Or(sandbox.Seconds(req.TimeoutS), sandbox.MaxTimeout))
 	p.beginCommand(c.delaysBefore)
@@ -85,7 +86,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 		c.stdin.Close()
 		return nil, refuseCommand(failed)
 	}
-	c.pid, c.startErr = uint32(started.number()), err
+	c.pid, c.visitorPid, c.startErr = uint32(started.number()), uint32(started.numberAt(1)), err
 	c.startedAwake = p.runningTime()
 	p.stalls.watch(c.timeout, c.channel, started.value)
 	c.cpuBudget = newCPUBudget(req.CpuTimeS)

@@ -13,6 +13,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/tracing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -83,30 +84,46 @@ func (c *command) limitCPUTime() (stop func()) {
 	ctx, stop := context.WithCancel(p.live)
 	reapedAtFirst := time.Duration(math.MaxInt64) // which may all be earlier commands'
 	go c.cpuBudget.enforce(ctx, p.stalls.limitCores, func() time.Duration {
-		ifAlone := c.cpuIfAlone() // first, so that it is from before the command's end
+		ofEnded, _ := c.cpuOfEnded()
+		ifAlone := c.cpuIfAlone() // these first, so that they are from before the command's end
 		live, reaped, found := p.slot.cgroups.cpuOfCommand(c.pid)
 		if !found {
 			return 0
 		}
 		reapedAtFirst = min(reapedAtFirst, reaped)
-		return max(live+reaped-reapedAtFirst, ifAlone)
+		return max(live+reaped-reapedAtFirst, ifAlone, ofEnded)
 	}, c.hangUp)
 	return stop
 }
 
 func (c *command) judgeCPUTime(ending *apiv1.Result) {
 	if c.cpuBudget != nil && ending.Usage != nil {
-		used := c.cpuIfAlone()
+		ifAlone := c.cpuIfAlone()
+		ofEnded, sinceLastEnded := c.cpuOfEnded()
 		// Its orphans may have run on since its end, and for long if the worker was paused.
-		sinceEnd := max(time.Since(time.UnixMicro(ending.EndedUs)), 0)
-		mostSince := min(sinceEnd.Seconds()*float64(goruntime.NumCPU()), (sinceEnd+2*cpuPeriod).Seconds()*c.process.stalls.limitCores)
-		ending.Usage.CpuS = max(ending.Usage.CpuS, used.Seconds()-mostSince)
+		sinceEnd := time.Since(time.UnixMicro(ending.EndedUs))
+		mostIn := func(d time.Duration) float64 {
+			return max(min(d.Seconds()*float64(goruntime.NumCPU()), (d+2*cpuPeriod).Seconds()*c.process.stalls.limitCores), 0)
+		}
+		ending.Usage.CpuS = max(ending.Usage.CpuS, ifAlone.Seconds()-mostIn(sinceEnd), ofEnded.Seconds()-mostIn(sinceEnd-sinceLastEnded))
 	}
 	c.cpuBudget.judge(ending)
 }
 
-// meterCommand is called just before a command begins. Only the cgroup counts children that end while their parent ignores
-// SIGCHLD. So cpuIfAlone returns all that the sandbox has used since, or 0 if anything else may have run in it.
+// meterEnded is called just before a command begins. cpuOfEnded is the time of its threads that have ended, by the tracer.
+// No rusage has the children that end while their parent ignores SIGCHLD.
+func (c *command) meterEnded(p *process) (cpuOfEnded func() (used, sinceLastEnded time.Duration)) {
+	read := func() tracing.EndedTimes {
+		p.hostFaults.mu.Lock()
+		defer p.hostFaults.mu.Unlock()
+		return p.hostFaults.traces.account.EndedTimes()
+	}
+	before := read()
+	return func() (_, _ time.Duration) { return read().Since(before, c.visitorPid) }
+}
+
+// meterCommand is called then too. The cgroup counts those children also on a host that cannot be traced.
+// So cpuIfAlone returns all that the sandbox has used since, or 0 if anything else may have run in it.
 func (p *process) meterCommand() (cpuIfAlone func() time.Duration) {
 	const helpersTime = 10 * time.Millisecond // which they may spend in the cgroup
 	c := p.slot.cgroups

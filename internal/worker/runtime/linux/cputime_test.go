@@ -1,6 +1,7 @@
 package linux_test
 
 import (
+	"os"
 	"strconv"
 	"strings"
 	"testing"
@@ -109,4 +110,30 @@ func TestACommandIsNotChargedForWhatItsOrphansUseWhileItsWorkerIsLate(t *testing
 		return nil
 	}))
 	require.Equal(t, apiv1.Reason_completed, reason)
+}
+
+func TestBesideOthersACommandIsChargedOnlyForItsOwnChildrenThatNobodyReaps(t *testing.T) {
+	needTracing(t)
+	t.Parallel()
+	s := enclose(t, linux.Config{}).Begin(runtimetest.Shell("while sleep 0.05; do :; done"))
+	req := shell("read line")
+	req.CpuTimeS, req.OpenStdin = 0.3, true
+	bystander, err := s.Process.Exec(t.Context(), req)
+	require.NoError(t, err)
+	burner := &apiv1.ExecRequest{Command: []string{"python3", "-c", burnsInUnreapedChildren + "\ntime.sleep(30)"}, CpuTimeS: 0.6}
+	require.Equal(t, apiv1.Reason_cpu_limit, s.Do(burner).Reason)
+	_, err = bystander.WriteStdin(t.Context(), []byte("\n"), true)
+	require.NoError(t, err)
+	require.Equal(t, apiv1.Reason_completed, exitOf(t, bystander).Reason)
+}
+
+func TestAPausedWorkerHidesNoChildThatNobodyReaps(t *testing.T) {
+	needTracing(t)
+	if !inOwnProcess(t) {
+		return
+	}
+	command, err := liveSandbox(t).Process.Exec(t.Context(), &apiv1.ExecRequest{Command: []string{"python3", "-c", burnsInUnreapedChildren}, CpuTimeS: 0.6})
+	require.NoError(t, err)
+	stopForLong(t, os.Getpid())
+	require.Equal(t, apiv1.Reason_cpu_limit, exitOf(t, command).Reason)
 }

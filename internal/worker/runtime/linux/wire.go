@@ -138,12 +138,14 @@ type frame struct {
 // errNoDescriptor is for a frame that must have a file, and has none.
 var errNoDescriptor = fmt.Errorf("receive a descriptor from a helper: %w", unix.EMFILE)
 
-// number reads a body that is one number, and is 0 for any other.
-func (f frame) number() int32 {
-	if len(f.body) != 4 {
+func (f frame) number() int32 { return f.numberAt(0) }
+
+// numberAt reads a body of numbers, and is 0 if that is too short.
+func (f frame) numberAt(index int) int32 {
+	if len(f.body) < 4*(index+1) {
 		return 0
 	}
-	return int32(binary.NativeEndian.Uint32(f.body))
+	return int32(binary.NativeEndian.Uint32(f.body[4*index:]))
 }
 
 // A channel is a socket to one helper process.

@@ -41,6 +41,7 @@ type account struct {
 
 	alarms int64
 	failed failedPids
+	ended  EndedTimes
 }
 
 // failedReads counts them for each class of disks.
@@ -63,7 +64,7 @@ func openHostTracer(kernel layout, sandboxes Sandboxes, hostDir string) (*hostTr
 		return nil, err
 	}
 	// The number changes with the programs, so that a worker never takes another version's.
-	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-9-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-10-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -117,6 +118,7 @@ func newHostTracer(kernel layout, sandboxes Sandboxes) (*hostTracer, error) {
 			m.links.attach("signal_generate", endStopsOfTheDead(kernel, sandboxes, accounts, stopped)),
 			m.links.attach("signal_generate", countAlarms(kernel, sandboxes, accounts)),
 			m.links.attach("sched_process_exit", noteFailures(kernel, sandboxes, accounts)),
+			m.links.attach("sched_process_exit", countEndedTimes(kernel, sandboxes, accounts)),
 			m.links.attachForHolds(kernel, sandboxes, accounts, stopped),
 			m.links.attach("block_bio_queue", noteDisksRead(kernel, sandboxes, accounts)),
 			m.links.attach("block_rq_error", countFailedReadRequests(kernel, failures)),
@@ -220,9 +222,7 @@ func (a *Account) HostFaults() HostFaults {
 	faults := HostFaults{Signalled: now.signals > 0, LongestStop: time.Duration(now.longestStopNs), AllStops: time.Duration(now.allStopsNs)}
 	faults.Alarms = now.alarms
 	if now.stoppedSinceNs != 0 {
-		var clock unix.Timespec
-		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &clock) // it fails only for a clock that does not exist
-		spell := time.Duration(clock.Nano() - now.stoppedSinceNs)
+		spell := sinceNs(now.stoppedSinceNs)
 		faults.LongestStop, faults.AllStops = max(faults.LongestStop, spell), faults.AllStops+spell
 	}
 	if now.disksRead != 0 {
@@ -236,6 +236,13 @@ func (a *Account) HostFaults() HostFaults {
 		}
 	}
 	return faults
+}
+
+// sinceNs takes a time that a program has noted.
+func sinceNs(then int64) time.Duration {
+	var clock unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &clock) // it fails only for a clock that does not exist
+	return time.Duration(clock.Nano() - then)
 }
 
 // End is called once.

@@ -3,6 +3,7 @@
 package tracing
 
 import (
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -46,4 +47,81 @@ func (p *program) index(length int, elementBytes uintptr) {
 func (a *Account) HasFailed(pid int) bool {
 	failed := a.read().failed
 	return failed[pid%len(failed)] == uint32(pid)
+}
+
+// EndedTimes is the CPU time of a sandbox's threads that have ended, by the helper that they descend from.
+type EndedTimes struct {
+	// byHelper has each helper at its pid's remainder, until another needs the place. The pid is that in the sandbox.
+	byHelper [32]helperTime
+	tooDeep  time.Duration // of those with over maxAncestors
+}
+
+type helperTime struct {
+	pid    int64
+	ran    time.Duration
+	lastNs int64 // when it last grew
+}
+
+const maxAncestors = 64
+
+// countEndedTimes leaves out the descendants of the init alone.
+func countEndedTimes(kernel layout, sandboxes Sandboxes, accounts int) *program {
+	const ran, kept = 8, 9 // registers that helpers keep
+	const table = int16(unsafe.Offsetof(account{}.ended))
+	const pidField, ranField = table, table + int16(unsafe.Offsetof(helperTime{}.ran))
+	p := newProgram(kernel)
+	p.keepKeyOf(sandboxes, func() { p.call(helperCurrentTask) })
+	p.findAccount(accounts)
+	p.call(helperCurrentTask)
+	p.emit(move, kept, value, 0, 0)
+	p.read(p.offsetOf("task_struct.se")+p.offsetOf("sched_entity.sum_exec_runtime"), 8)
+	p.emit(move, ran, value, 0, 0)
+	var isHelper []jump
+	for range maxAncestors {
+		p.emit(move, value, kept, 0, 0)
+		p.readField("task_struct.real_parent", 8)
+		p.emit(move, kept, value, 0, 0)
+		p.readUID()
+		isHelper = append(isHelper, p.jumpIf(unix.BPF_JLT, sandboxes.FirstUID))
+	}
+	p.emit(atomicAdd, entry, ran, table+int16(unsafe.Offsetof(EndedTimes{}.tooDeep)), 0)
+	p.leave()
+
+	p.land(isHelper...)
+	p.emit(move, value, kept, 0, 0)
+	p.readField("task_struct.group_leader", 8)
+	p.readField("task_struct.thread_pid", 8)
+	p.emit(move, kept, value, 0, 0)
+	p.readField("pid.level", 4)
+	p.compute(unix.BPF_MUL, uint32(p.offsetOf("upid"+endOfStructure)))
+	p.emit(unix.BPF_ALU64|unix.BPF_ADD|unix.BPF_X, value, kept, 0, 0)
+	p.read(p.offsetOf("pid.numbers")+p.offsetOf("upid.nr"), 4)
+	p.endIf(unix.BPF_JEQ, 1)
+	p.emit(move, kept, value, 0, 0)
+	p.index(len(EndedTimes{}.byHelper), unsafe.Sizeof(helperTime{}))
+	p.emit(load|unix.BPF_DW, value, entry, pidField, 0)
+	hasThePlace := p.emit(unix.BPF_JMP|unix.BPF_JEQ|unix.BPF_X, value, kept, 0, 0)
+	p.emit(set, value, 0, 0, 0)
+	p.emit(store|unix.BPF_DW, entry, value, ranField, 0)
+	p.emit(store|unix.BPF_DW, entry, kept, pidField, 0)
+	p.land(hasThePlace)
+	p.call(helperMonotonicNs)
+	p.emit(store|unix.BPF_DW, entry, value, table+int16(unsafe.Offsetof(helperTime{}.lastNs)), 0)
+	p.emit(atomicAdd, entry, ran, ranField, 0)
+	return p.end()
+}
+
+// EndedTimes returns them as they are now.
+func (a *Account) EndedTimes() EndedTimes { return a.read().ended }
+
+// Since is the least that a helper's descendants which have ended since an earlier reading have used. Threads that were too deep to
+// trace count for every helper, so that depth hides nothing.
+func (t EndedTimes) Since(earlier EndedTimes, helperPid uint32) (used, sinceLastEnded time.Duration) {
+	of := func(times EndedTimes) helperTime {
+		if place := times.byHelper[int(helperPid)%len(times.byHelper)]; place.pid == int64(helperPid) {
+			return place
+		}
+		return helperTime{}
+	}
+	return max(of(t).ran-of(earlier).ran, 0) + max(t.tooDeep-earlier.tooDeep, 0), sinceNs(of(t).lastNs)
 }

@@ -48,7 +48,8 @@ func Open(sandboxes Sandboxes, maxDevices int, hostDir string) (*Tracer, error) 
 		return nil, fmt.Errorf("the kernel does not describe its types: %w", err)
 	}
 	kernel, err := readLayout(description, "task_struct", "cred", "nsproxy", "pid_namespace", "ns_common", "request", "request_queue",
-		"gendisk", "bio", "block_device", "kmem_cache", "file_lock", "cgroup", "cgroup_root", "cgrp_cset_link", "css_set", slabEventSinceLinux61)
+		"gendisk", "bio", "block_device", "kmem_cache", "file_lock", "cgroup", "cgroup_root", "cgrp_cset_link", "css_set",
+		"sched_entity", "pid", "upid", slabEventSinceLinux61)
 	if err != nil {
 		return nil, err
 	}

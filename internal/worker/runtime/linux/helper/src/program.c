@@ -154,12 +154,12 @@ void start_program(struct program *program, enum birth birth, int input, struct 
     newest_child = 0;
     spawn_program();
     await_join(program->stop);
-    int32_t pid = program->children.first = newest_child;
+    int32_t pids[] = {program->children.first = newest_child, getpid()};
     program->deadline_us = program_time_us() + (sandbox.starting[0] ? start_limit_us(program) : program->timeout_us);
     if (sandbox.starting[1]) close(sandbox.starting[1]);
     sandbox.starting[1] = 0;
     is_starting(program, START_WAIT_MS);
-    send_frame(FRAME_OK, started_us, &pid, sizeof pid);
+    send_frame(FRAME_OK, started_us, pids, sizeof pids);
 }
 
 // A program that has only just been born has no process group yet, and one may have left its own.
