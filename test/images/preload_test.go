@@ -123,6 +123,7 @@ func TestAWarmJobDoesWhatAColdOneDoes(t *testing.T) {
 	assert.Empty(t, l.compare(t, "settings", settings))
 	locale := pythonJob(&apiv1.CreateRequest{Preload: []string{"sys"}, Env: map[string]string{"LANG": "C"}}, "-c", "import os; os.system('echo é | wc -m')")
 	assert.Empty(t, l.compare(t, "the C locale", locale))
+	assert.Empty(t, l.compare(t, "no audit hook", pythonJob(numpy, "-c", "import sys; sys.audit(1)")))
 	assert.Empty(t, l.compare(t, "an audit hook", pythonJob(numpy, "-c", "import os, sys; sys.addaudithook(lambda event, _, end=os._exit: event == 'os.listdir' and end(3))")))
 
 	for _, bad := range []*apiv1.CreateRequest{pythonJob(&apiv1.CreateRequest{Preload: []string{"a; b"}}), {Idle: true, Preload: []string{"numpy"}}} {

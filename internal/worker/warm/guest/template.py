@@ -24,7 +24,7 @@ def borrow(name: str) -> object:
 
 atexit, gc, marshal, time = map(borrow, ["atexit", "gc", "marshal", "time"])
 io, signal, thread, weakref = map(borrow, ["_io", "_signal", "_thread", "_weakref"])
-gettrace, getprofile = sys.gettrace, sys.getprofile  # for python.c
+audit, gettrace, getprofile = sys.audit, sys.gettrace, sys.getprofile  # for python.c
 STREAMS = id(sys.stdout), id(sys.stderr)  # a reference would keep them from their last flush
 Generator = type(_ for _ in ())
 # The standard library's callbacks that only take a dead object out of a collection.

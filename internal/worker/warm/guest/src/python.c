@@ -149,10 +149,21 @@ static int notice_audit_hooks(const char *event, object *arguments, void *unused
     return 0;
 }
 
+// A hook of ours would show, since many versions check the arguments of sys.audit only while there is one. That same check
+// tells whether the job has one, and calls none. So we have one only in the other versions.
+static bool always_checks_audits;
+
+static bool checks_audits(void) {
+    bool has_refused = !PyObject_CallFunction(function("audit"), "i", 1);
+    PyErr_Clear();
+    return has_refused;
+}
+
 // The last of a job's atexit functions. No tracer or audit hook of the job's may see our code, and no error of ours may show.
 static object *at_exit(object *self, object *thaw) {
     (void)self;
     object *none = Py_BuildValue("");
+    if (!always_checks_audits) is_audited = checks_audits();
     bool is_unseen = !is_audited && !PyEval_GetFrame() && call("gettrace") == none && call("getprofile") == none;
     object *answer = is_unseen ? call("end_job") : NULL;
     bool is_done = answer && PyObject_IsTrue(answer);
@@ -188,7 +199,7 @@ static int make_template(int argc, char **argv, char **environment) {
         _exit(1);
     }
     is_template = false;
-    PySys_AddAuditHook(notice_audit_hooks, NULL);
+    if ((always_checks_audits = checks_audits())) PySys_AddAuditHook(notice_audit_hooks, NULL);
     end_thread_pools();
     overwritten = (struct jump){{0x48, 0xb8}, finalize, {0xff, 0xe0}};
     swap_start_of_finalize();
