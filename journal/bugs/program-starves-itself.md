@@ -14,6 +14,9 @@
 
 **What failed.** The first version still failed the script. An interval that carries a wait over stretched the host's load and not the sandbox's part of it, so its own work passed for a neighbour's.
 
-**Still open.** Once others use over a sixth of its CPUs, such a program can still be `starved`.
-Failing jobs can also starve each other on workers that oversell. HumanEval, 256 at once on four cores, failed 2 runs of 3 before this fix, and as many after, with hundreds of `starved` reruns.
+**On a busy host** that bound is no help, and the same program was still `starved`. The counters cannot tell the two cases apart, but a look can: threads that take turns are runnable one at a time, and a crowd is runnable all at once or not at all.
+So for `starved`, the waits of threads that outnumber their CPUs are divided by the number that is runnable, or by all of them if none is. Timeouts are still extended by the larger estimate, since one look is noisy and too little time is the worse error.
+`TestThreadsThatWakeTogetherOnAFullHostDoNotStarveTheirProgram` shows it. Such a look reads each thread's state too.
+
+**Still open.** Failing jobs can starve each other on workers that oversell. HumanEval, 256 at once on four cores, failed 2 runs of 3 before this fix, and as many after, with hundreds of `starved` reruns.
 Spreading the third tries over up to 10 s left that at 2 of 3, and was dropped.

@@ -14,4 +14,6 @@
 
 **Rejected.** To ask whether a socket has a timeout, the worker would have to hold one of the sandbox's files, whose closing the sandbox can delay.
 
-**Still open.** A background server that dies of `EINTR` between two commands is not flagged.
+**A server in the background** that died of `EINTR` between two commands was in neither's exit. The tracer now keeps the last 64 processes that exit with a code other than 0, or abort.
+If an interrupted process is among them before it is found asleep again, or within 10 s, and its sandbox has not told it to end, every later command is `unscorable`. `TestNoCommandIsScoredAfterAFreezeHasKilledAServer` shows it.
+That holds even if the server is started again, since the worker cannot know what it held.

@@ -10,6 +10,8 @@
 
 **Test.** `TestAWarmJobDoesWhatAColdOneDoes` and `TestAnImagesModulesArePreloadedOnlyIfJobsCanShareThem`.
 
-**Cost.** A comparison of strings for each audit event, and one more read of the script. The check of text now exists in Go and in Python, since a template may not import `re`.
+**Cost.** One more read of the script. The check of text now exists in Go and in Python, since a template may not import `re`.
+
+**The fix caused a bug.** The template noticed audit hooks with one of its own, so `sys.audit(1)` raised in a warm job and not in a cold one. That same error now tells whether a job has a hook. The first test has the case.
 
 **Still open.** It is still a guess from text, and modules that the script imports from the image are not read. Hiding the preloaded modules until they are imported has not been tried.
