@@ -8,6 +8,6 @@
 
 **Fix.** It uses its own cell's collectors as its renewals list them, and asks those where another cell's are.
 
-**Tests.** `TestSnapshotsWithAStoreForEachCellAndCollectorsThatMove`. It does not cover a read.
+**Tests.** `TestSnapshotsWithAStoreForEachCellAndCollectorsThatMove`, `TestAReadGoesOnOnceEveryCollectorHasMoved`.
 
 **Cost.** One more call to find another cell's collectors.

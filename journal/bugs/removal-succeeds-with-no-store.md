@@ -8,6 +8,6 @@
 
 **Fix.** Listings of the store are guarded, so the removal gets 503.
 
-**Tests.** None in `make test` yet. The scripts say ok.
+**Tests.** `TestARemovalFailsWithoutTheStore`.
 
 **Cost.** None was measured.

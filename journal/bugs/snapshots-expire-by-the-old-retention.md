@@ -8,6 +8,6 @@
 
 **Fix.** Each renewal brings it.
 
-**Tests.** None in `make test` yet. The scripts say ok.
+**Tests.** `TestASnapshotGetsTheRetentionThatItsCellHasNow`.
 
 **Cost.** A few bytes in each renewal.

@@ -8,6 +8,6 @@
 
 **Fix.** A look-up takes six, and the store confirms a pull.
 
-**Tests.** None in `make test` yet. The scripts say ok.
+**Tests.** `test/images/slowstore_test.go`, at 100 and 500 ms a request.
 
 **Cost.** A pull of a snapshot needs the store.

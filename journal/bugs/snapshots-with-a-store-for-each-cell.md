@@ -8,6 +8,6 @@
 
 **Fix.** A snapshot is stored only through its own cell, and names the cells that have its earlier layers. Lists and look-ups ask the other cells too.
 
-**Tests.** `TestSnapshotsWithAStoreForEachCellAndCollectorsThatMove`. It does not cover a cell that is down.
+**Tests.** `TestSnapshotsWithAStoreForEachCellAndCollectorsThatMove`, `TestASharedStoreServesWhatACellThatIsDownHasStored`.
 
 **Cost.** A list calls every cell.

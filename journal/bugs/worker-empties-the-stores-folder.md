@@ -8,6 +8,6 @@
 
 **Fix.** The cache removes only its own files.
 
-**Tests.** None in `make test` yet. The scripts say ok.
+**Tests.** `TestAWorkerLeavesOthersFilesInItsFolderOfImages`.
 
 **Cost.** None.

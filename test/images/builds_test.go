@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -60,7 +61,9 @@ func (w workshop) try(t *testing.T, dir string, options *apiv1.BuildRequest, pro
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	defer cancel()
 	options = cmp.Or(options.CloneVT(), &apiv1.BuildRequest{})
-	options.MemoryMib, options.DiskMib, options.BuildArgs = 128, 64, map[string]string{"BASE": w.base, "GIVEN": "given"}
+	args := map[string]string{"BASE": w.base, "GIVEN": "given"}
+	maps.Copy(args, options.BuildArgs)
+	options.MemoryMib, options.DiskMib, options.BuildArgs = 128, 64, args
 	return w.Build(ctx, dir, "", options, progress)
 }
 
@@ -340,6 +343,21 @@ func TestNothingWrongIsCached(t *testing.T) {
 	if err != nil { // or else its call was made again, and found the step cached
 		require.ErrorContains(t, err, "exited with code 1")
 	}
+
+	// Proxies are in no key, so the right build joins a step that waits, with the wrong one.
+	dir = newContext(t, onBase+`RUN printf 'wait%s\n' "ing for $http_proxy"; until [ -e /dev/go ]; do sleep 0.1; done; test $http_proxy = right`)
+	through := func(proxy string) *apiv1.BuildRequest {
+		return &apiv1.BuildRequest{Run: "proxied", BuildArgs: map[string]string{"http_proxy": proxy}}
+	}
+	joiner := &cue{words: "waiting", act: func() { w.release(t, "proxied") }}
+	_, err = w.try(t, dir, through("wrong"), &cue{words: "waiting", act: func() {
+		_, err := w.try(t, dir, through("right"), joiner)
+		require.NoError(t, err)
+	}})
+	if err != nil {
+		require.ErrorContains(t, err, "exited with code 1")
+	}
+	require.Regexp(t, "(?s)waiting for wrong.*waiting for right", joiner.String())
 
 	w.build(t, newContext(t, onBase+"COPY f /a", "f", "stored"), nil)
 	for _, piece := range files(t, w.cluster.DefaultStore(), "piece-*") {

@@ -3,7 +3,6 @@ package images
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -15,12 +14,7 @@ import (
 )
 
 func (l lab) restartOn(t *testing.T, store string) {
-	collectors := l.cluster.Role(cluster.Collector)
-	cluster.Each(collectors, (*cluster.Node).Kill)
-	for _, node := range collectors {
-		node.Command = append(slices.Clone(node.Command), "--store", store)
-		require.NoError(t, node.Start())
-	}
+	restartWith(t, l.cluster.Role(cluster.Collector), "--store", store)
 }
 
 func (l lab) copyStore(t *testing.T) (dir string) {

@@ -2,12 +2,16 @@ package images
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -78,4 +82,80 @@ func TestSnapshotsWithAStoreForEachCellAndCollectorsThatMove(t *testing.T) {
 		listed = append(listed, snapshot.Image)
 	}
 	require.ElementsMatch(t, names, listed)
+}
+
+// restartWith adds flags to some nodes' commands.
+func restartWith(t *testing.T, nodes []*cluster.Node, flags ...string) {
+	cluster.Each(nodes, (*cluster.Node).Kill)
+	for _, node := range nodes {
+		node.Command = slices.Concat(node.Command, flags)
+		require.NoError(t, node.Start())
+	}
+}
+
+func TestAReadGoesOnOnceEveryCollectorHasMoved(t *testing.T) {
+	o := startOutage(t)
+	reader := o.create(t, o.job("sleep 1000"))
+	restartWith(t, o.cluster.Role(cluster.Collector), "--listen", "127.0.0.1:0")
+	o.bringBack()
+	require.Equal(t, fmt.Sprintln(8<<20), reader.sh("cat /large | wc -c"))
+}
+
+func TestARemovalFailsWithoutTheStore(t *testing.T) {
+	w := startWorkshop(t, workers(1, 4))
+	w.build(t, newContext(t, onBase), &apiv1.BuildRequest{Tag: "grader"})
+	w.takeStoreAway(t)
+	require.ErrorIs(t, w.WithPatience(-1, -1).RemoveImage(t.Context(), "build:grader", nil), client.ErrUnavailable)
+}
+
+func TestAWorkerLeavesOthersFilesInItsFolderOfImages(t *testing.T) {
+	l := start(t, workers(1, 4))
+	object := filepath.Join(l.worker().Dir, "images", "record-root-of-a-store.a")
+	require.NoError(t, os.MkdirAll(filepath.Dir(object), 0o700))
+	require.NoError(t, os.WriteFile(object, nil, 0o600))
+	l.restart(t, cluster.Worker)
+	l.output(t, shell(l.busybox(t, "busybox", "note"), "true"))
+	require.FileExists(t, object)
+}
+
+func TestASnapshotGetsTheRetentionThatItsCellHasNow(t *testing.T) {
+	l := start(t, workers(1, 4))
+	parent := l.open(t, &apiv1.CreateRequest{Image: l.busybox(t, "busybox", "note")})
+	restartWith(t, l.cluster.Role(cluster.Ledger)[:1], "--result-retention", "72h", "--replace-result-retention", "24h")
+	within(t, "the worker to hear of it", func() bool { return time.Until(time.UnixMicro(parent.snapshot("").ExpiresUs)) > 71*time.Hour })
+}
+
+func (l lab) nodesOf(cell int, roles ...cluster.Role) (nodes []*cluster.Node) {
+	for _, role := range roles {
+		nodes = append(nodes, l.cluster.Role(role)...)
+	}
+	return slices.DeleteFunc(nodes, func(n *cluster.Node) bool { return n.Cell != cell })
+}
+
+func (l lab) killCell(cell int) {
+	cluster.Each(l.nodesOf(cell, cluster.Ledger, cluster.Collector, cluster.Worker), (*cluster.Node).Kill)
+}
+
+func twoCells() cluster.Config {
+	config := workers(2, 4)
+	config.Cells = 2
+	return config
+}
+
+func TestASharedStoreServesWhatACellThatIsDownHasStored(t *testing.T) {
+	w := startWorkshop(t, twoCells())
+	parent := w.openInEachCell(t, w.base)[1]
+	parent.sh("echo saved >/note")
+	name := parent.storedSnapshot("one").Image
+	built, _ := w.build(t, newContext(t, onBase+"COPY f /", "f", "built"), nil)
+	w.killCell(1)
+
+	listed, err := w.ListSnapshots(t.Context(), "")
+	require.NoError(t, err)
+	require.Len(t, listed, 1)
+	found, err := w.GetSnapshot(t.Context(), name)
+	require.NoError(t, err)
+	require.Equal(t, apiv1.Snapshot_stored, found.State)
+	_, err = w.PrepareImage(t.Context(), built, nil)
+	require.NoError(t, err)
 }
