@@ -25,8 +25,8 @@ func (c *collector) FindSnapshot(ctx context.Context, req *nodev1.FindSnapshotRe
 }
 
 func (c *collector) ListSnapshots(ctx context.Context, req *nodev1.StoredSnapshotsRequest) (*nodev1.StoredSnapshots, error) {
-	if int(req.Cell) != c.Cell {
-		if err := c.checkSharesStore(ctx, req.Cell); err != nil {
+	if req.Cell != nil && int(*req.Cell) != c.Cell {
+		if err := c.checkSharesStore(ctx, *req.Cell); err != nil {
 			return nil, err
 		}
 	}

@@ -36,7 +36,7 @@ func (s *Scheduler) ListSnapshots(ctx context.Context, req *apiv1.ListSnapshotsR
 	for cell := range uint32(len(pages)) {
 		if req.Sandbox == "" || cell == id.Cell {
 			group.Go(func() (err error) {
-				ofCell := &nodev1.StoredSnapshotsRequest{Sandbox: req.Sandbox, PageToken: req.PageToken, Cell: cell}
+				ofCell := &nodev1.StoredSnapshotsRequest{Sandbox: req.Sandbox, PageToken: req.PageToken, Cell: &cell}
 				pages[cell], err = names.Hedge(ctx, s.images, s.collectorsFor(cell), listPatience, nodev1.CollectorClient.ListSnapshots, ofCell)
 				return err
 			})

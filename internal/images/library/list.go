@@ -66,7 +66,7 @@ func (l *Library) ListSnapshots(ctx context.Context, req *nodev1.StoredSnapshots
 	roots := map[string]string{} // by token
 	for _, object := range objects {
 		root, token := rootOf(object)
-		if id, err := sandbox.ParseSnapshot(sandbox.SnapshotOfRoot(root)); err == nil && id.Cell == req.Cell && token > req.PageToken {
+		if id, err := sandbox.ParseSnapshot(sandbox.SnapshotOfRoot(root)); err == nil && (req.Cell == nil || id.Cell == *req.Cell) && token > req.PageToken {
 			roots[token] = root
 		}
 	}

@@ -187,10 +187,11 @@ func (x *FoundSnapshot) GetMayBeStored() bool {
 
 // StoredSnapshotsRequest is the API's ListSnapshotsRequest, for the snapshots of one cell's sandboxes.
 type StoredSnapshotsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sandbox       string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
-	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	Cell          uint32                 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Sandbox   string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	PageToken string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Without one, it lists all that the store has.
+	Cell          *uint32 `protobuf:"varint,3,opt,name=cell,proto3,oneof" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,8 +241,8 @@ func (x *StoredSnapshotsRequest) GetPageToken() string {
 }
 
 func (x *StoredSnapshotsRequest) GetCell() uint32 {
-	if x != nil {
-		return x.Cell
+	if x != nil && x.Cell != nil {
+		return *x.Cell
 	}
 	return 0
 }
@@ -316,12 +317,13 @@ const file_node_v1_snapshots_proto_rawDesc = "" +
 	"\x05error\x18\x03 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12.\n" +
 	"\x04fork\x18\x04 \x01(\v2\x1a.swarmbox.v1.CreateRequestR\x04fork\x12!\n" +
 	"\fneeds_mender\x18\x05 \x01(\bR\vneedsMender\x12\"\n" +
-	"\rmay_be_stored\x18\x06 \x01(\bR\vmayBeStored\"e\n" +
+	"\rmay_be_stored\x18\x06 \x01(\bR\vmayBeStored\"s\n" +
 	"\x16StoredSnapshotsRequest\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x12\n" +
-	"\x04cell\x18\x03 \x01(\rR\x04cell\"\xd4\x01\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x17\n" +
+	"\x04cell\x18\x03 \x01(\rH\x00R\x04cell\x88\x01\x01B\a\n" +
+	"\x05_cell\"\xd4\x01\n" +
 	"\x0fStoredSnapshots\x12E\n" +
 	"\x06images\x18\x01 \x03(\v2-.swarmbox.node.v1.StoredSnapshots.ImagesEntryR\x06images\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x1aR\n" +
@@ -373,6 +375,7 @@ func file_node_v1_snapshots_proto_init() {
 		return
 	}
 	file_node_v1_images_proto_init()
+	file_node_v1_snapshots_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

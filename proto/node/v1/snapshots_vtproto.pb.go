@@ -82,7 +82,10 @@ func (m *StoredSnapshotsRequest) CloneVT() *StoredSnapshotsRequest {
 	r := new(StoredSnapshotsRequest)
 	r.Sandbox = m.Sandbox
 	r.PageToken = m.PageToken
-	r.Cell = m.Cell
+	if rhs := m.Cell; rhs != nil {
+		tmpVal := *rhs
+		r.Cell = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -330,8 +333,8 @@ func (m *StoredSnapshotsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Cell != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cell))
+	if m.Cell != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Cell))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -494,8 +497,8 @@ func (m *StoredSnapshotsRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Cell != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cell))
+	if m.Cell != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Cell))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1002,7 +1005,7 @@ func (m *StoredSnapshotsRequest) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cell", wireType)
 			}
-			m.Cell = 0
+			var v uint32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1012,11 +1015,12 @@ func (m *StoredSnapshotsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Cell |= uint32(b&0x7F) << shift
+				v |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Cell = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1737,7 +1741,7 @@ func (m *StoredSnapshotsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cell", wireType)
 			}
-			m.Cell = 0
+			var v uint32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1747,11 +1751,12 @@ func (m *StoredSnapshotsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Cell |= uint32(b&0x7F) << shift
+				v |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Cell = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
