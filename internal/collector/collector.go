@@ -151,6 +151,7 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	go c.receiptLoop()
 	go c.sweepLoop()
 	go c.sweepStampsLoop()
+	go c.followOtherCellsLoop()
 	go c.fileLoop()
 	go c.notesLoop()
 	go c.reindexLoop()

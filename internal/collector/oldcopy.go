@@ -108,11 +108,13 @@ func (c *collector) checkImagesCurrent(ctx context.Context) error {
 	return err
 }
 
-func (c *collector) stampPrefix() string { return fmt.Sprintf("stamp-%d-", c.Cell) }
+func stampPrefix(cell int) string { return fmt.Sprintf("stamp-%d-", cell) }
 
-func (c *collector) stampName(stamp uint64) string {
-	return fmt.Sprintf("%s%016x", c.stampPrefix(), stamp)
+func stampOfCell(cell int, stamp uint64) string {
+	return fmt.Sprintf("%s%016x", stampPrefix(cell), stamp)
 }
+
+func (c *collector) stampName(stamp uint64) string { return stampOfCell(c.Cell, stamp) }
 
 func (c *collector) putStamp(ctx context.Context, stamp uint64) error {
 	return c.store.putInNewFolder(ctx, imagesFolder, c.stampName(stamp), []byte("\n"))
@@ -180,7 +182,7 @@ func (c *collector) sweepStamps() {
 	ctx, cancel := context.WithTimeout(c.ctx, sweepTimeout)
 	defer cancel()
 	limit := c.stampName(min(c.storeProof().GetImageStamp(), uint64(time.Now().Add(-stampKeptFor).UnixMicro())))
-	found, _ := c.store.Find(ctx, imagesFolder, c.stampPrefix())
+	found, _ := c.store.Find(ctx, imagesFolder, stampPrefix(c.Cell))
 	found = slices.DeleteFunc(found, func(name string) bool { return name > limit })
 	slices.Sort(found)
 	for _, name := range found[:max(len(found)-1, 0)] { // the last may have been the latest until a moment ago

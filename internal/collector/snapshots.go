@@ -2,7 +2,6 @@ package collector
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -27,19 +26,8 @@ func (c *collector) FindSnapshot(ctx context.Context, req *nodev1.FindSnapshotRe
 func (c *collector) ListSnapshots(ctx context.Context, req *nodev1.StoredSnapshotsRequest) (*nodev1.StoredSnapshots, error) {
 	if req.Cell != nil && int(*req.Cell) != c.Cell {
 		if err := c.checkSharesStore(ctx, *req.Cell); err != nil {
-			return nil, err
+			return nil, c.unavailable(err)
 		}
 	}
 	return c.library.ListSnapshots(ctx, req)
-}
-
-func (c *collector) checkSharesStore(ctx context.Context, cell uint32) error {
-	ids, err := findCellIDs(ctx, c.store.Store, folderOf(int(cell)))
-	if err == nil && len(ids) == 0 {
-		err = fmt.Errorf("cell %d has another store, and no collector of its own answers", cell)
-	}
-	if err != nil {
-		return c.unavailable(err)
-	}
-	return nil
 }

@@ -197,7 +197,7 @@ func peerAddresses(members []string) (peers []string, _ error) {
 
 func (l *ledger) Identify(context.Context, *apiv1.Empty) (*nodev1.ReplicaDescription, error) {
 	d := &nodev1.ReplicaDescription{Replica: uint32(l.cfg.Replica), Members: l.cells.Members(l.cfg.Cell), Address: l.ownAddress(), Listed: l.cfg.Ledgers[l.cfg.Cell]}
-	d.Collectors = l.collectors.list()
+	d.Collectors, d.ImageStamp = l.collectors.list(), peek(l, (*state.State).StoreProof).ImageStamp
 	if err := l.log.Ready(); err != nil {
 		d.WhyNotReady = err.Error()
 	}

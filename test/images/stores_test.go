@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -158,4 +159,18 @@ func TestASharedStoreServesWhatACellThatIsDownHasStored(t *testing.T) {
 	require.Equal(t, apiv1.Snapshot_stored, found.State)
 	_, err = w.PrepareImage(t.Context(), built, nil)
 	require.NoError(t, err)
+}
+
+func TestNoCellAnswersForAnotherFromAStoreThatItHasLeft(t *testing.T) {
+	l := start(t, twoCells())
+	name := l.openInEachCell(t, l.busybox(t, "busybox", "note"))[1].storedSnapshot("one").Image
+	restartWith(t, l.nodesOf(1, cluster.Collector), "--store", l.copyStore(t))
+	require.NoError(t, l.RemoveImage(t.Context(), name, nil))
+	within(t, "the first cell to notice", func() bool { return len(files(t, l.cluster.DefaultStore(), "moved")) > 0 })
+	l.killCell(1)
+	within(t, "the first cell to be asked", func() bool {
+		listed, err := l.WithPatience(-1, -1).ListSnapshots(t.Context(), "")
+		require.ErrorIs(t, err, client.ErrUnavailable, "it gave %v", listed)
+		return strings.Contains(err.Error(), "has another store")
+	})
 }

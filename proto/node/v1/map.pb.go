@@ -460,7 +460,9 @@ type ReplicaDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The collectors that it has lately heard from.
 	Collectors []string `protobuf:"bytes,1060,rep,name=collectors,proto3" json:"collectors,omitempty"`
-	Replica    uint32   `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	// As in StoreProof.
+	ImageStamp uint64 `protobuf:"fixed64,1061,opt,name=image_stamp,json=imageStamp,proto3" json:"image_stamp,omitempty"`
+	Replica    uint32 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
 	// Where it takes each of them to be.
 	Members []string `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// Empty if it counts towards its group's majority.
@@ -507,6 +509,13 @@ func (x *ReplicaDescription) GetCollectors() []string {
 		return x.Collectors
 	}
 	return nil
+}
+
+func (x *ReplicaDescription) GetImageStamp() uint64 {
+	if x != nil {
+		return x.ImageStamp
+	}
+	return 0
 }
 
 func (x *ReplicaDescription) GetReplica() uint32 {
@@ -872,11 +881,13 @@ const file_node_v1_map_proto_rawDesc = "" +
 	"\x06in_use\x18\x04 \x01(\bR\x05inUse\x12\x1e\n" +
 	"\vwhy_not_new\x18\x05 \x01(\tR\twhyNotNew\x12\x1e\n" +
 	"\n" +
-	"has_worker\x18\xb4\x06 \x01(\bR\thasWorker\"\xbf\x01\n" +
+	"has_worker\x18\xb4\x06 \x01(\bR\thasWorker\"\xe1\x01\n" +
 	"\x12ReplicaDescription\x12\x1f\n" +
 	"\n" +
 	"collectors\x18\xa4\b \x03(\tR\n" +
-	"collectors\x12\x18\n" +
+	"collectors\x12 \n" +
+	"\vimage_stamp\x18\xa5\b \x01(\x06R\n" +
+	"imageStamp\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\"\n" +
 	"\rwhy_not_ready\x18\x03 \x01(\tR\vwhyNotReady\x12\x18\n" +

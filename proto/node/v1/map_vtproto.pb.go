@@ -254,6 +254,7 @@ func (m *ReplicaDescription) CloneVT() *ReplicaDescription {
 		return (*ReplicaDescription)(nil)
 	}
 	r := new(ReplicaDescription)
+	r.ImageStamp = m.ImageStamp
 	r.Replica = m.Replica
 	r.WhyNotReady = m.WhyNotReady
 	r.Address = m.Address
@@ -987,6 +988,14 @@ func (m *ReplicaDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ImageStamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ImageStamp))
+		i--
+		dAtA[i] = 0x42
+		i--
+		dAtA[i] = 0xa9
+	}
 	if len(m.Collectors) > 0 {
 		for iNdEx := len(m.Collectors) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Collectors[iNdEx])
@@ -1366,6 +1375,9 @@ func (m *ReplicaDescription) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ImageStamp != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3340,6 +3352,16 @@ func (m *ReplicaDescription) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Collectors = append(m.Collectors, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 1061:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImageStamp", wireType)
+			}
+			m.ImageStamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImageStamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5435,6 +5457,16 @@ func (m *ReplicaDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Collectors = append(m.Collectors, stringValue)
 			iNdEx = postIndex
+		case 1061:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImageStamp", wireType)
+			}
+			m.ImageStamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImageStamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
