@@ -135,10 +135,6 @@ func (c *collector) FindCollectors(ctx context.Context, req *nodev1.CellCollecto
 	return &nodev1.CellCollectors{Cell: req.Cell, Addresses: replica.GetCollectors()}, err
 }
 
-func (c *collector) KeepImage(ctx context.Context, req *nodev1.KeepImageRequest) (*nodev1.KeepImageResponse, error) {
-	return c.library.KeepImage(ctx, req)
-}
-
 func (c *collector) StoreLayer(stream grpc.ClientStreamingServer[nodev1.StoreLayerRequest, apiv1.Empty]) error {
 	if err := c.library.StoreLayer(stream.Context(), stream.Recv); err != nil {
 		return err

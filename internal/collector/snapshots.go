@@ -3,6 +3,8 @@ package collector
 import (
 	"context"
 
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -30,4 +32,29 @@ func (c *collector) ListSnapshots(ctx context.Context, req *nodev1.StoredSnapsho
 		}
 	}
 	return c.library.ListSnapshots(ctx, req)
+}
+
+// KeepImage takes only snapshots, and each only from its sandbox's worker.
+func (c *collector) KeepImage(ctx context.Context, req *nodev1.KeepImageRequest) (*nodev1.KeepImageResponse, error) {
+	id, err := sandbox.ParseSnapshot(sandbox.SnapshotOfRoot(req.Root))
+	if err != nil {
+		return nil, sandbox.BadRequest("%.100q is not the root of a snapshot", req.Root)
+	}
+	if int(id.Cell) != c.Cell {
+		return nil, c.unavailable("the snapshot is another cell's")
+	}
+	if !req.DryRun {
+		if err := rpc.CheckOwner(ctx, func() (string, error) { return c.ownerOf(ctx, id) }); err != nil {
+			return nil, err
+		}
+	}
+	return c.library.KeepImage(ctx, req)
+}
+
+func (c *collector) ownerOf(ctx context.Context, id sandbox.ID) (string, error) {
+	owner, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Owner, id.Proto())
+	if err != nil {
+		return "", c.unavailable(err)
+	}
+	return owner.Name, nil
 }

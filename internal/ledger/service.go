@@ -187,6 +187,10 @@ func (l *ledger) Commit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1
 	return write(ctx, l, &ledgerv1.Command{Commit: req}, func(s *state.State) *nodev1.CommitResponse { return s.Committed(req) })
 }
 
+func (l *ledger) Owner(ctx context.Context, id *nodev1.ID) (*nodev1.WorkerInfo, error) {
+	return read(ctx, l, func(s *state.State) *nodev1.WorkerInfo { return &nodev1.WorkerInfo{Name: s.OwnerOf(id.Incarnation)} })
+}
+
 func (l *ledger) Garbage(ctx context.Context, req *nodev1.Segments) (*nodev1.Segments, error) {
 	return read(ctx, l, func(s *state.State) *nodev1.Segments { return s.Garbage(req) })
 }

@@ -97,6 +97,7 @@ var callers = map[string][]credentials.Role{
 	nodev1.Ledger_Tail_FullMethodName:          {scheduler, collector},
 	nodev1.Ledger_File_FullMethodName:          {collector},
 	nodev1.Ledger_NoteDamage_FullMethodName:    {scheduler},
+	nodev1.Ledger_Owner_FullMethodName:         {collector},
 	nodev1.Ledger_Garbage_FullMethodName:       {collector},
 	nodev1.Ledger_Reindex_FullMethodName:       {collector},
 	nodev1.Ledger_DueNotes_FullMethodName:      {collector},

@@ -70,6 +70,18 @@ func checkName(ctx context.Context, name string) error {
 	return atMost(len(name), maxNameBytes, "bytes of a worker's name")
 }
 
+// CheckOwner refuses a call with the certificate of another worker than the one that owner names. Without credentials it asks nothing.
+func CheckOwner(ctx context.Context, owner func() (string, error)) error {
+	if wire.PeerOf(ctx) == "" {
+		return nil
+	}
+	name, err := owner()
+	if err != nil {
+		return err
+	}
+	return checkName(ctx, name)
+}
+
 func checkRun(run string) error { return atMost(len(run), maxRunBytes, "bytes of a run's name") }
 
 func checkChange(c *nodev1.Change) error {

@@ -22,6 +22,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
 	"github.com/swarmbox/swarmbox/internal/rpc/wire"
@@ -278,6 +279,14 @@ func (c secured) testImpersonation(t *testing.T) {
 	require.NoError(t, err)
 	// For a sandbox of its own, with the victim's ID inside the result.
 	forbidden(ship("intruder", own.Incarnation))
+	// With an image, in place of the victim's snapshot or a built one.
+	keep := func(root string) (*nodev1.KeepImageResponse, error) {
+		image := &nodev1.Image{File: images.FileOf(&nodev1.ImageManifest{})}
+		return collector.KeepImage(ctx, &nodev1.KeepImageRequest{Root: root, Image: image, UntilS: time.Now().Add(time.Hour).Unix()})
+	}
+	forbidden(keep(sandbox.SnapshotRoot(sandbox.ExitSnapshotName(id))))
+	_, err = keep(sandbox.BuiltRoot("", sandbox.TaggedName("grader")))
+	require.ErrorContains(t, err, "not the root of a snapshot")
 
 	_, err = c.trainer.Kill(ctx, victim.Id)
 	require.NoError(t, err)

@@ -126,14 +126,14 @@ func unavailable(err error) error {
 	return sandbox.Unavailable("%v", err)
 }
 
-// KeepImage writes a root, if the store has all of its layers. A root's time can be changed, but not its image.
+// KeepImage writes a root, if the store has all of its layers. A later call changes nothing, but may mend one of its copies.
 func (l *Library) KeepImage(ctx context.Context, req *nodev1.KeepImageRequest) (*nodev1.KeepImageResponse, error) {
 	const maxRootBytes = 180
 	manifest, err := images.ManifestOf(req.Image.GetFile())
 	if err != nil || len(req.Root) > maxRootBytes || !rootPattern.MatchString(req.Root) || req.UntilS <= 0 || req.SizeVT() > maxRecordBytes/2 {
 		return nil, sandbox.BadRequest("a root needs a plain name, a time, and an image whose description has under %d bytes", maxRecordBytes/2)
 	}
-	old, _, err := l.Root(ctx, req.Root)
+	old, until, err := l.Root(ctx, req.Root)
 	if err != nil {
 		return nil, err
 	}
@@ -142,9 +142,12 @@ func (l *Library) KeepImage(ctx context.Context, req *nodev1.KeepImageRequest) (
 	}
 	missing, err := l.shelf.adopt(ctx, manifest.Layers)
 	if err == nil && len(missing) == 0 && !req.DryRun {
-		image := req.Image.CloneVT()
-		image.SourceCells = nil // this store has it all
-		err = l.shelf.writeCopies(ctx, rootPrefix+req.Root, &nodev1.ImageRecord{Image: image, UntilS: req.UntilS})
+		record := &nodev1.ImageRecord{Image: req.Image.CloneVT(), UntilS: req.UntilS}
+		if old != nil {
+			record.Image, record.UntilS = old, until.Unix()
+		}
+		record.Image.SourceCells = nil // this store has it all
+		err = l.shelf.writeCopies(ctx, rootPrefix+req.Root, record)
 	}
 	return &nodev1.KeepImageResponse{Missing: missing}, unavailable(err)
 }

@@ -77,6 +77,14 @@ func (s *State) uncommittable(segment *nodev1.Segment) bool {
 	return segment.GetFolder() != s.head.Folder || s.tooOld(segment)
 }
 
+// OwnerOf returns the name of an incarnation's worker, or "" if that is unknown.
+func (s *State) OwnerOf(number uint32) string {
+	if inc := s.incarnations[number]; inc != nil {
+		return inc.Worker.Name
+	}
+	return ""
+}
+
 // shipper returns the incarnation that recorded an entry, or nil if the ledger does not know it as its worker's.
 func (s *State) shipper(e *nodev1.CommitRequest_Entry) *incarnation {
 	inc := s.incarnations[e.Incarnation]

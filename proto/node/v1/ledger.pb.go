@@ -5239,7 +5239,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\asegment\x12'\n" +
 	"\x0fsegment_version\x18\x02 \x01(\x04R\x0esegmentVersion\x12\x1f\n" +
 	"\vimage_stamp\x18\x03 \x01(\x06R\n" +
-	"imageStamp2\xba\x16\n" +
+	"imageStamp2\xf7\x16\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12D\n" +
@@ -5280,7 +5280,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04Tail\x12\x1d.swarmbox.node.v1.TailRequest\x1a\x1e.swarmbox.node.v1.FeedResponse\x127\n" +
 	"\x04File\x12\x1b.swarmbox.node.v1.IndexFile\x1a\x12.swarmbox.v1.Empty\x12:\n" +
 	"\n" +
-	"NoteDamage\x12\x18.swarmbox.node.v1.Damage\x1a\x12.swarmbox.v1.Empty\x12A\n" +
+	"NoteDamage\x12\x18.swarmbox.node.v1.Damage\x1a\x12.swarmbox.v1.Empty\x12;\n" +
+	"\x05Owner\x12\x14.swarmbox.node.v1.ID\x1a\x1c.swarmbox.node.v1.WorkerInfo\x12A\n" +
 	"\aGarbage\x12\x1a.swarmbox.node.v1.Segments\x1a\x1a.swarmbox.node.v1.Segments\x12G\n" +
 	"\aReindex\x12 .swarmbox.node.v1.ReindexRequest\x1a\x1a.swarmbox.node.v1.Segments\x127\n" +
 	"\bDueNotes\x12\x12.swarmbox.v1.Empty\x1a\x17.swarmbox.node.v1.NotesB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
@@ -5497,52 +5498,54 @@ var file_node_v1_ledger_proto_depIdxs = []int32{
 	45,  // 111: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
 	48,  // 112: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
 	39,  // 113: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	76,  // 114: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	38,  // 115: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	70,  // 116: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	3,   // 117: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	5,   // 118: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	23,  // 119: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.node.v1.Moment
-	23,  // 120: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	12,  // 121: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	10,  // 122: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
-	8,   // 123: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
-	15,  // 124: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	22,  // 125: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	77,  // 126: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	23,  // 127: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	70,  // 128: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	28,  // 129: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
-	29,  // 130: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
-	27,  // 131: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
-	70,  // 132: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
-	18,  // 133: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
-	70,  // 134: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
-	17,  // 135: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
-	20,  // 136: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
-	33,  // 137: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	78,  // 138: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	36,  // 139: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	70,  // 140: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	70,  // 141: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	79,  // 142: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	80,  // 143: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
-	70,  // 144: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	74,  // 145: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
-	70,  // 146: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
-	70,  // 147: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
-	70,  // 148: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
-	41,  // 149: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	43,  // 150: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	47,  // 151: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	47,  // 152: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	70,  // 153: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	70,  // 154: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	76,  // 155: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	76,  // 156: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	69,  // 157: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	117, // [117:158] is the sub-list for method output_type
-	76,  // [76:117] is the sub-list for method input_type
+	62,  // 114: swarmbox.node.v1.Ledger.Owner:input_type -> swarmbox.node.v1.ID
+	76,  // 115: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	38,  // 116: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	70,  // 117: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	3,   // 118: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	5,   // 119: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	23,  // 120: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.node.v1.Moment
+	23,  // 121: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	12,  // 122: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	10,  // 123: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
+	8,   // 124: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
+	15,  // 125: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	22,  // 126: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	77,  // 127: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	23,  // 128: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	70,  // 129: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	28,  // 130: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
+	29,  // 131: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
+	27,  // 132: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
+	70,  // 133: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	18,  // 134: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	70,  // 135: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	17,  // 136: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
+	20,  // 137: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	33,  // 138: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	78,  // 139: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	36,  // 140: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	70,  // 141: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	70,  // 142: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	79,  // 143: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	80,  // 144: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
+	70,  // 145: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	74,  // 146: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	70,  // 147: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
+	70,  // 148: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
+	70,  // 149: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
+	41,  // 150: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	43,  // 151: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	47,  // 152: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	47,  // 153: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	70,  // 154: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	70,  // 155: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	1,   // 156: swarmbox.node.v1.Ledger.Owner:output_type -> swarmbox.node.v1.WorkerInfo
+	76,  // 157: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	76,  // 158: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	69,  // 159: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	118, // [118:160] is the sub-list for method output_type
+	76,  // [76:118] is the sub-list for method input_type
 	76,  // [76:76] is the sub-list for extension type_name
 	76,  // [76:76] is the sub-list for extension extendee
 	0,   // [0:76] is the sub-list for field type_name

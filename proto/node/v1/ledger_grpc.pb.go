@@ -60,6 +60,7 @@ const (
 	Ledger_Tail_FullMethodName          = "/swarmbox.node.v1.Ledger/Tail"
 	Ledger_File_FullMethodName          = "/swarmbox.node.v1.Ledger/File"
 	Ledger_NoteDamage_FullMethodName    = "/swarmbox.node.v1.Ledger/NoteDamage"
+	Ledger_Owner_FullMethodName         = "/swarmbox.node.v1.Ledger/Owner"
 	Ledger_Garbage_FullMethodName       = "/swarmbox.node.v1.Ledger/Garbage"
 	Ledger_Reindex_FullMethodName       = "/swarmbox.node.v1.Ledger/Reindex"
 	Ledger_DueNotes_FullMethodName      = "/swarmbox.node.v1.Ledger/DueNotes"
@@ -143,6 +144,8 @@ type LedgerClient interface {
 	File(ctx context.Context, in *IndexFile, opts ...grpc.CallOption) (*v1.Empty, error)
 	// NoteDamage makes some sandboxes read result_lost, since the store has spoiled their results.
 	NoteDamage(ctx context.Context, in *Damage, opts ...grpc.CallOption) (*v1.Empty, error)
+	// Owner gives the name of the worker that a sandbox's incarnation belongs to.
+	Owner(ctx context.Context, in *ID, opts ...grpc.CallOption) (*WorkerInfo, error)
 	// Garbage picks out the segments that are not committed and never will be, or have expired.
 	Garbage(ctx context.Context, in *Segments, opts ...grpc.CallOption) (*Segments, error)
 	// Reindex picks out the segments of earlier lives that have yet to be committed in this one.
@@ -557,6 +560,16 @@ func (c *ledgerClient) NoteDamage(ctx context.Context, in *Damage, opts ...grpc.
 	return out, nil
 }
 
+func (c *ledgerClient) Owner(ctx context.Context, in *ID, opts ...grpc.CallOption) (*WorkerInfo, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WorkerInfo)
+	err := c.cc.Invoke(ctx, Ledger_Owner_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Garbage(ctx context.Context, in *Segments, opts ...grpc.CallOption) (*Segments, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Segments)
@@ -665,6 +678,8 @@ type LedgerServer interface {
 	File(context.Context, *IndexFile) (*v1.Empty, error)
 	// NoteDamage makes some sandboxes read result_lost, since the store has spoiled their results.
 	NoteDamage(context.Context, *Damage) (*v1.Empty, error)
+	// Owner gives the name of the worker that a sandbox's incarnation belongs to.
+	Owner(context.Context, *ID) (*WorkerInfo, error)
 	// Garbage picks out the segments that are not committed and never will be, or have expired.
 	Garbage(context.Context, *Segments) (*Segments, error)
 	// Reindex picks out the segments of earlier lives that have yet to be committed in this one.
@@ -794,6 +809,9 @@ func (UnimplementedLedgerServer) File(context.Context, *IndexFile) (*v1.Empty, e
 }
 func (UnimplementedLedgerServer) NoteDamage(context.Context, *Damage) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method NoteDamage not implemented")
+}
+func (UnimplementedLedgerServer) Owner(context.Context, *ID) (*WorkerInfo, error) {
+	return nil, status.Error(codes.Unimplemented, "method Owner not implemented")
 }
 func (UnimplementedLedgerServer) Garbage(context.Context, *Segments) (*Segments, error) {
 	return nil, status.Error(codes.Unimplemented, "method Garbage not implemented")
@@ -1495,6 +1513,24 @@ func _Ledger_NoteDamage_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_Owner_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ID)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Owner(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Owner_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Owner(ctx, req.(*ID))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Garbage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Segments)
 	if err := dec(in); err != nil {
@@ -1699,6 +1735,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "NoteDamage",
 			Handler:    _Ledger_NoteDamage_Handler,
+		},
+		{
+			MethodName: "Owner",
+			Handler:    _Ledger_Owner_Handler,
 		},
 		{
 			MethodName: "Garbage",
