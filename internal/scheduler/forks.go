@@ -89,7 +89,7 @@ func (c *snapshotCache) note(name string, askedAt time.Time, found *nodev1.Found
 }
 
 // lookUpSnapshot begins to renew an answer if that is due. The channel is nil unless the caller should wait for it.
-func (s *Scheduler) lookUpSnapshot(name string, isTag bool) (*knownSnapshot, <-chan struct{}) {
+func (s *Scheduler) lookUpSnapshot(ctx context.Context, name string, isTag bool) (*knownSnapshot, <-chan struct{}) {
 	c := &s.snapshots
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -98,7 +98,7 @@ func (s *Scheduler) lookUpSnapshot(name string, isTag bool) (*knownSnapshot, <-c
 		k.asking = make(chan struct{})
 		go func() {
 			askedAt := time.Now()
-			found, err := s.findForForks(name)
+			found, err := s.findForForks(context.WithoutCancel(ctx), name)
 			c.note(name, askedAt, found, err)
 			c.mu.Lock()
 			defer c.mu.Unlock()
@@ -112,11 +112,11 @@ func (s *Scheduler) lookUpSnapshot(name string, isTag bool) (*knownSnapshot, <-c
 	return k, k.asking
 }
 
-func (s *Scheduler) findForForks(name string) (*nodev1.FoundSnapshot, error) {
+func (s *Scheduler) findForForks(ctx context.Context, name string) (*nodev1.FoundSnapshot, error) {
 	if sandbox.IsBuiltRoot(name) {
-		return s.findBuilt(context.Background(), name)
+		return s.findBuilt(ctx, name)
 	}
-	found, err := s.findSnapshot(context.Background(), name)
+	found, err := s.findSnapshot(ctx, name)
 	return s.confirmWithin(holderPatience, name, found), err
 }
 
@@ -136,7 +136,7 @@ func (s *Scheduler) pinSnapshots(ctx context.Context, creates []*dispatch.Create
 			if sandbox.IsBuilt(name) {
 				name = sandbox.BuiltRoot(sandbox.TenantOf(c.Spec.Run), name)
 			}
-			known, asking := s.lookUpSnapshot(name, sandbox.IsTagged(c.Spec.Image))
+			known, asking := s.lookUpSnapshot(ctx, name, sandbox.IsTagged(c.Spec.Image))
 			forks, c.Spec.RegistryAuth = append(forks, fork{c, known, asking}), nil
 		}
 	}

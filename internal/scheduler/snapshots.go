@@ -207,6 +207,12 @@ func (s *Scheduler) askHolderThenStore(ctx context.Context, id sandbox.ID, req *
 		why := sandbox.Expired("%s is gone: it has passed its retention, or was lost long ago", req.Name)
 		return &nodev1.FoundSnapshot{State: apiv1.Snapshot_lost, Error: why}, nil
 	}
+	switch why := apiv1.ErrorOf(s.checkTenant(ctx, id)); {
+	case why.GetRetryable():
+		return nil, why
+	case why.GetCode() == apiv1.Error_not_found: // a stranger's made-up names leave no tombstones
+		return &nodev1.FoundSnapshot{State: apiv1.Snapshot_pending}, nil
+	}
 	return s.askStore(ctx, id.Cell, &nodev1.FindSnapshotRequest{Name: req.Name, Abandoned: true})
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -201,6 +202,19 @@ func TestTenants(t *testing.T) {
 		require.NoError(t, ours.RemoveImage(t.Context(), deleted, nil))
 		_, err = theirs.Create(t.Context(), shell(deleted, "true"))
 		require.ErrorIs(t, err, client.ErrNotFound)
+
+		ended, err := sandbox.ParseID(ours.run(t, shell(image, "true")).Id)
+		require.NoError(t, err)
+		madeUp := sandbox.SnapshotName(ended, "made up")
+		within(t, "its worker to let go", func() bool {
+			found, _ := ours.GetSnapshot(t.Context(), sandbox.SnapshotName(ended, "never taken"))
+			return found.GetState() == apiv1.Snapshot_lost
+		})
+		_, err = theirs.GetSnapshot(t.Context(), madeUp)
+		require.ErrorIs(t, err, client.ErrNotFound)
+		_, err = theirs.Create(t.Context(), shell(madeUp, "true"))
+		require.ErrorIs(t, err, client.ErrNotFound)
+		require.Empty(t, files(t, ours.cluster.DefaultStore(), "*"+sandbox.SnapshotRoot(madeUp)+"*"))
 	})
 
 	t.Run("a run's kill stays within its tenant", func(t *testing.T) {
