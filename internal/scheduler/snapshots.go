@@ -244,6 +244,9 @@ func (s *Scheduler) askStore(ctx context.Context, cell uint32, req *nodev1.FindS
 	for _, cell := range slices.Compact([]uint32{cell, found.Image.GetPuller().GetCell()}) {
 		for _, address := range s.view.Collectors(cell) {
 			other, err := nodev1.NewCollectorClient(s.peers.Conn(rpc.Target{Address: address, Cell: cell})).FindSnapshot(ctx, req)
+			if apiv1.ErrorOf(err).GetCode() == apiv1.Error_not_found { // it has another store
+				break
+			}
 			if err != nil || isTaken(other) && !other.NeedsMender {
 				return other, err
 			}

@@ -174,3 +174,19 @@ func TestNoCellAnswersForAnotherFromAStoreThatItHasLeft(t *testing.T) {
 		return strings.Contains(err.Error(), "has another store")
 	})
 }
+
+func TestASnapshotWhoseFirstImageNoCellCanMendIsLost(t *testing.T) {
+	l := start(t, twoCells())
+	parents := l.openInEachCell(t, l.busybox(t, "busybox", "note"))
+	firstImage := files(t, l.cluster.DefaultStore(), "layer-*")
+	names := []string{parents[0].storedSnapshot("one").Image, parents[1].storedSnapshot("one").Image}
+	l.restart(t, cluster.Scheduler, cluster.Collector) // so that none knows the image's name
+	for _, part := range firstImage {
+		require.NoError(t, os.Remove(part))
+	}
+	for _, name := range names { // one of them is not of the cell that pulled the image
+		found, err := l.GetSnapshot(t.Context(), name)
+		require.NoError(t, err)
+		require.Equal(t, apiv1.Snapshot_lost, found.State)
+	}
+}

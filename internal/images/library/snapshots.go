@@ -46,8 +46,8 @@ func (l *Library) FindSnapshotOfOtherCell(ctx context.Context, req *nodev1.FindS
 	case tombstone != nil:
 		return &nodev1.FoundSnapshot{State: apiv1.Snapshot_lost, Image: image, Error: tombstone.Error}, nil
 	case image != nil && doubt == nil && !req.Remove:
-		if state, err := l.conditionOf(ctx, layersOf(image.File)); state == intact {
-			return &nodev1.FoundSnapshot{State: apiv1.Snapshot_stored, Image: image}, unavailable(err)
+		if state, err := l.conditionOf(ctx, layersOf(image.File)); state == intact || state == needsMender && !req.NoOtherMender {
+			return &nodev1.FoundSnapshot{State: apiv1.Snapshot_stored, Image: image, NeedsMender: state == needsMender}, unavailable(err)
 		}
 	}
 	return nil, sandbox.Unavailable("no collector of its cell answers")
