@@ -896,3 +896,7 @@ Models that had not written them read these.
 | `TestNothingWrongIsCached` | It has the same assertions, but its builds no longer share a step, so it no longer reaches `isOthers`. |
 | The known test of an abandoned partial kill | A narrower trigger, and the same verdict. |
 | `TestADebtOfCPUIsNotLeftToTheNextSandbox` | **Not yet checked.** |
+## `TestTenants`
+
+It showed that a removal kills by adding the tenant again and reading the old sandbox, which is [the bug](bugs/new-tenant-gets-a-removed-ones-work.md). It now requires 404 for that,
+and that the cell's counts show the idle sandboxes ended, with none lost.

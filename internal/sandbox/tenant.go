@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"cmp"
+	"strconv"
 	"strings"
 )
 
@@ -9,16 +10,17 @@ import (
 // name is empty there, and its runs have no prefix. No name that a client gives can hold the mark.
 const tenantMark = "~"
 
-// MaxTenantBytes bounds a tenant's name, and MaxScopedRunBytes a run's name inside the cluster.
-const (
-	MaxTenantBytes    = 32
-	MaxScopedRunBytes = MaxTenantBytes + len(tenantMark) + MaxNameBytes
-)
+// A tenant whose name may have been a removed one's is NAME.VERSION inside the cluster, and so gets nothing that the other left.
+// No name that an operator gives can hold this mark.
+const versionMark = "."
+
+// MaxTenantBytes bounds the name that an operator gives a tenant.
+const MaxTenantBytes = 32
 
 // DefaultTenant is what people call the tenant whose name is empty inside the cluster.
 const DefaultTenant = "default"
 
-// TenantNamed returns what a tenant is called inside the cluster.
+// TenantNamed returns what a tenant is called inside the cluster, but for any version.
 func TenantNamed(name string) string {
 	if name == DefaultTenant {
 		return ""
@@ -26,8 +28,16 @@ func TenantNamed(name string) string {
 	return name
 }
 
-// NameOfTenant is the inverse of TenantNamed.
-func NameOfTenant(tenant string) string { return cmp.Or(tenant, DefaultTenant) }
+// TenantAddedIn returns a name inside the cluster that no tenant had before a version of the map.
+func TenantAddedIn(name string, version uint64) string {
+	return name + versionMark + strconv.FormatUint(version, 36)
+}
+
+// NameOfTenant returns what people call a tenant.
+func NameOfTenant(tenant string) string {
+	name, _, _ := strings.Cut(tenant, versionMark)
+	return cmp.Or(name, DefaultTenant)
+}
 
 // Scoped returns what a tenant's run is called inside the cluster. A run that holds the mark stays the tenant's, and CheckRun refuses it.
 func Scoped(tenant, run string) string {
@@ -50,3 +60,6 @@ func TenantOf(run string) string {
 	tenant, _ := Unscoped(run)
 	return tenant
 }
+
+// AllRunsOf stands, in a cancellation, for every run of a tenant that has been removed. No run has this name.
+func AllRunsOf(tenant string) string { return tenant + tenantMark }

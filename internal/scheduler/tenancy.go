@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -35,36 +36,45 @@ func (s *Scheduler) SetTenant(ctx context.Context, req *apiv1.SetTenantRequest) 
 	if err != nil {
 		return nil, err
 	}
-	tenant := tenantIn(changed, req.Name)
+	tenant := tenants.In(changed, req.Name)
 	if tenant == nil {
 		return nil, sandbox.NotFound("an earlier copy of this call took effect, and the tenant has been removed since")
 	}
 	return s.describeTenants(tenant)[0], nil
 }
 
-func tenantIn(m *nodev1.ClusterMap, name string) *nodev1.Tenancy_Tenant {
-	return new(tenants.Tables).Of(m).Named(sandbox.TenantNamed(name))
-}
-
 // RemoveTenant kills runs even if the tenant has gone already, so that a call which failed half way can be repeated.
 func (s *Scheduler) RemoveTenant(ctx context.Context, req *apiv1.RemoveTenantRequest) (*apiv1.Empty, error) {
-	changed, err := s.changeTenants(ctx, req, func(next *nodev1.ClusterMap) error { return tenants.Remove(next, req.Name) })
+	var read *nodev1.ClusterMap
+	changed, err := s.changeTenants(ctx, req, func(next *nodev1.ClusterMap) error {
+		read = next
+		return tenants.Remove(next, req.Name)
+	})
 	if err != nil && apiv1.ErrorOf(err).Code != apiv1.Error_not_found {
 		return nil, err
 	}
-	if tenantIn(changed, req.Name) != nil { // this is a late copy, and the name is in use again
+	if tenants.In(changed, req.Name) != nil { // this is a late copy, and the name is in use again
 		return &apiv1.Empty{}, nil
 	}
-	ctxtime.Sleep(ctx, mapArrivesWithin) // for its last creates to be published
-	for cursor := sandbox.Scoped(req.Name, ""); cursor != ""; {
+	tenant, recorded := tenants.LastRemoved(cmp.Or(changed, read), req.Name)
+	if err = s.killListedRuns(ctx, tenant); err == nil && recorded {
+		// Workers kill the tenant's sandboxes once they have the map. This waits for that, even for those that were never published.
+		_, err = withAllCells(ctx, s.checkCellsLater(ctx), s.killRun, &apiv1.KillRunRequest{Run: sandbox.AllRunsOf(tenant)})
+	}
+	return &apiv1.Empty{}, err
+}
+
+// killListedRuns also ends their pauses, of which a cell has only so many.
+func (s *Scheduler) killListedRuns(ctx context.Context, tenant string) error {
+	for cursor := sandbox.Scoped(tenant, ""); cursor != ""; {
 		page, err := s.ListRuns(ctx, &apiv1.ListRunsRequest{Cursor: cursor})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		var kills errgroup.Group
 		kills.SetLimit(maxRunKillsAtOnce)
 		for _, run := range page.Runs {
-			if run.GetRunning()+run.Counts.GetRunning() > 0 {
+			if run.GetRunning()+run.Counts.GetRunning() > 0 || run.GetPaused() {
 				kills.Go(func() error {
 					_, err := s.KillRun(ctx, &apiv1.KillRunRequest{Run: run.Name})
 					return err
@@ -72,11 +82,11 @@ func (s *Scheduler) RemoveTenant(ctx context.Context, req *apiv1.RemoveTenantReq
 			}
 		}
 		if err := kills.Wait(); err != nil {
-			return nil, err
+			return err
 		}
 		cursor = page.GetCursor()
 	}
-	return &apiv1.Empty{}, nil
+	return nil
 }
 
 // ListTenants implements the API.

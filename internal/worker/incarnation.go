@@ -43,6 +43,7 @@ type incarnation struct {
 	boxes     map[uint64]*box
 	lost      map[uint64]bool // the sandboxes that its host has lost
 	kills     kills
+	removals  removals
 	pauses    runPauses
 	snapshots *snapshots.Table
 	caller    *renewal.Caller
@@ -286,6 +287,7 @@ func (w *worker) hear(inc *incarnation, a answer) error {
 	}
 	w.hearPanel(a.resp.Panel)
 	w.hearMapVersion(a.resp.MapVersion)
+	w.hearRemovals(inc, w.clusterMap.Map())
 	w.lingerMs.Store(a.resp.LingerMs)
 	inc.snapshots.SetDefaultKeep(time.Duration(a.resp.ResultRetentionMs) * time.Millisecond)
 	if len(a.resp.Collectors) > 0 {

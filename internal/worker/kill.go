@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -63,10 +64,14 @@ func newKills() kills {
 	return kills{cancelled: map[*box]bool{}, left: map[string]int{}, dying: map[*box]time.Time{}}
 }
 
-// runs returns the fingerprints of the runs that still have sandboxes to kill.
+// runs returns the fingerprints of the runs that still have sandboxes to kill, and of their tenants.
 func (k *kills) runs() (fingerprints []uint32) {
+	listed := map[string]bool{"": true} // the default tenant is never removed
 	for run := range k.left {
 		fingerprints = append(fingerprints, feedindex.Fingerprint(run))
+		if tenant := sandbox.TenantOf(run); !listed[tenant] {
+			listed[tenant], fingerprints = true, append(fingerprints, feedindex.Fingerprint(sandbox.AllRunsOf(tenant)))
+		}
 	}
 	return fingerprints
 }
@@ -105,18 +110,20 @@ func (w *worker) cancelRuns(inc *incarnation, runs []string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	// A worker hears of every cancellation, and holds few of the runs.
-	cancelled := map[string]bool{}
+	cancelled, removed := map[string]bool{}, map[string]bool{}
 	for _, b := range inc.boxes {
 		cancelled[b.run] = false
 	}
 	for _, run := range runs {
 		if _, held := cancelled[run]; held {
 			cancelled[run] = true
+		} else if tenant := sandbox.TenantOf(run); run == sandbox.AllRunsOf(tenant) {
+			removed[tenant] = true
 		}
 	}
 	k := &inc.kills
 	for _, b := range inc.boxes {
-		if !cancelled[b.run] {
+		if !cancelled[b.run] && !removed[sandbox.TenantOf(b.run)] {
 			continue
 		}
 		if b.process == nil {

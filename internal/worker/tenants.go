@@ -35,3 +35,31 @@ func (w *worker) runOf(id sandbox.ID) string {
 }
 
 func (w *worker) hasTenants() bool { return w.clusterMap.Map().GetTenancy() != nil }
+
+// removals are the tenants that one version of the map has removed. They are guarded by the worker's mu.
+type removals struct {
+	mapVersion uint64
+	tenants    map[string]bool
+}
+
+// hearRemovals kills the sandboxes of removed tenants, which no token could reach any more. The worker takes no more of theirs,
+// since a scheduler that is cut off may still offer some.
+func (w *worker) hearRemovals(inc *incarnation, m *nodev1.ClusterMap) {
+	var runs []string
+	w.mu.Lock()
+	if m.GetVersion() > inc.removals.mapVersion {
+		removed := map[string]bool{}
+		for _, tenant := range m.Tenancy.GetRemoved() {
+			removed[tenant] = true
+		}
+		for _, tenant := range m.Tenancy.GetTenants() { // a scheduler of an earlier release gives a name out again
+			delete(removed, tenant.Name)
+		}
+		for tenant := range removed {
+			runs = append(runs, sandbox.AllRunsOf(tenant))
+		}
+		inc.removals = removals{m.Version, removed}
+	}
+	w.mu.Unlock()
+	w.cancelRuns(inc, runs)
+}

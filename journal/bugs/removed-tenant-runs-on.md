@@ -1,12 +1,15 @@
-# Removing a tenant succeeds, and its sandboxes run on
+# Removing a tenant succeeded, and its sandboxes ran on
 
-**Open.** No fix has landed.
+**Who found it.** A model that tested tenants, with `removed_tenant_runs_on`.
 
-**Found by** a model that tested tenants.
+**How it showed.** A worker was cut from its ledger for 4 s, in which the tenant started a new run there and the operator removed the tenant.
+All six sandboxes still ran 20 s later, and no token could see or kill them.
 
-**How it shows.** Removing a tenant succeeds, and its sandboxes run on. No token can see or kill them any more.
+**Cause.** The removal listed the tenant's runs once, and killed those that read as running. A run that was not yet published was in no list.
 
-Trigger, an ordinary fault: a worker is cut from its ledger for 4 s, in which the tenant starts a new run there and the operator
-removes the tenant. With --control there is no cut.
+**Fix.** The map records the removal. A worker that gets that map kills the tenant's sandboxes and refuses its offers, whatever becomes of the call.
+The call then cancels all of the tenant's runs under one name, and so waits for every worker as `KillRun` does.
 
-**Test.** [`removed_tenant_runs_on`](../../test/known/tenants/removed_tenant_runs_on.py), which is expected to fail.
+**Tests.** `TestAWorkerKillsTheSandboxesOfATenantThatTheMapHasRemoved`, `TestARemovedTenantsOfferIsRefused`, `TestTenants`.
+
+**Cost.** A removal waits for a silent worker's verdict, which takes about 12 s.

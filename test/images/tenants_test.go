@@ -253,8 +253,18 @@ func TestTenants(t *testing.T) {
 			status, _ := theirs.request(t, "GET", "/v1/runs")
 			return status == http.StatusUnauthorized
 		})
-		ended, err := operator.withToken(t, operator.command(t, "tenant", "add", "theirs")).Wait(t.Context(), first.id)
-		require.NoError(t, err)
-		require.Equal(t, apiv1.Reason_killed, ended.Reason)
+		onlyOthersRun := func() bool { // earlier, live and its fork
+			fleet, err := operator.Fleet(t.Context())
+			return err == nil && fleet.Cells[0].Counts.GetRunning() == 3 && fleet.Cells[0].Counts.GetLost() == 0
+		}
+		within(t, "its sandboxes to be killed", onlyOthersRun)
+
+		namesake := operator.withToken(t, operator.command(t, "tenant", "add", "theirs"))
+		_, err = namesake.Wait(t.Context(), first.id)
+		require.ErrorIs(t, err, client.ErrNotFound)
+		require.NotEqual(t, first.id, namesake.open(t, &apiv1.CreateRequest{Key: "1"}).id)
+		within(t, "its sandbox to be published", func() bool { return !onlyOthersRun() })
+		operator.command(t, "tenant", "remove", "theirs")
+		within(t, "its sandbox to be killed", onlyOthersRun)
 	})
 }

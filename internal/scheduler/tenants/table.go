@@ -22,6 +22,7 @@ import (
 const (
 	// These keep the table under a third of the largest map.
 	maxTenants, maxTokens = 256, 16
+	keptRemovals          = maxTenants
 	maxShare              = 1_000_000
 	maxAmount             = 1 << 48
 )
@@ -98,7 +99,7 @@ func (t *Table) OfToken(token string) (tenant string, found bool) {
 func (t *Table) CheckCreate(spec *sandbox.Spec) *apiv1.Error {
 	switch tenant := t.Named(sandbox.TenantOf(spec.Run)); {
 	case tenant == nil: // a build's call outlives its token
-		return apiv1.Errorf(apiv1.Error_forbidden, "tenant %s has been removed", sandbox.TenantOf(spec.Run))
+		return apiv1.Errorf(apiv1.Error_forbidden, "tenant %s has been removed", sandbox.NameOfTenant(sandbox.TenantOf(spec.Run)))
 	case overCap(tenant, sandbox.Shape(spec)):
 		return sandbox.BadRequest("the sandbox alone is larger than tenant %s's cap on CPU or memory", sandbox.NameOfTenant(tenant.Name))
 	}
@@ -112,7 +113,27 @@ func overCap(t *nodev1.Tenancy_Tenant, r sandbox.Resources) bool {
 }
 
 func find(m *nodev1.ClusterMap, name string) (int, bool) {
-	return slices.BinarySearchFunc(m.Tenancy.GetTenants(), name, func(t *nodev1.Tenancy_Tenant, name string) int { return strings.Compare(t.Name, name) })
+	return slices.BinarySearchFunc(m.GetTenancy().GetTenants(), name, func(t *nodev1.Tenancy_Tenant, name string) int {
+		return strings.Compare(sandbox.TenantNamed(sandbox.NameOfTenant(t.Name)), name)
+	})
+}
+
+// In returns a map's tenant by the name that people give it, or nil.
+func In(m *nodev1.ClusterMap, name string) *nodev1.Tenancy_Tenant {
+	if i, found := find(m, sandbox.TenantNamed(name)); found {
+		return m.Tenancy.Tenants[i]
+	}
+	return nil
+}
+
+// LastRemoved returns what the last removed tenant of a name was called inside the cluster, and whether the map records its removal.
+func LastRemoved(m *nodev1.ClusterMap, name string) (tenant string, recorded bool) {
+	for _, tenant := range slices.Backward(m.GetTenancy().GetRemoved()) {
+		if sandbox.NameOfTenant(tenant) == name {
+			return tenant, true
+		}
+	}
+	return name, false
 }
 
 // Set adds a tenant to a map, or changes one. After an error the map must be dropped.
@@ -121,11 +142,14 @@ func Set(m *nodev1.ClusterMap, req *apiv1.SetTenantRequest) error {
 		return err
 	}
 	if m.Tenancy == nil {
-		m.Tenancy = &nodev1.Tenancy{Tenants: []*nodev1.Tenancy_Tenant{{Share: 1}}}
+		m.Tenancy = &nodev1.Tenancy{Tenants: []*nodev1.Tenancy_Tenant{{Share: 1}}, ListsRemovals: true}
 	}
 	name := sandbox.TenantNamed(req.Name)
 	i, found := find(m, name)
 	if !found {
+		if len(m.Tenancy.Removed) > 0 || !m.Tenancy.ListsRemovals {
+			name = sandbox.TenantAddedIn(name, m.Version)
+		}
 		m.Tenancy.Tenants = slices.Insert(m.Tenancy.Tenants, i, &nodev1.Tenancy_Tenant{Name: name, Share: 1})
 	}
 	t := m.Tenancy.Tenants[i]
@@ -184,6 +208,8 @@ func Remove(m *nodev1.ClusterMap, name string) error {
 	if !found {
 		return sandbox.NotFound("there is no tenant %s", name)
 	}
+	earlier := m.Tenancy.Removed
+	m.Tenancy.Removed = append(earlier[max(0, len(earlier)+1-keptRemovals):], m.Tenancy.Tenants[i].Name)
 	m.Tenancy.Tenants = slices.Delete(m.Tenancy.Tenants, i, i+1)
 	return nil
 }

@@ -45,6 +45,7 @@ type Conditions struct {
 	DiskFailing    bool
 	StartsFailing  bool
 	SpoolBytes     int64
+	RemovedTenants map[string]bool
 	Supplies       Supplies // for all its sandboxes together
 	// ExitWait is how long the oldest exit has waited for its turn to be recorded.
 	ExitWait time.Duration
@@ -135,6 +136,8 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 		case req.Void:
 			tickets[i] = newTicket(c, d.cfg.Cell)
 			tickets[i].Void = true
+		case c.RemovedTenants[sandbox.TenantOf(spec.Run)]:
+			refusal = "the tenant has been removed"
 		case lacks != "":
 			refusal = lacks
 		case !free.Fits(shape):

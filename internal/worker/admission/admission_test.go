@@ -183,3 +183,12 @@ func TestAHostIsIdleOnlyWellAfterItsLastStart(t *testing.T) {
 	require.False(t, w.cfg.Host.Idle(started.Add(idleAfter)))
 	require.True(t, w.cfg.Host.Idle(started.Add(idleAfter+tick)))
 }
+
+func TestARemovedTenantsOfferIsRefused(t *testing.T) {
+	w := newWorker(new(Starts))
+	w.RemovedTenants = map[string]bool{"gone": true}
+	specs := []*sandbox.Spec{{Run: sandbox.Scoped("gone", "r"), CpuMillis: 1, MemoryMib: 1}, {Run: "gone", CpuMillis: 1, MemoryMib: 1}}
+	tickets, _ := w.Admit(w.Conditions, &nodev1.PlaceRequest{Specs: specs}, false)
+	require.Nil(t, tickets[0])
+	require.NotNil(t, tickets[1])
+}

@@ -309,7 +309,11 @@ type Tenancy struct {
 	// The version of the map in which a tenant was last removed.
 	RemovedIn uint64 `protobuf:"varint,2,opt,name=removed_in,json=removedIn,proto3" json:"removed_in,omitempty"`
 	// The nonces of the latest calls that had keys, oldest first.
-	Calls         []uint64 `protobuf:"fixed64,3,rep,packed,name=calls,proto3" json:"calls,omitempty"`
+	Calls []uint64 `protobuf:"fixed64,3,rep,packed,name=calls,proto3" json:"calls,omitempty"`
+	// The names of the tenants that were removed last, oldest first.
+	Removed []string `protobuf:"bytes,4,rep,name=removed,proto3" json:"removed,omitempty"`
+	// Set if no tenant can have been removed by a release that kept no record of it.
+	ListsRemovals bool `protobuf:"varint,5,opt,name=lists_removals,json=listsRemovals,proto3" json:"lists_removals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +367,20 @@ func (x *Tenancy) GetCalls() []uint64 {
 		return x.Calls
 	}
 	return nil
+}
+
+func (x *Tenancy) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *Tenancy) GetListsRemovals() bool {
+	if x != nil {
+		return x.ListsRemovals
+	}
+	return false
 }
 
 // CellDescription says how far a cell is with being founded.
@@ -860,12 +878,14 @@ const file_node_v1_map_proto_rawDesc = "" +
 	"\x03map\x18\x02 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x17\n" +
 	"\acell_id\x18\x03 \x01(\tR\x06cellId\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\rR\x04from\x12&\n" +
-	"\x0fonly_if_current\x18\x04 \x01(\bR\ronlyIfCurrent\"\xcd\x02\n" +
+	"\x0fonly_if_current\x18\x04 \x01(\bR\ronlyIfCurrent\"\x8e\x03\n" +
 	"\aTenancy\x12:\n" +
 	"\atenants\x18\x01 \x03(\v2 .swarmbox.node.v1.Tenancy.TenantR\atenants\x12\x1d\n" +
 	"\n" +
 	"removed_in\x18\x02 \x01(\x04R\tremovedIn\x12\x14\n" +
-	"\x05calls\x18\x03 \x03(\x06R\x05calls\x1a\xd0\x01\n" +
+	"\x05calls\x18\x03 \x03(\x06R\x05calls\x12\x18\n" +
+	"\aremoved\x18\x04 \x03(\tR\aremoved\x12%\n" +
+	"\x0elists_removals\x18\x05 \x01(\bR\rlistsRemovals\x1a\xd0\x01\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\rR\x05share\x12(\n" +
