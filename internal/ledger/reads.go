@@ -139,7 +139,7 @@ func (l *ledger) List(ctx context.Context, req *nodev1.ListRequest) (*nodev1.Lis
 				return nil, err
 			}
 			if overdue {
-				return nil, sandbox.Unavailable("the ledger has yet to hear from a worker of run %s or give it up", req.Run)
+				return nil, sandbox.Unavailable("the ledger has yet to hear from a worker of run %s or give it up", sandbox.NameOfRun(req.Run))
 			}
 			all = append(all, found...)
 			if len(all) >= int(req.Limit) {

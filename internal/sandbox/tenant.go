@@ -61,5 +61,11 @@ func TenantOf(run string) string {
 	return tenant
 }
 
+// NameOfRun returns what its tenant calls a run.
+func NameOfRun(scoped string) string {
+	_, run := Unscoped(scoped)
+	return run
+}
+
 // AllRunsOf stands, in a cancellation, for every run of a tenant that has been removed. No run has this name.
 func AllRunsOf(tenant string) string { return tenant + tenantMark }

@@ -52,6 +52,7 @@ func (s *Scheduler) hearMap(m *nodev1.ClusterMap) error {
 		s.refuse(err)
 		return err
 	}
+	s.Tenants() // which ends the calls of revoked tokens
 	s.placer.Do(func() { s.placer.core.Follow(m) })
 	if cells := s.directory.Cells(); len(cells) > len(s.ledgers()) {
 		for cell := len(s.ledgers()); cell < len(cells); cell++ {

@@ -224,9 +224,8 @@ func (c *create) makeAnswer() {
 	case c.Winner.Expired:
 		c.answer.Error = sandbox.Expired("the sandbox of key %.64q has expired, and the key will soon be free", c.Spec.Key)
 	case !c.Fresh && c.Winner.SpecHash != sandbox.SpecHash(c.Spec):
-		_, run := sandbox.Unscoped(c.Spec.Run)
 		c.answer.Error = sandbox.Conflict("key %.64q of run %s was used for a different request, which made sandbox %s",
-			c.Spec.Key, run, sandbox.IDOf(c.Winner.Id))
+			c.Spec.Key, sandbox.NameOfRun(c.Spec.Run), sandbox.IDOf(c.Winner.Id))
 	default:
 		c.answer.Sandbox = &apiv1.Sandbox{
 			Id: sandbox.IDOf(c.Winner.Id).String(), Worker: c.Winner.Worker, Stale: !c.Fresh, Run: c.Spec.Run, Labels: c.Spec.Labels,

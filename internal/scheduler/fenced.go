@@ -64,6 +64,9 @@ func (s *Scheduler) askWorkers(ctx context.Context, ids []*nodev1.ID, within tim
 		}
 		calls.Go(func() error {
 			resp, _ := question(nodev1.NewWorkerClient(s.peers.Conn(worker)), ctx, &nodev1.StatusRequest{Ids: own})
+			if resp.GetMapVersion() > s.Map().GetVersion() && s.doubtsToken(ctx) { // some ledger has gone on, and may have revoked it
+				return nil
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			for i, status := range resp.GetStatuses() {

@@ -43,19 +43,34 @@ func (c *tenantCache) put(id sandbox.ID, tenant string) {
 
 func errNoSandbox(id string) *apiv1.Error { return sandbox.NotFound("there is no sandbox %s", id) }
 
-// ownStatuses is statuses for a caller, to whom other tenants' sandboxes do not exist. A status that has no run, and whose
-// worker names none, is left. It says no more than that of a made-up ID.
+// ownStatuses is statuses for a caller, to whom other tenants' sandboxes do not exist. A loss is always told, but with
+// nothing about the sandbox if its owner or the caller's token is in doubt.
 func (s *Scheduler) ownStatuses(ctx context.Context, texts []string) []*nodev1.Status {
 	statuses, caller := s.statuses(ctx, texts, readPatience), tenants.CallerOf(ctx)
 	if caller == nil {
 		return statuses
 	}
 	for i, run := range s.runsOf(ctx, statuses) {
-		if run != "" && sandbox.TenantOf(run) != caller.Tenant {
-			statuses[i] = &nodev1.Status{Error: errNoSandbox(texts[i])}
-		}
+		statuses[i] = statusFor(caller, s.Tenants(), texts[i], run, statuses[i])
 	}
 	return statuses
+}
+
+// statusFor takes an empty run if nobody has named the sandbox's.
+func statusFor(caller *tenants.Caller, table *tenants.Table, id, run string, status *nodev1.Status) *nodev1.Status {
+	isOthers, isLost := run != "" && sandbox.TenantOf(run) != caller.Tenant, status.Sandbox.GetState() == apiv1.State_lost
+	ownerInDoubt, tokenInDoubt := run == "" && len(table.All()) > 1, !caller.Operator && table.MayBeOutdated()
+	switch {
+	case isLost && !isOthers && (ownerInDoubt || tokenInDoubt):
+		return &nodev1.Status{Sandbox: &apiv1.Sandbox{Id: status.Sandbox.Id, State: apiv1.State_lost}}
+	case tokenInDoubt:
+		return &nodev1.Status{Error: errTenantsUnknown()}
+	case isOthers:
+		return &nodev1.Status{Error: errNoSandbox(id)}
+	case ownerInDoubt && isUnpublished(status.Sandbox):
+		return &nodev1.Status{Error: sandbox.Unavailable("neither the worker of sandbox %s nor its ledger has said whose it is", id)}
+	}
+	return status
 }
 
 func isUnpublished(sb *apiv1.Sandbox) bool {

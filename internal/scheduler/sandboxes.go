@@ -101,6 +101,9 @@ func (s *Scheduler) GetBatch(ctx context.Context, req *apiv1.GetBatchRequest) (*
 		answers.Missing, answers.Schedulers = s.absentCells(), s.clientAddresses()
 	}
 	if node := s.cfg.Network.Node; req.WithTagSecret && node != nil {
+		if s.doubtsToken(ctx) {
+			return nil, errTenantsUnknown()
+		}
 		answers.TagSecret = node.TagSecret
 	}
 	answers.WorkerResponded = req.AskWorker && s.workerResponds(ctx)

@@ -15,14 +15,19 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-const (
-	// mapArrivesWithin is how long a map that the ledgers have takes to reach every scheduler that hears them.
-	mapArrivesWithin  = 1200 * time.Millisecond
-	maxRunKillsAtOnce = 16
-)
+const maxRunKillsAtOnce = 16
 
 // Tenants returns those of the newest map that this scheduler has.
 func (s *Scheduler) Tenants() *tenants.Table { return s.tables.Of(s.Map()) }
+
+func errTenantsUnknown() *apiv1.Error {
+	return sandbox.Unavailable("this scheduler has yet to hear the present tenants from a ledger")
+}
+
+// doubtsToken reports whether a caller's token may have been revoked unheard.
+func (s *Scheduler) doubtsToken(ctx context.Context) bool {
+	return !tenants.CallerOf(ctx).IsOperator() && s.Tenants().MayBeOutdated()
+}
 
 // SetTenant implements the API.
 func (s *Scheduler) SetTenant(ctx context.Context, req *apiv1.SetTenantRequest) (*apiv1.Tenant, error) {
@@ -93,7 +98,7 @@ func (s *Scheduler) killListedRuns(ctx context.Context, tenant string) error {
 func (s *Scheduler) ListTenants(context.Context, *apiv1.Empty) (*apiv1.Tenants, error) {
 	table := s.Tenants()
 	if table.MayBeOutdated() {
-		return nil, sandbox.Unavailable("this scheduler has yet to hear the present tenants from a ledger")
+		return nil, errTenantsUnknown()
 	}
 	return &apiv1.Tenants{Tenants: s.describeTenants(table.All()...), Version: new(table.Version())}, nil
 }
@@ -120,7 +125,7 @@ func (s *Scheduler) changeTenants(ctx context.Context, call tenants.Call, edit f
 		changed, err = s.ledgers().ChangeMap(changing, 0, editOnce)
 	}
 	if err == nil {
-		ctxtime.Sleep(ctx, mapArrivesWithin)
+		ctxtime.Sleep(ctx, tenants.MapArrivesWithin)
 	}
 	return changed, err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/process/goruntime"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/tenants"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -48,6 +49,9 @@ func (s *Scheduler) poll(ctx context.Context, id string, waitS float64, wanted f
 	for {
 		status := s.ownStatuses(ctx, []string{id})[0]
 		if final := status.Error != nil && !status.Error.Retryable || status.Sandbox != nil && wanted(status); final || !pause() {
+			if tenants.IsRevoked(ctx) {
+				return &nodev1.Status{Error: tenants.ErrRevoked}
+			}
 			return status
 		}
 	}

@@ -115,7 +115,7 @@ func (w *worker) conditions() admission.Conditions {
 	c.Supplies, c.ExitWait = w.runtime.Supplies(), w.runtime.ExitWait()
 	c.StartsFailing = c.Now.Sub(w.startFailedAt) < restAfterFailedStart
 	if inc := w.current; inc != nil {
-		c.Lease, c.Incarnation, c.RemovedTenants = inc.lease, inc.number, inc.removals.tenants
+		c.Lease, c.Incarnation, c.RemovedTenants = inc.lease, inc.number, w.removals.tenants
 	}
 	return c
 }

@@ -43,7 +43,6 @@ type incarnation struct {
 	boxes     map[uint64]*box
 	lost      map[uint64]bool // the sandboxes that its host has lost
 	kills     kills
-	removals  removals
 	pauses    runPauses
 	snapshots *snapshots.Table
 	caller    *renewal.Caller

@@ -60,8 +60,8 @@ func (w *worker) Fenced(_ context.Context, req *nodev1.StatusRequest) (*nodev1.S
 			lost[sandbox.IDOf(l.binding.Id)] = &apiv1.Sandbox{Run: l.binding.Run, Labels: l.labels}
 		}
 	}
+	resp := &nodev1.StatusResponse{MapVersion: w.removals.mapVersion}
 	w.mu.Unlock()
-	resp := &nodev1.StatusResponse{}
 	for _, id := range req.Ids {
 		resp.Statuses = append(resp.Statuses, &nodev1.Status{Sandbox: lost[sandbox.IDOf(id)]})
 	}

@@ -47,7 +47,7 @@ type removals struct {
 func (w *worker) hearRemovals(inc *incarnation, m *nodev1.ClusterMap) {
 	var runs []string
 	w.mu.Lock()
-	if m.GetVersion() > inc.removals.mapVersion {
+	if m.GetVersion() > w.removals.mapVersion {
 		removed := map[string]bool{}
 		for _, tenant := range m.Tenancy.GetRemoved() {
 			removed[tenant] = true
@@ -58,7 +58,7 @@ func (w *worker) hearRemovals(inc *incarnation, m *nodev1.ClusterMap) {
 		for tenant := range removed {
 			runs = append(runs, sandbox.AllRunsOf(tenant))
 		}
-		inc.removals = removals{m.Version, removed}
+		w.removals = removals{m.Version, removed}
 	}
 	w.mu.Unlock()
 	w.cancelRuns(inc, runs)

@@ -118,10 +118,11 @@ type worker struct {
 	current       *incarnation // nil between incarnations
 	desk          *admission.Desk
 	draining      bool
-	startFailedAt time.Time      // when the host last failed a start
-	newsFrom      time.Time      // until when news of sandboxes lingers
-	newsTimer     *time.Timer    // set while some does
-	losses        []loss         // oldest first
+	startFailedAt time.Time   // when the host last failed a start
+	newsFrom      time.Time   // until when news of sandboxes lingers
+	newsTimer     *time.Timer // set while some does
+	losses        []loss      // oldest first
+	removals      removals
 	lastExits     *nodev1.SeqSet // of the last incarnation
 }
 

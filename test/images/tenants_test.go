@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -266,5 +267,36 @@ func TestTenants(t *testing.T) {
 		within(t, "its sandbox to be published", func() bool { return !onlyOthersRun() })
 		operator.command(t, "tenant", "remove", "theirs")
 		within(t, "its sandbox to be killed", onlyOthersRun)
+	})
+
+	t.Run("a revocation ends the calls that are open", func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		command, err := apiv1.NewSwarmboxClient(ours.conn).Exec(ctx, &apiv1.ExecRequest{Id: live.id, Command: []string{"sh", "-c", "echo begun; sleep 1000"}, TimeoutS: 1000})
+		require.NoError(t, err)
+		_, err = command.Recv()
+		require.NoError(t, err)
+		open := func(method, path, body string, status int) io.Reader {
+			req, _ := http.NewRequestWithContext(ctx, method, ours.cluster.URLs()[0]+"/v1/sandboxes/"+live.id+path, strings.NewReader(body))
+			req.Header = http.Header{"Authorization": {"Bearer " + ours.token}, "Connection": {"Upgrade"}, "Upgrade": {"tcp"}}
+			resp, err := ours.web.Do(req)
+			require.NoError(t, err)
+			context.AfterFunc(ctx, func() { resp.Body.Close() })
+			require.Equal(t, status, resp.StatusCode)
+			return resp.Body
+		}
+		lines := open("POST", "/exec", `{"command": ["sh", "-c", "echo begun; sleep 1000"], "timeout_s": 1000}`, http.StatusOK)
+		connection := open("GET", "/ports/8080", "", http.StatusSwitchingProtocols)
+
+		operator.command(t, "tenant", "set", "ours", "--revoke-tokens")
+		for err == nil {
+			_, err = command.Recv()
+		}
+		require.Equal(t, apiv1.Error_unauthenticated, apiv1.ErrorOf(err).Code, err)
+		rest, err := io.ReadAll(lines)
+		require.NoError(t, err)
+		require.Contains(t, string(rest), `{"error":`)
+		_, err = io.ReadAll(connection)
+		require.ErrorIs(t, err, syscall.ECONNRESET)
 	})
 }

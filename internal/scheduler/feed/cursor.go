@@ -109,7 +109,7 @@ func parseCursor(req *apiv1.ReadFeedRequest, cells, added int) (cursor, error) {
 		c.shards = append(c.shards, gap)
 	}
 	if c.String() != req.Cursor {
-		return cursor{}, sandbox.BadRequest("the cursor is not one that partition %d of %d of run %q gave out", req.Partition, partitions, req.Run)
+		return cursor{}, sandbox.BadRequest("the cursor is not one that partition %d of %d of run %q gave out", req.Partition, partitions, sandbox.NameOfRun(req.Run))
 	}
 	if c.added > added {
 		return cursor{}, sandbox.Unavailable("the cursor has a cell that this scheduler has yet to hear of")

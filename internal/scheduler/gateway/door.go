@@ -67,11 +67,11 @@ func (d door) isToken(text string) bool {
 func (d door) identify(token string) (*tenants.Caller, error) {
 	table := d.tenants()
 	outdated := table.MayBeOutdated()
-	if tenant, found := table.OfToken(token); found && !outdated {
-		return &tenants.Caller{Tenant: tenant}, nil
+	if caller := table.OfToken(token); caller != nil && !outdated {
+		return caller, nil
 	}
 	switch isOperator := d.node == nil || d.node.Admits("Bearer "+token); {
-	case isOperator && (table.InUse() || d.node != nil && !table.Known()):
+	case isOperator && (table.InUse() || d.node != nil && table.UnconfirmedFor(tenants.MapArrivesWithin)): // it may have missed the first tenant
 		return &tenants.Caller{Operator: true}, nil
 	case isOperator:
 		return nil, nil
@@ -81,10 +81,11 @@ func (d door) identify(token string) (*tenants.Caller, error) {
 	return nil, errNoToken
 }
 
-// identifyForStatus goes by the tokens however old they are. A tenant must learn that its sandboxes are lost while no ledger answers.
+// identifyForStatus goes by the tokens however old they are. A tenant must learn that its sandboxes are lost while no ledger answers,
+// and the scheduler tells it nothing else.
 func (d door) identifyForStatus(token string) (*tenants.Caller, error) {
-	if tenant, found := d.tenants().OfToken(token); found {
-		return &tenants.Caller{Tenant: tenant}, nil
+	if caller := d.tenants().OfToken(token); caller != nil {
+		return caller, nil
 	}
 	return d.identify(token)
 }
@@ -120,7 +121,9 @@ func (d door) requireToken(next http.Handler) http.Handler {
 			writeError(w, err)
 			return
 		}
-		next.ServeHTTP(w, r.WithContext(tenants.WithCaller(r.Context(), caller)))
+		ctx, done := tenants.UntilRevoked(tenants.WithCaller(r.Context(), caller))
+		defer done()
+		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
 

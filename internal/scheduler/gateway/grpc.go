@@ -85,7 +85,13 @@ func bounded(handler grpc.StreamHandler) grpc.StreamHandler {
 		c := stream.Context().Value(callKey{}).(*call)
 		c.setHandling(true)
 		defer c.setHandling(false)
-		return handler(api, &boundedStream{ServerStream: stream, call: c})
+		ctx, done := tenants.UntilRevoked(stream.Context())
+		defer done()
+		err := handler(api, &boundedStream{ServerStream: stream, ctx: ctx, call: c})
+		if tenants.IsRevoked(ctx) {
+			return tenants.ErrRevoked
+		}
+		return err
 	}
 }
 
@@ -114,8 +120,11 @@ type message interface {
 // A boundedStream has one request, for which it finds room before reading it and again before decoding it.
 type boundedStream struct {
 	grpc.ServerStream
+	ctx  context.Context
 	call *call
 }
+
+func (s *boundedStream) Context() context.Context { return s.ctx }
 
 func (s *boundedStream) SendMsg(answer any) error {
 	s.call.willSend(answer.(message).SizeVT())
@@ -150,6 +159,9 @@ func (s *boundedStream) RecvMsg(request any) error {
 	weighed := weighedRequest{message: request.(message), stream: s}
 	if err := s.ServerStream.RecvMsg(&weighed); err != nil {
 		return err
+	}
+	if tenants.IsRevoked(s.ctx) { // while its request came
+		return tenants.ErrRevoked
 	}
 	return weighed.err
 }

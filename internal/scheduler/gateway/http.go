@@ -54,6 +54,10 @@ func serveBounded(w http.ResponseWriter, r *http.Request, l limit, hold *budget.
 			return
 		}
 	}
+	if tenants.IsRevoked(r.Context()) { // while its body came
+		writeError(w, tenants.ErrRevoked)
+		return
+	}
 	// curl calls its JSON a form, and a form's body would be taken for query parameters.
 	r.Header.Set("Content-Type", "application/json")
 	next.ServeHTTP(out, r)

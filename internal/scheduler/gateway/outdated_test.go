@@ -38,3 +38,18 @@ func TestASchedulerThatIsLongCutOffSendsTenantsElsewhere(t *testing.T) {
 	_, err = d.identify("new")
 	require.Equal(t, errNoToken, err)
 }
+
+func TestASchedulerThatMayHaveMissedTheFirstTenantConfinesOperators(t *testing.T) {
+	set := credentials.Set(t.TempDir())
+	require.NoError(t, set.Issue(credentials.Plan{}))
+	node, err := credentials.LoadNode(set.RoleDir(credentials.Scheduler), credentials.Scheduler)
+	require.NoError(t, err)
+	operator, err := set.Client()
+	require.NoError(t, err)
+	m, tables := &nodev1.ClusterMap{}, new(tenants.Tables)
+	tables.Confirm(time.Now().Add(-2 * tenants.MapArrivesWithin))
+
+	caller, err := door{node: node, tenants: func() *tenants.Table { return tables.Of(m) }}.identify(operator.Token)
+	require.NoError(t, err)
+	require.Equal(t, &tenants.Caller{Operator: true}, caller)
+}

@@ -78,7 +78,9 @@ func (d door) withTunnel(dial PortDialer, serve func(http.ResponseWriter, *http.
 		conn := port.OfRequest(r)
 		held, evict := context.WithCancel(d.stopping)
 		defer evict()
-		hold := d.calls.OpenFor(tenants.CallerOf(r.Context()).Name(), d.tunnelPrice, budget.Half, evict) // a sandbox decides how long it lasts, so it must leave room for commands
+		caller := tenants.CallerOf(r.Context())
+		defer caller.AfterRevocation(evict)()
+		hold := d.calls.OpenFor(caller.Name(), d.tunnelPrice, budget.Half, evict) // a sandbox decides how long it lasts, so it must leave room for commands
 		if hold == nil {
 			writeError(w, budget.ErrShort)
 			return
@@ -93,6 +95,7 @@ func (d door) withTunnel(dial PortDialer, serve func(http.ResponseWriter, *http.
 		}
 		defer inside.Close()
 		defer context.AfterFunc(held, func() {
+			_ = socketOf(r).SetLinger(0) // a reset, so that it does not read as the end of the data
 			conn.Abort()
 			inside.Close()
 		})()

@@ -15,6 +15,39 @@ type Caller struct {
 	// Tenant is empty for the default tenant, as which an operator makes and reads sandboxes.
 	Tenant   string
 	Operator bool
+	// valid ends when a tenant's token is revoked. It is nil for an operator.
+	valid  context.Context
+	revoke func()
+}
+
+// ErrRevoked ends the calls that are open when their token is revoked.
+var ErrRevoked = apiv1.Errorf(apiv1.Error_unauthenticated, "the token has been revoked")
+
+// AfterRevocation is context.AfterFunc for the end of the caller's token.
+func (c *Caller) AfterRevocation(f func()) (stop func() bool) {
+	if c == nil || c.valid == nil {
+		return func() bool { return true }
+	}
+	return context.AfterFunc(c.valid, f)
+}
+
+// UntilRevoked returns a context that also ends, with ErrRevoked as its cause, when its caller's token does.
+func UntilRevoked(ctx context.Context) (_ context.Context, done func()) {
+	c := CallerOf(ctx)
+	if c.IsOperator() {
+		return ctx, func() {}
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := c.AfterRevocation(func() { cancel(ErrRevoked) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+// IsRevoked is for a context from UntilRevoked.
+func IsRevoked(ctx context.Context) bool {
+	return ctx.Err() != nil && context.Cause(ctx) == error(ErrRevoked)
 }
 
 type callerKey struct{}

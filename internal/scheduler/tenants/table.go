@@ -4,11 +4,13 @@ package tenants
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,11 +37,12 @@ type Table struct {
 	from *Tables
 	// Both go by the names used inside the cluster.
 	byName  map[string]*nodev1.Tenancy_Tenant
-	byToken map[string]string
+	byToken map[string]*Caller
 }
 
 // Tables makes a table once for each map.
 type Tables struct {
+	making      sync.Mutex
 	latest      atomic.Pointer[Table]
 	confirmedAt atomic.Pointer[time.Time]
 }
@@ -47,22 +50,44 @@ type Tables struct {
 // TrustedFor is how long a scheduler that reaches no ledger goes by its tokens. If the ledgers are really down, no sandbox is left by then.
 const TrustedFor = timing.LostWithin
 
+// MapArrivesWithin is how long a map that the ledgers have takes to reach every scheduler that hears them.
+const MapArrivesWithin = 1200 * time.Millisecond
+
 // Confirm notes that some ledger had no newer map at a time.
 func (ts *Tables) Confirm(at time.Time) { ts.confirmedAt.Store(&at) }
 
-// Of takes nil for a map that has yet to arrive.
+// Of takes nil for a map that has yet to arrive. A map that is newer than the last ends the calls of the tokens that it lacks.
+// For an older one, Of returns the last table.
 func (ts *Tables) Of(m *nodev1.ClusterMap) *Table {
 	if t := ts.latest.Load(); t != nil && t.of == m {
 		return t
 	}
-	t := &Table{of: m, from: ts, byName: map[string]*nodev1.Tenancy_Tenant{}, byToken: map[string]string{}}
+	ts.making.Lock()
+	defer ts.making.Unlock()
+	last := ts.latest.Load()
+	if last == nil {
+		last = &Table{}
+	} else if last.of == m || last.Version() > m.GetVersion() {
+		return last
+	}
+	t := &Table{of: m, from: ts, byName: map[string]*nodev1.Tenancy_Tenant{}, byToken: map[string]*Caller{}}
 	for _, tenant := range m.GetTenancy().GetTenants() {
 		t.byName[tenant.Name] = tenant
 		for _, hash := range tenant.TokenSha256 {
-			t.byToken[hash] = tenant.Name
+			c := last.byToken[hash]
+			if c == nil || c.Tenant != tenant.Name {
+				c = &Caller{Tenant: tenant.Name}
+				c.valid, c.revoke = context.WithCancel(context.Background())
+			}
+			t.byToken[hash] = c
 		}
 	}
 	ts.latest.Store(t)
+	for hash, c := range last.byToken {
+		if t.byToken[hash] != c {
+			c.revoke()
+		}
+	}
 	return t
 }
 
@@ -73,9 +98,12 @@ func (t *Table) Known() bool { return t.of != nil }
 func (t *Table) Version() uint64 { return t.of.GetVersion() }
 
 // MayBeOutdated reports whether tokens may have been added or revoked unheard.
-func (t *Table) MayBeOutdated() bool {
+func (t *Table) MayBeOutdated() bool { return t.UnconfirmedFor(TrustedFor) }
+
+// UnconfirmedFor reports whether no ledger has confirmed the map for so long.
+func (t *Table) UnconfirmedFor(age time.Duration) bool {
 	at := t.from.confirmedAt.Load()
-	return !t.Known() || at != nil && time.Since(*at) > TrustedFor
+	return !t.Known() || at != nil && time.Since(*at) > age
 }
 
 // InUse reports whether the cluster has ever had a tenant. Until then, all that it holds is the default tenant's.
@@ -87,18 +115,18 @@ func (t *Table) All() []*nodev1.Tenancy_Tenant { return t.of.GetTenancy().GetTen
 // Named returns nil if there is no such tenant.
 func (t *Table) Named(name string) *nodev1.Tenancy_Tenant { return t.byName[name] }
 
-// OfToken returns the tenant that a token names.
-func (t *Table) OfToken(token string) (tenant string, found bool) {
-	if len(t.byToken) > 0 && token != "" {
-		tenant, found = t.byToken[credentials.HashToken(token)]
+// OfToken returns nil unless a token is a tenant's.
+func (t *Table) OfToken(token string) *Caller {
+	if len(t.byToken) == 0 || token == "" {
+		return nil
 	}
-	return tenant, found
+	return t.byToken[credentials.HashToken(token)]
 }
 
 // CheckCreate refuses for good a sandbox that its tenant could never have.
 func (t *Table) CheckCreate(spec *sandbox.Spec) *apiv1.Error {
 	switch tenant := t.Named(sandbox.TenantOf(spec.Run)); {
-	case tenant == nil: // a build's call outlives its token
+	case tenant == nil: // its call is about to be ended
 		return apiv1.Errorf(apiv1.Error_forbidden, "tenant %s has been removed", sandbox.NameOfTenant(sandbox.TenantOf(spec.Run)))
 	case overCap(tenant, sandbox.Shape(spec)):
 		return sandbox.BadRequest("the sandbox alone is larger than tenant %s's cap on CPU or memory", sandbox.NameOfTenant(tenant.Name))

@@ -37,10 +37,8 @@ func TestAChangeKeepsWhatItLeavesOut(t *testing.T) {
 	table := new(Tables).Of(m)
 	require.EqualValues(t, 3, table.Named("a").Share)
 	require.EqualValues(t, 5, table.Named("a").Cap.Slots)
-	_, found := table.OfToken("old")
-	require.False(t, found)
-	name, _ := table.OfToken("new")
-	require.Equal(t, "a", name)
+	require.Nil(t, table.OfToken("old"))
+	require.Equal(t, "a", table.OfToken("new").Tenant)
 
 	for _, bad := range []*apiv1.SetTenantRequest{
 		{}, {Name: "a~b"}, {Name: "A"}, {Name: strings.Repeat("a", 33)}, {Name: "b", Share: new(uint32(0))}, {Name: "b", TokenSha256: "new"},

@@ -1808,8 +1808,10 @@ type StatusResponse struct {
 	// Only if no ID was asked about: the cell's life, and Digest.next_incarnation.
 	Life            uint64 `protobuf:"fixed64,180,opt,name=life,proto3" json:"life,omitempty"`
 	NextIncarnation uint32 `protobuf:"varint,181,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From a worker that is asked which sandboxes it has fenced: the version of its map.
+	MapVersion    uint64 `protobuf:"varint,800,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1866,6 +1868,13 @@ func (x *StatusResponse) GetLife() uint64 {
 func (x *StatusResponse) GetNextIncarnation() uint32 {
 	if x != nil {
 		return x.NextIncarnation
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
 	}
 	return 0
 }
@@ -4992,12 +5001,14 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x120\n" +
 	"\x06result\x18\x04 \x01(\v2\x18.swarmbox.node.v1.ExtentR\x06result\x12\x18\n" +
 	"\aheld_up\x18\xa0\x01 \x01(\bR\x06heldUp\x12\x17\n" +
-	"\x06labels\x18\x8e\a \x01(\fR\x06labels\"\xaa\x01\n" +
+	"\x06labels\x18\x8e\a \x01(\fR\x06labels\"\xcc\x01\n" +
 	"\x0eStatusResponse\x124\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x18.swarmbox.node.v1.StatusR\bstatuses\x12!\n" +
 	"\fverdict_near\x18\x02 \x01(\bR\vverdictNear\x12\x13\n" +
 	"\x04life\x18\xb4\x01 \x01(\x06R\x04life\x12*\n" +
-	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\"\xb3\x02\n" +
+	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\x12 \n" +
+	"\vmap_version\x18\xa0\x06 \x01(\x04R\n" +
+	"mapVersion\"\xb3\x02\n" +
 	"\bKeptKill\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x12\n" +
