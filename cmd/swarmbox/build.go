@@ -42,7 +42,7 @@ The steps and their output go to standard error. The exit code is 1 if the Docke
 	flags.StringVar(&req.Target, "target", "", "the stage to build (default: the last)")
 	flags.StringArrayVar(&secrets, "secret", nil, "for RUN --mount=type=secret, as id=ID,src=PATH or id=ID,env=NAME (repeatable)")
 	flags.BoolVar(&noCache, "no-cache", false, "run every RUN again")
-	flags.StringSliceVar(&req.AllowNetwork, "allow-network", nil, "what a RUN may connect to, as for run (default: all that the operator permits)")
+	flags.StringSliceVar(&req.AllowNetwork, "allow-network", nil, "what a RUN may connect to, as for run (default: the public hosts that the operator permits)")
 	flags.BoolVar(&req.NoNetwork, "no-network", false, "let no RUN connect to anything")
 	flags.StringVar(&req.Run, "run", sandbox.BuildRun, "the run of its sandboxes")
 	flags.Uint32Var(&req.CpuMillis, "cpu-millis", 0, "the limit on a RUN's CPU, in thousandths of a core (default 4000)")

@@ -137,13 +137,15 @@ func hostname() string {
 
 const advertiseHelp = "HOST:PORT that other nodes dial (default: --listen, or this host's name)"
 
+const buildNetworkHelp = "what a build reaches if it names nothing (repeatable; default: the public part of --permit-network)"
+
 const permitNetworkHelp = "what sandboxes may ask to reach (repeatable): " + sandbox.NetworkRuleForms
 
 func schedulerCommand() *cobra.Command {
 	var n node
 	var viewDelay time.Duration
 	var clientHost string
-	var permitted sandbox.NetworkPolicy
+	var permitted, forBuilds sandbox.NetworkPolicy
 	var memoryMiB int64
 	var drainTimeout time.Duration
 	cmd := n.command("scheduler", "Serve the API, and place sandboxes on workers", func(ctx context.Context) error {
@@ -156,7 +158,10 @@ func schedulerCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("--client-host: %w", err)
 		}
-		api := scheduler.New(scheduler.Config{Ledgers: n.allLedgers(), AddedCells: len(n.addedLedgers), ClientAddress: clientAddress, ViewDelay: viewDelay, PermitNetwork: permitted, Network: n.network, Logger: n.logger})
+		if err := permitted.Permit(forBuilds.Texts()); err != nil {
+			return fmt.Errorf("--build-network: %w", err)
+		}
+		api := scheduler.New(scheduler.Config{Ledgers: n.allLedgers(), AddedCells: len(n.addedLedgers), ClientAddress: clientAddress, ViewDelay: viewDelay, PermitNetwork: permitted, BuildNetwork: forBuilds, Network: n.network, Logger: n.logger})
 		terminated := ctx
 		ctx, stop := context.WithCancel(interrupted)
 		defer stop()
@@ -176,6 +181,7 @@ func schedulerCommand() *cobra.Command {
 		return group.Wait()
 	})
 	cmd.Flags().Int64Var(&memoryMiB, "memory-budget-mib", gateway.DefaultMemoryBytes>>20, "the memory to stay within, whatever clients do")
+	cmd.Flags().Var(&forBuilds, "build-network", buildNetworkHelp)
 	cmd.Flags().Var(&permitted, "permit-network", permitNetworkHelp+"; give every scheduler the same")
 	cmd.Flags().DurationVar(&drainTimeout, "drain-timeout", 10*time.Minute, "how long it waits after SIGTERM for commands that have no key, before it stops and they fail")
 	cmd.Flags().StringVar(&clientHost, "client-host", "", "the name at which every client can reach this machine; schedulers that have one tell their clients of each other")

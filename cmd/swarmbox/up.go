@@ -51,6 +51,7 @@ left out keeps its last value. Workers can be added then, but not cells or ledge
 	flags.StringVar(&config.Store, "store", "", "a directory or S3 URL for results (default DIR/store)")
 	flags.StringArrayVar(&config.Roots, "root", nil, "a root filesystem that creates may ask for, as NAME=DIR (repeatable)")
 	flags.StringSliceVar(&config.PermitNetwork, "permit-network", nil, permitNetworkHelp)
+	flags.StringSliceVar(&config.BuildNetwork, "build-network", nil, buildNetworkHelp)
 	flags.DurationVar(&config.Retention, "retention", 0, "how long a key and a status outlive their sandbox (default 15m)")
 	flags.BoolVar(&config.AllowNoLimits, "allow-no-limits", false, "where this user cannot make cgroups, run sandboxes with no limit on memory or CPU")
 	flags.BoolVar(&config.AllowUntraced, "allow-untraced", false, allowUntracedHelp)
@@ -83,6 +84,7 @@ func keepSavedValues(flags *pflag.FlagSet, plan *cluster.Plan, saved cluster.Pla
 		"store":            func() { plan.Store = saved.Store },
 		"root":             func() { plan.Roots = saved.Roots },
 		"permit-network":   func() { plan.PermitNetwork = saved.PermitNetwork },
+		"build-network":    func() { plan.BuildNetwork = saved.BuildNetwork },
 		"retention":        func() { plan.Retention = saved.Retention },
 		"tls":              func() { plan.TLS = saved.TLS },
 	} {

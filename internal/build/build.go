@@ -46,8 +46,8 @@ type Cluster interface {
 	FindImage(ctx context.Context, tenant, name string, auth *apiv1.RegistryAuth, began time.Time) (*nodev1.Image, *apiv1.Image, error)
 	// Step asks the collector that a step's root picks.
 	Step(context.Context, *nodev1.BuildStepRequest) (*nodev1.BuildStepResponse, error)
-	// PermittedNetwork is all that the operator lets a sandbox reach.
-	PermittedNetwork() []string
+	// DefaultNetwork is what a build reaches if it names nothing.
+	DefaultNetwork() []string
 	// KeyForSecrets is the same at every scheduler. If the cluster has credentials, no worker knows it.
 	KeyForSecrets() []byte
 }

@@ -72,7 +72,7 @@ func (b *builder) runOnce(ctx context.Context, parent *nodev1.Image, c *command,
 	var network []string
 	if c.hasNetwork && !b.req.NoNetwork {
 		if network = b.req.AllowNetwork; len(network) == 0 {
-			network = b.cluster.PermittedNetwork()
+			network = b.cluster.DefaultNetwork()
 		}
 	}
 	spec := newSandbox(b.req, name, network)
@@ -250,8 +250,8 @@ func (t *try) explain(ctx context.Context, exit *apiv1.ExecEvent_Exit) error {
 	details, _ := t.cluster.Inspect(ctx, &apiv1.SandboxRequest{Id: t.id}) // it only adds a hint
 	if refused := details.GetNetwork().GetRefusedDestinations(); len(refused) > 0 {
 		message += ", and was not allowed to reach " + strings.Join(refused, ", ")
-	} else if exit.Reason == apiv1.Reason_completed && t.hasNetwork && !t.req.NoNetwork && len(t.cluster.PermittedNetwork()) == 0 {
-		message += " (it had no network, since the cluster has no --permit-network)"
+	} else if exit.Reason == apiv1.Reason_completed && t.hasNetwork && !t.req.NoNetwork && len(t.cluster.DefaultNetwork()) == 0 {
+		message += " (it had no network, since the build has no --allow-network, and the cluster's --permit-network has nothing public)"
 	}
 	return failure{&apiv1.BuildFailure{Line: uint32(t.line), Message: message, Exit: exit, Output: t.output}}
 }

@@ -179,6 +179,19 @@ func (p NetworkPolicy) WithoutPublic() NetworkPolicy {
 	return slices.DeleteFunc(slices.Clone(p), func(r NetworkRule) bool { return r.Public })
 }
 
+// OnlyPublic has as much of each rule as public covers.
+func (p NetworkPolicy) OnlyPublic() (narrowed NetworkPolicy) {
+	for _, rule := range p {
+		holdsAll := func(private netip.Prefix) bool {
+			return private.Overlaps(rule.Addresses) && private.Bits() <= rule.Addresses.Bits()
+		}
+		if rule.Public = true; rule.Name != "localhost" && !slices.ContainsFunc(NotPublic, holdsAll) {
+			narrowed = append(narrowed, rule)
+		}
+	}
+	return narrowed
+}
+
 // Texts is the inverse of ParseNetworkPolicy.
 func (p NetworkPolicy) Texts() (texts []string) {
 	for _, rule := range p {

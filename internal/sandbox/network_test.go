@@ -81,3 +81,11 @@ func TestARetryHasTheSameHashAfterTheOperatorHasNamedItsHost(t *testing.T) {
 	}
 	require.Equal(t, hashUnder("model.example.com:443"), hashUnder(Public))
 }
+
+func TestThePublicPartOfAPolicy(t *testing.T) {
+	var permitted NetworkPolicy
+	require.NoError(t, permitted.Set("public:443,model.lab:8000,localhost:1,10.1.0.0/16:80,0.0.0.0/0:22"))
+	public := permitted.OnlyPublic().Texts()
+	require.Equal(t, []string{"public:443", "model.lab:8000@public", "0.0.0.0/0:22@public"}, public)
+	require.NoError(t, permitted.Permit(public))
+}

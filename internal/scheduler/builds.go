@@ -65,7 +65,12 @@ func (s *Scheduler) removeBuilt(ctx context.Context, name, key string) error {
 // buildCluster adds what a build needs beside the API.
 type buildCluster struct{ *Scheduler }
 
-func (c buildCluster) PermittedNetwork() []string { return c.cfg.PermitNetwork.Texts() }
+func (c buildCluster) DefaultNetwork() []string {
+	if len(c.cfg.BuildNetwork) > 0 {
+		return c.cfg.BuildNetwork.Texts()
+	}
+	return c.cfg.PermitNetwork.OnlyPublic().Texts() // a Dockerfile is often somebody else's
+}
 
 func (c buildCluster) KeyForSecrets() []byte {
 	key := []byte("the secrets of builds: ")

@@ -55,8 +55,10 @@ type Config struct {
 	ViewDelay time.Duration
 	// PermitNetwork is what a create's allow_network may name.
 	PermitNetwork sandbox.NetworkPolicy
-	Network       rpc.Network
-	Logger        *slog.Logger
+	// BuildNetwork is what a build reaches if it names nothing. The default is the public part of PermitNetwork.
+	BuildNetwork sandbox.NetworkPolicy
+	Network      rpc.Network
+	Logger       *slog.Logger
 }
 
 // A Scheduler implements apiv1.SwarmboxServer; api.proto says what each call does.

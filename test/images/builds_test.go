@@ -86,6 +86,7 @@ func TestDockerfiles(t *testing.T) {
 	defer web.Close()
 	config := workers(1, 8)
 	config.PermitNetwork = []string{web.Listener.Addr().String()}
+	config.BuildNetwork = config.PermitNetwork
 	w := startWorkshop(t, config)
 	archive := imagetest.Layer(imagetest.Symlink("root", "/"), imagetest.File("../root/in/tar", 0o600, "unpacked\n"))
 

@@ -135,6 +135,9 @@ func (c *Cluster) planFlags(n *Node) (flags []string) {
 		for _, rule := range c.PermitNetwork {
 			add(true, "--permit-network", rule)
 		}
+		for _, rule := range c.BuildNetwork {
+			add(true, "--build-network", rule)
+		}
 	case Ledger:
 		add(true, "--replica", n.Index%c.replicas())
 		add(c.Retention != 0, "--retention", c.Retention)

@@ -1617,7 +1617,7 @@ type BuildRequest struct {
 	Secrets map[string][]byte `protobuf:"bytes,6,rep,name=secrets,proto3" json:"secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By registry, such as ghcr.io or docker.io.
 	RegistryAuth map[string]*RegistryAuth `protobuf:"bytes,7,rep,name=registry_auth,json=registryAuth,proto3" json:"registry_auth,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// What RUN may reach, as in a create. Default: all that the operator permits.
+	// What RUN may reach, as in a create. Default: the public hosts that the operator permits.
 	AllowNetwork []string `protobuf:"bytes,8,rep,name=allow_network,json=allowNetwork,proto3" json:"allow_network,omitempty"`
 	NoNetwork    bool     `protobuf:"varint,9,opt,name=no_network,json=noNetwork,proto3" json:"no_network,omitempty"`
 	// Set it to a random text, to run every RUN again and replace what the cache has.

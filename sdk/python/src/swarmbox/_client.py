@@ -152,7 +152,7 @@ class AsyncClient:
             tag: Also name it `build:TAG`, until another image gets that tag.
             secrets: By ID, for `RUN --mount=type=secret`.
             registry_auth: A user and a password for each registry, such as "ghcr.io".
-            allow_network: What a RUN may reach. By default, all that the operator permits.
+            allow_network: What a RUN may reach. By default, the permitted public hosts.
             progress: Whether or where to show the steps and their output. By default they go to
                 stderr, if that is a terminal.
         """
