@@ -58,7 +58,7 @@ func (h *testHost) join(owner string) (*dock, *slot) {
 	h.Cleanup(func() { s.file.Close() })
 	c := &cgroups{v2: h.cgroups.v2, dirs: slices.Clone(h.cgroups.dirs)}
 	require.NoError(h, s.settle(c))
-	first, err := newSlotPool(1, c, s).take(someLimits, initKey{})
+	first, err := newSlotPool(1, c, s).take(someLimits, initKey{}, "")
 	require.NoError(h, err)
 	return s, first
 }

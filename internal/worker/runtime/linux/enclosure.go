@@ -297,7 +297,7 @@ func (e *enclosure) Close() error {
 		_ = c.weighAll() // it has put back the weight that suited the host when it began
 	}
 	if e.rootless { // they belong to the holder's user namespace
-		return e.closeNetworks()
+		return e.networks.close()
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ type wayOut struct {
 
 // takeNetwork returns a new sandbox's network namespace, or nil if its init is to make one.
 func (p *process) takeNetwork(allowed []string) (*os.File, error) {
-	namespace := p.enclosure.takeNetwork()
+	namespace := p.enclosure.networks.take(p.tenant)
 	if len(allowed) == 0 {
 		return namespace, nil
 	}
@@ -56,7 +56,7 @@ func (p *process) giveNetwork(namespace *os.File) {
 		namespace.Close()
 		return
 	}
-	p.enclosure.giveNetwork(namespace)
+	p.enclosure.networks.give(namespace, p.tenant)
 }
 
 func (p *process) Network() *apiv1.Network {

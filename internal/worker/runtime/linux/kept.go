@@ -49,6 +49,7 @@ type keptInit struct {
 	usesLeft int
 	mounts   []int32     // see rootWatch
 	thread   *initThread // nil under cgroup v2
+	tenant   *string     // whose sandboxes its network namespace may have had
 }
 
 // An initThread is in its slot's cgroups, so that the programs which it forks need not join them: see settle_thread, in helper/src/confine.c.
@@ -127,7 +128,7 @@ func (c channel) duplicate() (second channel) {
 
 func (p *process) keepInit() {
 	if init := p.init.duplicate(); init.File != nil { // or else it ends with its socket
-		p.slot.kept = &keptInit{init, p.initKey, p.initUsesLeft - 1, p.root.mounts, p.slot.cgroups.initThread.Load()}
+		p.slot.kept = &keptInit{init, p.initKey, p.initUsesLeft - 1, p.root.mounts, p.slot.cgroups.initThread.Load(), p.tenant}
 	}
 }
 
@@ -170,7 +171,7 @@ func (p *process) awaitNext(q *request) (started frame, err error) {
 	case started.kind == frameOverlay:
 		return p.takeFiles(started, err)
 	case started.kind == frameGone || errors.Is(err, unix.ECONNRESET): // its root has changed, or it died with the request unread
-		p.enclosure.giveNetwork(started.file)
+		p.enclosure.networks.give(started.file, p.tenant)
 		return frame{}, errInitLeft
 	case err == nil && started.kind != frameOK:
 		started.file.Close()
@@ -235,7 +236,7 @@ func (e *enclosure) dismiss(kept *keptInit) {
 	kept.hangUp()
 	_ = kept.SetReadDeadline(time.Now().Add(dismissalTime)) // a socket can have one
 	gone, _ := kept.receive()
-	e.giveNetwork(gone.file)
+	e.networks.give(gone.file, kept.tenant)
 }
 
 // takeInits takes the inits of the free slots that match.
@@ -284,7 +285,7 @@ func (e *enclosure) addSpareInit() bool {
 
 // makeSpareInit returns nil if it fails, and a start will say why.
 func (e *enclosure) makeSpareInit(b *slot, key initKey) *keptInit {
-	p, q := &process{enclosure: e, slot: b, root: newRootWatch(key.root), initKey: key}, newRequest()
+	p, q := &process{enclosure: e, slot: b, tenant: b.tenant, root: newRootWatch(key.root), initKey: key}, newRequest()
 	defer q.close()
 	q.number(forSpare)
 	err := p.describeSpare(q)
@@ -302,7 +303,7 @@ func (e *enclosure) makeSpareInit(b *slot, key initKey) *keptInit {
 	if _, err = p.awaitStart(q); err == nil {
 		thread, found := b.cgroups.findInitThread()
 		if f, err := p.init.receive(); err == nil && f.kind == frameStays && found {
-			return &keptInit{p.init, p.initKey, maxInitUses - rand.IntN(maxInitUses/2), p.root.mounts, thread}
+			return &keptInit{p.init, p.initKey, maxInitUses - rand.IntN(maxInitUses/2), p.root.mounts, thread, b.tenant}
 		}
 	}
 	e.forks.excuse(err)

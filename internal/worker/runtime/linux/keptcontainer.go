@@ -50,7 +50,5 @@ func (e *enclosure) dropContainerInits() {
 	for _, kept := range e.slots.takeInits(func(b *slot) bool { return b.kept.key.forImages }) {
 		e.dismiss(kept)
 	}
-	for len(e.networks) > e.spareNetworks {
-		e.takeNetwork().Close()
-	}
+	e.networks.trim(e.spareNetworks)
 }

@@ -94,7 +94,7 @@ type linuxRuntime struct {
 	lastPID     *os.File   // see openLastPID
 	stocked     *enclosure // see takeStocked
 	slots       *slotPool
-	networks    chan *os.File // namespaces that are as good as new
+	networks    networkPool
 	views       keptViews
 	roots       map[string]*root
 	undo        []func() error
@@ -189,9 +189,9 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	if err := r.dock.settle(cgroups); err != nil {
 		return err
 	}
-	r.slots, r.networks = newSlotPool(config.Slots, cgroups, r.dock), make(chan *os.File, config.Slots)
+	r.slots, r.networks.limit = newSlotPool(config.Slots, cgroups, r.dock), config.Slots
 	r.views.begin(config.Slots, config.Spares, r.spareFiles)
-	r.undo = append(r.undo, r.slots.close, r.closeNetworks, r.views.close)
+	r.undo = append(r.undo, r.slots.close, r.networks.close, r.views.close)
 	r.startEvictors(cgroups, config.CapacityMiB)
 	if cgroups != nil {
 		cgroups.files = files

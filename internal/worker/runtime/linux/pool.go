@@ -41,20 +41,23 @@ func newSlotPool(maxLive int, c *cgroups, d *dock) *slotPool {
 	return &slotPool{dock: d, cgroups: c, maxLive: maxLive, free: map[int64][]*slot{}}
 }
 
-func (p *slotPool) take(l limits, init initKey) (*slot, error) {
+func (p *slotPool) take(l limits, init initKey, tenant string) (*slot, error) {
 	p.shared.ending.RLock()
 	defer p.shared.ending.RUnlock()
 	l = p.shared.apply(l)
-	b := p.choose(l.quotaMillis, init)
+	b := p.choose(l.quotaMillis, init, tenant)
 	if b == nil {
 		p.adding.Lock()
-		b = p.choose(l.quotaMillis, init)
+		b = p.choose(l.quotaMillis, init, tenant)
 		p.adding.Unlock()
 	}
 	if b == nil {
 		return nil, errors.New("every slot is in use")
 	}
 	b.used = true
+	if b.hasServedOtherThan(tenant) {
+		b.spoil()
+	}
 	err := b.prepare(l)
 	if err != nil && b.lacksCgroup() {
 		b.spoil()
@@ -64,19 +67,20 @@ func (p *slotPool) take(l limits, init initKey) (*slot, error) {
 		p.give(b)
 		return nil, err
 	}
+	b.serve(tenant)
 	if l.quotaMillis == noQuota {
 		p.shared.owed.Store(b, l.cpuMillis)
 	}
 	return b, nil
 }
 
-// choose takes a slot from another shape only when no more may be made.
-func (p *slotPool) choose(quotaMillis int64, init initKey) *slot {
+// choose takes a slot from another shape or tenant only when no more may be made.
+func (p *slotPool) choose(quotaMillis int64, init initKey, tenant string) *slot {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, suitable := range []int64{quotaMillis, noQuota, inheritedLimits.quotaMillis, 0} {
-		if len(p.free[suitable]) > 0 {
-			return p.pop(suitable, readiest(p.free[suitable], init))
+		if at := readiest(p.free[suitable], init, tenant); at >= 0 {
+			return p.pop(suitable, at)
 		}
 	}
 	if at := slices.IndexFunc(p.free[defaultLimits.quotaMillis], isSpare); at >= 0 {
@@ -101,8 +105,8 @@ func isSpare(b *slot) bool { return !b.used }
 
 // readiest prefers a slot whose init has served this run, and then one with a spare init. Among those with no init it takes the used one
 // that has rested longest, if that is long enough, or else a spare, if there is one. Only then does it take another run's.
-// A key with no root is a container's, which prefers a rested slot that has its run's user namespaces.
-func readiest(free []*slot, init initKey) int {
+// A key with no root is a container's, which prefers a rested slot that has its run's user namespaces. It returns -1 if all are other tenants'.
+func readiest(free []*slot, init initKey, tenant string) int {
 	hasRested := func(b *slot) bool { return !b.hasInit() && b.used && time.Since(b.freedAt) >= restTime }
 	isContainer := init.root == nil && init.run != ""
 	for _, suits := range []func(*slot) bool{
@@ -112,12 +116,13 @@ func readiest(free []*slot, init initKey) int {
 		hasRested,
 		func(b *slot) bool { return !b.hasInit() && isSpare(b) },
 		func(b *slot) bool { return !b.hasInit() },
+		func(*slot) bool { return true },
 	} {
-		if at := slices.IndexFunc(free, suits); at >= 0 {
+		if at := slices.IndexFunc(free, func(b *slot) bool { return !b.hasServedOtherThan(tenant) && suits(b) }); at >= 0 {
 			return at
 		}
 	}
-	return 0
+	return -1
 }
 
 func (b *slot) hasInit() bool { return b.kept != nil && b.kept.usesLeft > 0 }
@@ -166,7 +171,7 @@ func (p *slotPool) next() *slot {
 	if p.cgroups != nil {
 		b.cgroups = p.cgroups.child(p.made)
 		if b.cgroups.reusable() {
-			b.limits = inheritedLimits
+			b.limits, b.tenant = inheritedLimits, new(b.cgroups.tenant())
 		}
 	}
 	p.made++

@@ -23,7 +23,7 @@ func TestAFullWorkerWithMixedShapesSeldomChangesALimit(t *testing.T) {
 		if held[at] != nil {
 			pool.give(held[at])
 		}
-		b := pool.choose(cpuMillis, initKey{})
+		b := pool.choose(cpuMillis, initKey{}, "")
 		require.Contains(t, []int{-1, at}, slices.Index(held, b), "it is in use")
 		held[at] = b
 		if b.limits.quotaMillis != cpuMillis {
@@ -62,7 +62,7 @@ func TestASteadyLoadKeepsToTheSlotsThatItHasUsed(t *testing.T) {
 		}
 		freedAt := map[*slot]time.Time{}
 		for range 100 {
-			b, err := pool.take(defaultLimits, initKey{})
+			b, err := pool.take(defaultLimits, initKey{}, "")
 			require.NoError(t, err)
 			require.GreaterOrEqual(t, time.Since(freedAt[b]), restTime)
 			pool.give(b)

@@ -13,6 +13,7 @@ import (
 type process struct {
 	enclosure      *enclosure
 	id             sandbox.ID
+	tenant         *string // nil for a spare init in a slot that has had no sandbox
 	env            map[string]string
 	outputFiles    []string
 	idle           bool

@@ -22,6 +22,7 @@ type slot struct {
 	used    bool
 	kept    *keptInit // nil unless its last init has stayed
 	baseRun string    // the run of its last container
+	tenant  *string   // whose sandboxes its cgroups have counted; nil if nobody's
 	freedAt time.Time
 	alarms  memoryAlarms
 	peak    *os.File // under v2, which has no alarms: see resetPeak
@@ -61,6 +62,7 @@ func (b *slot) prepare(l limits) error {
 		if err := b.cgroups.renew(); err != nil {
 			return err
 		}
+		b.tenant = nil
 	}
 	if err := b.alarms.watch(b.cgroups); err != nil {
 		return err
@@ -158,4 +160,25 @@ func (b *slot) unthrottle() {
 		b.spoil()
 		_ = b.cgroups.setQuota(noQuota) // they die in the end either way
 	}
+}
+
+// A sandbox can read its cgroups' totals, so they serve one tenant. This attribute names it, for the next worker, unless it is the default one.
+const tenantAttribute = "user.swarmbox.tenant"
+
+func (b *slot) hasServedOtherThan(tenant string) bool { return b.tenant != nil && *b.tenant != tenant }
+
+func (b *slot) serve(tenant string) {
+	if b.cgroups == nil || b.tenant != nil {
+		return
+	}
+	b.tenant = &tenant
+	if tenant != "" {
+		_ = unix.Setxattr(b.cgroups.memoryDir(), tenantAttribute, []byte(tenant), 0) // if the cgroup has gone, the start fails
+	}
+}
+
+func (c *cgroups) tenant() string {
+	var name [unix.NAME_MAX]byte
+	n, _ := unix.Getxattr(c.memoryDir(), tenantAttribute, name[:])
+	return string(name[:max(n, 0)])
 }

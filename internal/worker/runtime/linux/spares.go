@@ -36,28 +36,6 @@ const restockDelay = 200 * time.Millisecond
 // DefaultSpareWait is the longest that a new worker makes spares before it joins.
 const DefaultSpareWait = 5 * time.Second
 
-// takeNetwork returns nil if the pool is empty, and the init then makes a namespace.
-func (e *enclosure) takeNetwork() *os.File {
-	select {
-	case network := <-e.networks:
-		return network
-	default:
-		return nil
-	}
-}
-
-func (e *enclosure) giveNetwork(network *os.File) {
-	if network == nil {
-		return
-	}
-
-	select {
-	case e.networks <- network:
-	default:
-		network.Close()
-	}
-}
-
 func (e *enclosure) noteDrawn() { env.Wake(e.drawn) }
 
 // stockUp makes the first spares, in an enclosure of their own, since that may outlast a lease.
@@ -151,7 +129,7 @@ func (e *enclosure) keepSpares() {
 func (e *enclosure) restock(ctx context.Context) {
 	for e.slots.lacksSpares(e.spareSlots) && e.inSpareTime(ctx, e.slots.addSpare) {
 	}
-	for !e.lean && len(e.networks) < min(e.spareNetworks, e.slots.withoutInit()) && e.inSpareTime(ctx, e.addNetwork) {
+	for !e.lean && e.networks.count() < min(e.spareNetworks, e.slots.withoutInit()) && e.inSpareTime(ctx, e.addNetwork) {
 	}
 }
 
@@ -170,15 +148,8 @@ func (e *enclosure) inSpareTime(ctx context.Context, add func() bool) bool {
 
 func (e *enclosure) addNetwork() bool {
 	network := e.makeNetwork()
-	e.giveNetwork(network)
+	e.networks.give(network, nil)
 	return network != nil
-}
-
-func (r *linuxRuntime) closeNetworks() error {
-	for len(r.networks) > 0 {
-		(<-r.networks).Close()
-	}
-	return nil
 }
 
 func (e *enclosure) makeNetwork() *os.File {

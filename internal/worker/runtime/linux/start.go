@@ -80,6 +80,7 @@ func (e *enclosure) startProcess(ctx context.Context, id sandbox.ID, spec *sandb
 
 func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWatch) (err error) {
 	e := p.enclosure
+	p.tenant = new(sandbox.TenantOf(spec.Run))
 	root, ok := e.roots[spec.Root]
 	if !ok {
 		return fmt.Errorf("this worker has no root named %q", spec.Root)
@@ -105,7 +106,7 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 	if p.container != nil && wanted.root == nil {
 		wanted = initKey{run: spec.Run}
 	}
-	p.slot, err = e.slots.take(limitsOf(spec, p.maxProcesses), wanted)
+	p.slot, err = e.slots.take(limitsOf(spec, p.maxProcesses), wanted, *p.tenant)
 	if err == nil {
 		err = ctx.Err()
 	}
