@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -24,6 +26,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
+	"github.com/swarmbox/swarmbox/internal/rpc/port"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -66,11 +69,26 @@ func (m team) command(t *testing.T, args ...string) string {
 	return out
 }
 
+// send connects again only if this machine stalled a handshake for so long that the scheduler had to close it.
+func (m team) send(t *testing.T, req *http.Request) (resp *http.Response) {
+	var err error
+	within(t, "a handshake that is in time", func() bool {
+		began, stalled := time.Now(), false
+		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { stalled = time.Since(began) >= port.StrangerTimeout }}
+		resp, err = m.web.Do(req.WithContext(httptrace.WithClientTrace(req.Context(), trace)))
+		if req.GetBody != nil {
+			req.Body, _ = req.GetBody()
+		}
+		return err == nil || !stalled
+	})
+	require.NoError(t, err)
+	return resp
+}
+
 func (m team) request(t *testing.T, method, path string) (status int, body string) {
 	req, _ := http.NewRequest(method, m.cluster.URLs()[0]+path, nil)
 	req.Header.Set("Authorization", "Bearer "+m.token)
-	resp, err := m.web.Do(req)
-	require.NoError(t, err)
+	resp := m.send(t, req)
 	defer resp.Body.Close()
 	text, _ := io.ReadAll(resp.Body)
 	return resp.StatusCode, string(text)
@@ -279,8 +297,7 @@ func TestTenants(t *testing.T) {
 		open := func(method, path, body string, status int) io.Reader {
 			req, _ := http.NewRequestWithContext(ctx, method, ours.cluster.URLs()[0]+"/v1/sandboxes/"+live.id+path, strings.NewReader(body))
 			req.Header = http.Header{"Authorization": {"Bearer " + ours.token}, "Connection": {"Upgrade"}, "Upgrade": {"tcp"}}
-			resp, err := ours.web.Do(req)
-			require.NoError(t, err)
+			resp := ours.send(t, req)
 			context.AfterFunc(ctx, func() { resp.Body.Close() })
 			require.Equal(t, status, resp.StatusCode)
 			return resp.Body
