@@ -42,7 +42,7 @@ func (s *Scheduler) killRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 		return nil, err
 	}
 	resume.Nonce, resume.Kill = sandbox.Nonce(req.Run, cmp.Or(req.Key, rand.Text())), true
-	toKeep, order := s.killsToKeep(req.Run, resume.Nonce), newPauseOrder()
+	toKeep, order := s.killsToKeep(req.Run, resume.Nonce), ledgerclient.NewPauseOrder(time.Now())
 	var earlier []*nodev1.FoundKills
 	if len(toKeep) > 1 {
 		finding, cancel := context.WithTimeout(ctx, placement.SilentAfter)
@@ -51,7 +51,7 @@ func (s *Scheduler) killRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 	}
 	leftOut, forCells := map[uint32]bool{}, uint32(len(toKeep))
 	for _, found := range earlier {
-		order.hear(found.Date)
+		order.Hear(found.Date)
 		for _, k := range found.Kills {
 			leftOut[k.Cell] = true
 		}
@@ -74,16 +74,16 @@ func (s *Scheduler) killRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 		}
 		order := order
 		if len(earlier) == 0 {
-			order.hear(found.Date)
+			order.Hear(found.Date)
 		}
-		if err := order.checkNotOvertaken(req.BeganUs); err != nil {
+		if err := order.CheckNotOvertaken(req.BeganUs, time.Now()); err != nil {
 			return err
 		}
 		if cell >= forCells { // it was added after the call began, and may only have copied the run's pause
-			failures[cell] = order.send(ctx, s.ledgers()[cell], resume, found.Date)
+			failures[cell] = sendInOrder(ctx, s.ledgers()[cell], order, resume, found.Date)
 			return nil
 		}
-		cancel := &nodev1.CancelRunRequest{Run: req.Run, Nonce: resume.Nonce, Began: found.Now, Resume: order.place(resume, found.Date)}
+		cancel := &nodev1.CancelRunRequest{Run: req.Run, Nonce: resume.Nonce, Began: found.Now, Resume: order.Place(resume, found.Date)}
 		_, failures[cell] = tellWorkers(ctx, s.ledgers()[cell], nodev1.LedgerClient.CancelRun, cancel)
 		return nil
 	})

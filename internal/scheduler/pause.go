@@ -93,7 +93,7 @@ func (s *Scheduler) setRunPaused(ctx context.Context, req *apiv1.PauseRunRequest
 	}
 	stillHadAll := s.checkCellsLater(ctx)
 	hadAll := s.checkCells(ctx)
-	order, dates := newPauseOrder(), make([]*nodev1.PauseDate, len(s.ledgers()))
+	order, dates := ledgerclient.NewPauseOrder(time.Now()), make([]*nodev1.PauseDate, len(s.ledgers()))
 	missing, err := s.inCells(len(dates), req.Partial, func(cell uint32) (err error) {
 		dates[cell], err = dateIn(ctx, s, cell, req.Partial, nodev1.LedgerClient.DatePause, call)
 		return err
@@ -108,16 +108,16 @@ func (s *Scheduler) setRunPaused(ctx context.Context, req *apiv1.PauseRunRequest
 		return nil, err
 	}
 	for _, date := range dates {
-		order.hear(date)
+		order.Hear(date)
 	}
-	if err := order.checkNotOvertaken(req.BeganUs); err != nil {
+	if err := order.CheckNotOvertaken(req.BeganUs, time.Now()); err != nil {
 		return nil, err
 	}
 	_, err = s.inCells(len(dates), false, func(cell uint32) error {
 		if dates[cell] == nil {
 			return nil
 		}
-		return order.send(ctx, s.ledgers()[cell], call, dates[cell])
+		return sendInOrder(ctx, s.ledgers()[cell], order, call, dates[cell])
 	})
 	if err == nil {
 		err = stillHadAll()
@@ -138,42 +138,12 @@ func callOnRun(run, key string, abandonedKeys []string, paused bool) (*nodev1.Se
 	return call, nil
 }
 
-// A pauseOrder finds the place of one call among its run's pauses, resumes and kills.
-type pauseOrder struct {
-	taken, next uint64
-	last        uint64 // of the run's latest call
-	replaced    bool   // a later call has undone an earlier attempt
-}
-
-// newPauseOrder begins with the clock, which puts a call after those that only a missing cell has had.
-func newPauseOrder() pauseOrder { return pauseOrder{next: uint64(time.Now().UnixMicro())} }
-
-func (o *pauseOrder) hear(date *nodev1.PauseDate) {
-	o.taken, o.next = max(o.taken, date.GetOrder()), max(o.next, date.GetLatestOrder()+1)
-	o.last, o.replaced = max(o.last, date.GetRunOrder()), o.replaced || date.GetReplaced()
-}
-
-// checkNotOvertaken passes a call that has its place already.
-func (o *pauseOrder) checkNotOvertaken(beganUs int64) error {
-	if o.taken != 0 {
+// sendInOrder does nothing for a call that has been replaced. A cell that has had neither would take it for the latest.
+func sendInOrder(ctx context.Context, cell *ledgerclient.Cell, order ledgerclient.PauseOrder, call *nodev1.SetRunPausedRequest, date *nodev1.PauseDate) error {
+	if order.Replaced() {
 		return nil
 	}
-	return sandbox.CheckNotOvertaken(beganUs, int64(o.last), time.Now())
-}
-
-// place returns a copy of the call for the cell that gave a date.
-func (o *pauseOrder) place(call *nodev1.SetRunPausedRequest, date *nodev1.PauseDate) *nodev1.SetRunPausedRequest {
-	call = call.CloneVT()
-	call.Order, call.BeganMs = cmp.Or(o.taken, o.next), date.GetClockMs()
-	return call
-}
-
-// send does nothing for a call that has been replaced. A cell that has had neither would take it for the latest.
-func (o *pauseOrder) send(ctx context.Context, cell *ledgerclient.Cell, call *nodev1.SetRunPausedRequest, date *nodev1.PauseDate) error {
-	if o.replaced {
-		return nil
-	}
-	return setRunPausedIn(ctx, cell, o.place(call, date))
+	return setRunPausedIn(ctx, cell, order.Place(call, date))
 }
 
 func setRunPausedIn(ctx context.Context, cell *ledgerclient.Cell, call *nodev1.SetRunPausedRequest) error {
