@@ -74,7 +74,9 @@ func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*node
 	if err != nil {
 		return nil, err
 	}
+	pausesUnknown := l.isRecoveringMaps() // before they are read
 	resp := peek(l, func(s *state.State) *nodev1.PublishResponse { return s.Published(req) })
+	resp.PausesUnknown = pausesUnknown
 	resp.Collectors, resp.Receipt = l.collectors.list(), receipt
 	resp.ResultRetentionMs = peek(l, (*state.State).ResultRetention).Milliseconds()
 	resp.Suspects = peek(l, func(s *state.State) []uint32 { return s.SuspectsFor(req.Incarnation) })

@@ -197,6 +197,8 @@ func (d *Desk) ClosedBecause(c Conditions) string {
 	switch {
 	case c.Lease == nil || !c.Lease.Accepting(c.Now):
 		return "it has no lease"
+	case !c.Lease.KnowsPauses():
+		return "its cell has been repaired, and has yet to learn which runs are paused"
 	case c.Lease.Backlogged():
 		return "its ledger is far behind with its news"
 	case c.Draining:

@@ -62,6 +62,7 @@ type Lease struct {
 	moreCancels bool      // the ledger has cancellations that only the answer to a bulk publish has room for
 	manyCancels bool      // it may well have
 	heardAllAt  time.Time // it has heard of every cancellation that was logged before this
+	knowsPauses bool
 
 	order  []uint64 // sandboxes with news that is yet to be acknowledged, oldest first
 	news   map[uint64]news
@@ -129,6 +130,9 @@ func (l *Lease) Deadline() time.Time { return l.deadline }
 func (l *Lease) Accepting(now time.Time) bool {
 	return l.deadline.Sub(now) > timing.AcceptMargin && now.Sub(l.heardAllAt) < timing.HearCancelWithin
 }
+
+// KnowsPauses reports whether the ledger has said which runs are paused.
+func (l *Lease) KnowsPauses() bool { return l.knowsPauses }
 
 // Mint returns the next sequence number. It must later be noted, voided or abandoned.
 func (l *Lease) Mint() uint64 {
@@ -327,6 +331,7 @@ func (l *Lease) Acknowledged(resp *nodev1.PublishResponse, now time.Time) bool {
 	}
 	l.renew(resp, asked.at)
 	l.hearCancels(resp, asked)
+	l.knowsPauses = l.knowsPauses || !resp.PausesUnknown && !resp.MoreCancels
 	if !resp.ChangesDeferred {
 		l.dropNews(resp.Number)
 	}

@@ -866,6 +866,8 @@ type PublishResponse struct {
 	MoreCancels bool `protobuf:"varint,70,opt,name=more_cancels,json=moreCancels,proto3" json:"more_cancels,omitempty"`
 	// Only if the worker has an older version.
 	PausedRuns *PausedRuns `protobuf:"bytes,780,opt,name=paused_runs,json=pausedRuns,proto3" json:"paused_runs,omitempty"`
+	// The cell has been repaired, and has yet to learn which runs are paused. The worker accepts nothing until an answer lacks this.
+	PausesUnknown bool `protobuf:"varint,910,opt,name=pauses_unknown,json=pausesUnknown,proto3" json:"pauses_unknown,omitempty"`
 	// As in Digest.
 	SteadyMs      int64 `protobuf:"varint,180,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1040,6 +1042,13 @@ func (x *PublishResponse) GetPausedRuns() *PausedRuns {
 		return x.PausedRuns
 	}
 	return nil
+}
+
+func (x *PublishResponse) GetPausesUnknown() bool {
+	if x != nil {
+		return x.PausesUnknown
+	}
+	return false
 }
 
 func (x *PublishResponse) GetSteadyMs() int64 {
@@ -4895,7 +4904,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\fearlier_news\x18< \x01(\bR\vearlierNews\x12\x1f\n" +
 	"\vspool_age_s\x18\x80\x05 \x01(\rR\tspoolAgeS\x128\n" +
 	"\x06pauses\x18\x8c\x06 \x01(\v2\x1f.swarmbox.node.v1.PauseProgressR\x06pauses\x12*\n" +
-	"\x04uses\x18\xa0\x06 \x03(\v2\x15.swarmbox.node.v1.UseR\x04usesJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\xcb\x05\n" +
+	"\x04uses\x18\xa0\x06 \x03(\v2\x15.swarmbox.node.v1.UseR\x04usesJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\xf3\x05\n" +
 	"\x0fPublishResponse\x12$\n" +
 	"\rfeature_level\x18\xb8\x03 \x01(\rR\ffeatureLevel\x12 \n" +
 	"\vmap_version\x18\xb4\x06 \x01(\x04R\n" +
@@ -4921,7 +4930,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x10changes_deferred\x18\x10 \x01(\bR\x0fchangesDeferred\x12!\n" +
 	"\fmore_cancels\x18F \x01(\bR\vmoreCancels\x12>\n" +
 	"\vpaused_runs\x18\x8c\x06 \x01(\v2\x1c.swarmbox.node.v1.PausedRunsR\n" +
-	"pausedRuns\x12\x1c\n" +
+	"pausedRuns\x12&\n" +
+	"\x0epauses_unknown\x18\x8e\a \x01(\bR\rpausesUnknown\x12\x1c\n" +
 	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\"\xf5\x02\n" +
 	"\x03Use\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +

@@ -246,6 +246,7 @@ func (m *PublishResponse) CloneVT() *PublishResponse {
 	r.ChangesDeferred = m.ChangesDeferred
 	r.MoreCancels = m.MoreCancels
 	r.PausedRuns = m.PausedRuns.CloneVT()
+	r.PausesUnknown = m.PausesUnknown
 	r.SteadyMs = m.SteadyMs
 	if rhs := m.Suspects; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -2458,6 +2459,18 @@ func (m *PublishResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x42
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.PausesUnknown {
+		i--
+		if m.PausesUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
@@ -6814,6 +6827,9 @@ func (m *PublishResponse) SizeVT() (n int) {
 	if m.MapVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
+	if m.PausesUnknown {
+		n += 3
+	}
 	if m.ResultRetentionMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResultRetentionMs))
 	}
@@ -10863,6 +10879,26 @@ func (m *PublishResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 910:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausesUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PausesUnknown = bool(v != 0)
 		case 1060:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ResultRetentionMs", wireType)
@@ -22655,6 +22691,26 @@ func (m *PublishResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 910:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausesUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PausesUnknown = bool(v != 0)
 		case 1060:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ResultRetentionMs", wireType)
