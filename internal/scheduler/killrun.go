@@ -76,6 +76,7 @@ func (s *Scheduler) killRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 		if len(earlier) == 0 {
 			order.Hear(found.Date)
 		}
+		order.HearOfRepair(found.Date)
 		if err := order.CheckNotOvertaken(req.BeganUs, time.Now()); err != nil {
 			return err
 		}

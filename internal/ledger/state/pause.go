@@ -89,6 +89,9 @@ func (s *State) pauseDate(run string, paused bool, order uint64, now time.Time) 
 		date.RunOrder = calls[len(calls)-1].Order
 	}
 	date.Replaced = order != 0 && date.RunOrder > order && s.isPaused(run) != paused
+	if r := s.head.Recovery; r != nil {
+		date.RepairedMs = new(date.ClockMs - s.head.LeaptMs - r.BeganMs)
+	}
 	return date
 }
 

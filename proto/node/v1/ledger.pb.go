@@ -2769,7 +2769,9 @@ type PauseDate struct {
 	// With that: a later call has undone it.
 	Replaced bool `protobuf:"varint,4,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// That of the run's latest call.
-	RunOrder      uint64 `protobuf:"varint,5,opt,name=run_order,json=runOrder,proto3" json:"run_order,omitempty"`
+	RunOrder uint64 `protobuf:"varint,5,opt,name=run_order,json=runOrder,proto3" json:"run_order,omitempty"`
+	// How long ago a repair made the cell forget its calls, if one has.
+	RepairedMs    *int64 `protobuf:"varint,910,opt,name=repaired_ms,json=repairedMs,proto3,oneof" json:"repaired_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2835,6 +2837,13 @@ func (x *PauseDate) GetReplaced() bool {
 func (x *PauseDate) GetRunOrder() uint64 {
 	if x != nil {
 		return x.RunOrder
+	}
+	return 0
+}
+
+func (x *PauseDate) GetRepairedMs() int64 {
+	if x != nil && x.RepairedMs != nil {
+		return *x.RepairedMs
 	}
 	return 0
 }
@@ -5087,13 +5096,16 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"PauseCalls\x12;\n" +
 	"\x05calls\x18\x01 \x03(\v2%.swarmbox.node.v1.SetRunPausedRequestR\x05calls\x125\n" +
-	"\bleft_out\x18\x02 \x03(\v2\x1a.swarmbox.node.v1.KeptKillR\aleftOut\"\x98\x01\n" +
+	"\bleft_out\x18\x02 \x03(\v2\x1a.swarmbox.node.v1.KeptKillR\aleftOut\"\xcf\x01\n" +
 	"\tPauseDate\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12!\n" +
 	"\flatest_order\x18\x02 \x01(\x04R\vlatestOrder\x12\x14\n" +
 	"\x05order\x18\x03 \x01(\x04R\x05order\x12\x1a\n" +
 	"\breplaced\x18\x04 \x01(\bR\breplaced\x12\x1b\n" +
-	"\trun_order\x18\x05 \x01(\x04R\brunOrder\"/\n" +
+	"\trun_order\x18\x05 \x01(\x04R\brunOrder\x12%\n" +
+	"\vrepaired_ms\x18\x8e\a \x01(\x03H\x00R\n" +
+	"repairedMs\x88\x01\x01B\x0e\n" +
+	"\f_repaired_ms\"/\n" +
 	"\x14SetRunPausedResponse\x12\x17\n" +
 	"\aheld_up\x18\x01 \x01(\bR\x06heldUp\":\n" +
 	"\n" +
@@ -5583,6 +5595,7 @@ func file_node_v1_ledger_proto_init() {
 	file_node_v1_witness_proto_init()
 	file_node_v1_ledger_proto_msgTypes[0].OneofWrappers = []any{}
 	file_node_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
+	file_node_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -976,6 +976,10 @@ func (m *PauseDate) CloneVT() *PauseDate {
 	r.Order = m.Order
 	r.Replaced = m.Replaced
 	r.RunOrder = m.RunOrder
+	if rhs := m.RepairedMs; rhs != nil {
+		tmpVal := *rhs
+		r.RepairedMs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4548,6 +4552,13 @@ func (m *PauseDate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RepairedMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RepairedMs))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RunOrder != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunOrder))
 		i--
@@ -7582,6 +7593,9 @@ func (m *PauseDate) SizeVT() (n int) {
 	}
 	if m.RunOrder != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunOrder))
+	}
+	if m.RepairedMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RepairedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15561,6 +15575,26 @@ func (m *PauseDate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 910:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairedMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RepairedMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27421,6 +27455,26 @@ func (m *PauseDate) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 910:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairedMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RepairedMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
