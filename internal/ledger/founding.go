@@ -120,7 +120,10 @@ func (l *ledger) mayFound() bool {
 func (l *ledger) Describe(ctx context.Context, _ *apiv1.Empty) (*nodev1.CellDescription, error) {
 	whyNotNew, heardStore := cmp.Or(l.whyNotNew(), l.identity.whyListed(l.env.Now())), l.identity.hasHeardStore() // first, since the cell's own founding looks the same
 	d, err := read(ctx, l, func(s *state.State) *nodev1.CellDescription {
-		return &nodev1.CellDescription{CellId: s.CellID(), Map: s.Map(), InUse: s.Life() != 0 && !s.AwaitsMap()}
+		d := &nodev1.CellDescription{CellId: s.CellID(), Map: s.Map(), InUse: s.Life() != 0 && !s.AwaitsMap()}
+		d.MayBeUnused = s.FollowsALoss() && s.Map() == nil && s.FeedHead() == 0
+		d.Unused = d.MayBeUnused && !s.NeedsReindex()
+		return d
 	})
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/ledger/raftlog"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -160,5 +162,25 @@ func TestANewLifeKeepsTheAddressesAtWhichItBegan(t *testing.T) {
 		l.readStore(&nodev1.ReindexRequest{NotesRead: true})
 		require.NoError(t, l.whyMapMayBeOld())
 		require.False(t, l.isListedElsewhere())
+	})
+}
+
+func TestACellThatWasRebuiltBeforeItWasAddedSaysThatItIsUnused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := &loneLog{}
+		cfg := Config{Cell: 1, Ledgers: topology.Ledgers{{"a:1"}, {"b:1"}}, Logger: slog.New(slog.DiscardHandler)}
+		l := loneLedger{newLedger(t.Context(), cfg, func(m raftlog.Machine) Log { log.machine = m; return log }), log, t}
+		defer l.cells.Close()
+		go l.doChores(t.Context())
+		l.offer("c", earlierID)
+		time.Sleep(time.Second)
+		l.consent()
+		for _, read := range []bool{false, true} {
+			d, err := l.Describe(t.Context(), nil)
+			require.NoError(t, err)
+			require.True(t, d.MayBeUnused)
+			require.Equal(t, read, d.Unused)
+			l.readStore(&nodev1.ReindexRequest{Done: true})
+		}
 	})
 }

@@ -61,7 +61,9 @@ func (o Operator) found(ctx context.Context, number int, members []string) (id s
 		return "", err
 	case d.WhyNotNew != "":
 		return "", sandbox.Conflict("cell %d has an empty ledger, but is not new: %s", number, d.WhyNotNew)
-	case d.InUse:
+	case d.MayBeUnused && !d.Unused:
+		return "", sandbox.Unavailable("cell %d has been rebuilt, and has yet to read its store", number)
+	case d.InUse && !d.Unused:
 		return "", sandbox.Conflict("the ledger at %v has been in use as cell %d, and the map that was read does not list it; nothing was changed", members, number)
 	case d.CellId == "":
 		cell.found(ctx, d.Founding)

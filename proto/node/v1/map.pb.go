@@ -396,7 +396,10 @@ type CellDescription struct {
 	// Of a cell that is not founded: what shows that one has been here before.
 	WhyNotNew string `protobuf:"bytes,5,opt,name=why_not_new,json=whyNotNew,proto3" json:"why_not_new,omitempty"`
 	// A worker has lately asked to join it.
-	HasWorker     bool `protobuf:"varint,820,opt,name=has_worker,json=hasWorker,proto3" json:"has_worker,omitempty"`
+	HasWorker bool `protobuf:"varint,820,opt,name=has_worker,json=hasWorker,proto3" json:"has_worker,omitempty"`
+	// It has been rebuilt, and has found no map and no result so far. With unused, it has read all of its store.
+	MayBeUnused   bool `protobuf:"varint,910,opt,name=may_be_unused,json=mayBeUnused,proto3" json:"may_be_unused,omitempty"`
+	Unused        bool `protobuf:"varint,911,opt,name=unused,proto3" json:"unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +472,20 @@ func (x *CellDescription) GetWhyNotNew() string {
 func (x *CellDescription) GetHasWorker() bool {
 	if x != nil {
 		return x.HasWorker
+	}
+	return false
+}
+
+func (x *CellDescription) GetMayBeUnused() bool {
+	if x != nil {
+		return x.MayBeUnused
+	}
+	return false
+}
+
+func (x *CellDescription) GetUnused() bool {
+	if x != nil {
+		return x.Unused
 	}
 	return false
 }
@@ -893,7 +910,7 @@ const file_node_v1_map_proto_rawDesc = "" +
 	"\areserve\x18\x04 \x01(\v2\x16.swarmbox.v1.ResourcesR\areserve\x12!\n" +
 	"\ftoken_sha256\x18\x05 \x03(\tR\vtokenSha256\x12\x1d\n" +
 	"\n" +
-	"changed_in\x18\x06 \x01(\x04R\tchangedIn\"\xcd\x01\n" +
+	"changed_in\x18\x06 \x01(\x04R\tchangedIn\"\x8b\x02\n" +
 	"\x0fCellDescription\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\tR\x06cellId\x12\x1a\n" +
 	"\bfounding\x18\x02 \x01(\x06R\bfounding\x12.\n" +
@@ -901,7 +918,9 @@ const file_node_v1_map_proto_rawDesc = "" +
 	"\x06in_use\x18\x04 \x01(\bR\x05inUse\x12\x1e\n" +
 	"\vwhy_not_new\x18\x05 \x01(\tR\twhyNotNew\x12\x1e\n" +
 	"\n" +
-	"has_worker\x18\xb4\x06 \x01(\bR\thasWorker\"\xe1\x01\n" +
+	"has_worker\x18\xb4\x06 \x01(\bR\thasWorker\x12#\n" +
+	"\rmay_be_unused\x18\x8e\a \x01(\bR\vmayBeUnused\x12\x17\n" +
+	"\x06unused\x18\x8f\a \x01(\bR\x06unused\"\xe1\x01\n" +
 	"\x12ReplicaDescription\x12\x1f\n" +
 	"\n" +
 	"collectors\x18\xa4\b \x03(\tR\n" +

@@ -244,6 +244,8 @@ func (m *CellDescription) CloneVT() *CellDescription {
 	r.InUse = m.InUse
 	r.WhyNotNew = m.WhyNotNew
 	r.HasWorker = m.HasWorker
+	r.MayBeUnused = m.MayBeUnused
+	r.Unused = m.Unused
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -928,6 +930,30 @@ func (m *CellDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unused {
+		i--
+		if m.Unused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.MayBeUnused {
+		i--
+		if m.MayBeUnused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.HasWorker {
 		i--
 		if m.HasWorker {
@@ -1369,6 +1395,12 @@ func (m *CellDescription) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasWorker {
+		n += 3
+	}
+	if m.MayBeUnused {
+		n += 3
+	}
+	if m.Unused {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3208,6 +3240,46 @@ func (m *CellDescription) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasWorker = bool(v != 0)
+		case 910:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeUnused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeUnused = bool(v != 0)
+		case 911:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5349,6 +5421,46 @@ func (m *CellDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasWorker = bool(v != 0)
+		case 910:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeUnused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeUnused = bool(v != 0)
+		case 911:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
