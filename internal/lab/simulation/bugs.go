@@ -36,6 +36,7 @@ const (
 	FreedAtOnce  Bug = "a key is freed as soon as its sandbox has expired"
 	NoImport     Bug = "keys move without their sandboxes"
 	HastyKill    Bug = "killing a run does not wait for the workers"
+	NoPauseOrder Bug = "each attempt of a pause counts as a new call"
 )
 
 // plantInRequest may change a request as it reaches a process.

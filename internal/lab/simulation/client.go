@@ -46,7 +46,11 @@ func (w *world) addClient() {
 			}
 		}
 		p.Go(c.readStatuses)
-		p.Go(c.killRuns)
+		if w.Pauses {
+			p.Go(c.pauseRuns)
+		} else {
+			p.Go(c.killRuns)
+		}
 		if w.Reshapes {
 			p.Go(c.reshape)
 		}

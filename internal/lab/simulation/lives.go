@@ -73,6 +73,7 @@ func (c *cell) consent() {
 // loseDisks restarts a cell's whole ledger on empty disks.
 func (c *cell) loseDisks(how string) {
 	c.note(how, "cell %d, after %d entries", c.number, len(c.log))
+	c.losePauses()
 	if c.life == 0 && c.losses > 0 {
 		c.note("lost again before a new life", "cell %d", c.number)
 	}

@@ -28,6 +28,9 @@ type truth struct {
 	// The run that is being killed, and when each was last killed.
 	killing  string
 	killedAt map[string]time.Duration
+	// paused has each run whose last call has returned, and began after pausesLostAt.
+	paused       map[string]bool
+	pausesLostAt time.Duration
 	// What became of each call.
 	startedBy, refused map[*sandbox.Spec]bool
 	holderOf           map[*sandbox.Spec]*box // its key's sandbox, when it was sent or answered
@@ -35,7 +38,7 @@ type truth struct {
 
 func newTruth() truth {
 	return truth{
-		killedAt: map[string]time.Duration{}, boxes: map[sandbox.ID]*box{}, winners: map[sandbox.Key][]*box{},
+		killedAt: map[string]time.Duration{}, paused: map[string]bool{}, boxes: map[sandbox.ID]*box{}, winners: map[sandbox.Key][]*box{},
 		forgottenKeys: map[sandbox.Key]bool{}, startedBy: map[*sandbox.Spec]bool{}, refused: map[*sandbox.Spec]bool{},
 		holderOf: map[*sandbox.Spec]*box{},
 	}

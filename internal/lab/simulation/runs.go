@@ -32,11 +32,15 @@ func (c *client) killRuns() {
 			}
 		}
 		c.note("run killed", "%s", run)
-		c.truth.killing, c.truth.killedAt[run] = "", c.now
-		for _, b := range c.truth.minted {
-			if b.run == run && b.startedAt != 0 && b.startedAt < began && !b.forgotten {
-				c.require(b.killed || b.exitedAt != 0 || !b.inc.enclosed(), "kill", "%s outlived the killing of its run", b.id)
-			}
+		c.wasKilled(run, began)
+	}
+}
+
+func (c *client) wasKilled(run string, began time.Duration) {
+	c.truth.killing, c.truth.killedAt[run] = "", c.now
+	for _, b := range c.truth.minted {
+		if b.run == run && b.startedAt != 0 && b.startedAt < began && !b.forgotten {
+			c.require(b.killed || b.exitedAt != 0 || !b.inc.enclosed(), "kill", "%s outlived the killing of its run", b.id)
 		}
 	}
 }

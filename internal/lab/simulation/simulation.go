@@ -48,6 +48,8 @@ type Config struct {
 	LedgerDisksStall, OnlyLedgerDisksStall bool
 	// Reshapes adds a cell, and drains and resumes cells, among the faults.
 	Reshapes bool
+	// Pauses adds pauses and resumes to the kills of runs, and late attempts of all three.
+	Pauses bool
 	// Plant, if set, breaks one rule.
 	Plant Bug
 	// Trace, if set, gets the story of the run.

@@ -115,6 +115,18 @@ func TestPromisesOutliveACellsLivesWhileKeysMove(t *testing.T) {
 	holds(t, Config{Reshapes: true, Losses: true}, max(1, *seeds/15), "cell added", "cell drained", "rebuilt", "loss accepted")
 }
 
+func TestARunsCallsHaveOneOrder(t *testing.T) {
+	holds(t, Config{Pauses: true}, max(1, *seeds/15), "run paused", "run resumed", "run killed", "late attempt")
+}
+
+func TestARunsCallsOutliveACellsLives(t *testing.T) {
+	holds(t, Config{Pauses: true, Losses: true}, max(1, *seeds/10), "pauses must outlive a repair", "rebuilt", "loss accepted")
+}
+
+func TestARunsCallsReachAddedAndRepairedCells(t *testing.T) {
+	holds(t, Config{Pauses: true, Reshapes: true, Losses: true}, max(1, *seeds/15), "cell added", "pauses must outlive a repair")
+}
+
 // holds runs so many seeds, which between them must get as far as certain things.
 func holds(t *testing.T, cfg Config, n uint64, reached ...string) {
 	t.Parallel()
@@ -155,18 +167,19 @@ func TestASeedReplaysExactly(t *testing.T) {
 func TestPlantedBugsAreFound(t *testing.T) {
 	t.Parallel()
 	for promise, bugs := range map[string][]Bug{
-		"P3:":   {NoSeal, NoOverlay, NoEpochCheck, Majority, OneDisk, NoVoteSync, EarlyExpiry, NoHandOver, NoImport},
-		"once:": {EndlessClaim, FreedAtOnce},
-		"P9:":   {LateFence},
-		"P10:":  {NoAdoption, NoSpoolSync, AckTooSoon, EagerSweep, SilentSkip, AnyAddress, AckIgnored},
-		"P2:":   {SameLife},
-		"kill:": {HastyKill},
+		"P3:":    {NoSeal, NoOverlay, NoEpochCheck, Majority, OneDisk, NoVoteSync, EarlyExpiry, NoHandOver, NoImport},
+		"once:":  {EndlessClaim, FreedAtOnce},
+		"P9:":    {LateFence},
+		"P10:":   {NoAdoption, NoSpoolSync, AckTooSoon, EagerSweep, SilentSkip, AnyAddress, AckIgnored},
+		"P2:":    {SameLife},
+		"kill:":  {HastyKill},
+		"pause:": {NoPauseOrder},
 	} {
 		for _, bug := range bugs {
 			t.Run(string(bug), func(t *testing.T) {
 				t.Parallel()
 				found := false
-				runSeeds(Config{Plant: bug, Reshapes: bug == NoImport, Stranded: bug == EndlessClaim, BrieflyStranded: bug == FreedAtOnce, OldDisks: bug == OneDisk || bug == NoVoteSync, WitnessesCutOff: bug == NoSeal, Long: bug == SilentSkip, Losses: slices.Contains([]Bug{AnyAddress, AckIgnored, SameLife}, bug)}, 0, 1000, (cap(cores)+3)/4, func(seed uint64, o Outcome) bool {
+				runSeeds(Config{Plant: bug, Pauses: bug == NoPauseOrder, Reshapes: bug == NoImport, Stranded: bug == EndlessClaim, BrieflyStranded: bug == FreedAtOnce, OldDisks: bug == OneDisk || bug == NoVoteSync, WitnessesCutOff: bug == NoSeal, Long: bug == SilentSkip, Losses: slices.Contains([]Bug{AnyAddress, AckIgnored, SameLife}, bug)}, 0, 1000, (cap(cores)+3)/4, func(seed uint64, o Outcome) bool {
 					if !found && strings.HasPrefix(o.Broken, promise) {
 						found = true
 						t.Logf("seed %d breaks %s", seed, o.Broken)

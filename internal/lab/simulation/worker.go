@@ -97,6 +97,8 @@ type incarnation struct {
 	fenceAt, heardAt time.Duration
 	expiresAt        time.Duration // when it stops publishing
 	answers          []answer
+	paused           *nodev1.PausedRuns
+	hasOpened        bool // to sandboxes
 }
 
 type answer struct {
@@ -223,6 +225,9 @@ func (w *worker) hear(inc *incarnation, resp *nodev1.PublishResponse) bool {
 	w.keeper.Hear(resp.Panel)
 	w.hearMapVersion(resp.MapVersion)
 	w.moveFence(inc, before)
+	if w.hearPauses(inc, resp.PausedRuns); inc.enclosed() {
+		w.checkPauses(inc)
+	}
 	return true
 }
 
@@ -241,6 +246,9 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	w.desk.Report(w.conditions(), req)
 	req.Draining, req.Stalled = w.draining, w.spool.Stalled()
 	req.EarlierNews = w.spool.HasEarlier()
+	if inc.paused != nil {
+		req.Pauses = &nodev1.PauseProgress{Version: inc.paused.Version}
+	}
 	w.keeper.Report(req)
 	inc.caller.Stamp(req)
 	w.news = false
