@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What failed.** At first a replica also ignored a moved peer that gave no address, as the last version does, so an upgrade in turn lost the quorum. A model that tested the fix showed that (`upgrade_after_a_move_loses_the_quorum`). Such a peer is now heard.
+**What failed.** At first a replica also ignored a moved peer that gave no address, as the last version does, so an upgrade in turn lost the quorum. A model that tested the fix showed that (`upgrade_after_a_move_loses_the_quorum`). Such a peer is now heard: `TestAMovedPeerIsHeardUnlessItGivesItsOldAddress`.
