@@ -1,9 +1,11 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,35 +52,87 @@ func (l loneLedger) givesKeys() bool {
 	return l.Bindings(&nodev1.BindingsRequest{Published: true}, ignoredChunks{ctx: l.t.Context()}) == nil
 }
 
+// openDuringRecovery has the ledger's methods that need not wait for the store, by the reason.
+var openDuringRecovery = map[string]string{
+	"the recovery needs it":               "Announce Commit Reindex File DueNotes Join Publish Extend CopyMap",
+	"it says nothing of the cell's past":  "Clock Now Meet Demand Identify",
+	"it only adds to what is known":       "NoteDamage KeepKills DropKills TakeKills",
+	"it waits for the last life's fences": "CancelRun SetRunPaused",
+}
+
+// answersOf returns, for each other method, whether it now gives an answer that rests on the cell's past.
+func answersOf(l loneLedger) map[string]bool {
+	ctx, given := l.t.Context(), map[string]bool{}
+	m, earlier := peek(l.ledger, (*state.State).Map), []*nodev1.ID{{Incarnation: 1, Seq: 1}}
+	succeeds := func(_ any, err error) bool { return err == nil }
+	given["Watch"] = l.digest().Map != nil
+	given["ReadMap"] = succeeds(l.ReadMap(ctx, &nodev1.MapNews{OnlyIfCurrent: true}))
+	given["ChangeMap"] = succeeds(l.ChangeMap(ctx, topology.Next(m, m.Version)))
+	given["EndMove"] = given["ChangeMap"] // which it calls
+	given["ReadPauses"] = succeeds(l.ReadPauses(ctx, &nodev1.ReadPausesRequest{}))
+	given["Bindings"] = l.givesKeys()
+	given["Feed"] = succeeds(l.Feed(ctx, &nodev1.FeedRequest{Run: "r"}))
+	given["AcceptKeyLoss"] = succeeds(l.AcceptKeyLoss(ctx, nil))
+
+	tail, err := l.Tail(ctx, &nodev1.TailRequest{})
+	require.NoError(l.t, err)
+	given["Tail"] = !tail.More
+	runs, err := l.ListRuns(ctx, &apiv1.ListRunsRequest{})
+	require.NoError(l.t, err)
+	given["ListRuns"] = !runs.GetStale()
+	list, err := l.List(ctx, &nodev1.ListRequest{Run: "r", Limit: 1})
+	given["List"] = err == nil && !list.Stale
+	statuses, err := l.Status(ctx, &nodev1.StatusRequest{Ids: earlier})
+	given["Status"] = err == nil && !statuses.Statuses[0].Error.GetRetryable()
+	audit, err := l.Audit(ctx, &nodev1.AuditRequest{Ids: earlier})
+	given["Audit"] = err == nil && audit.Fates[0] == nodev1.AuditResponse_EXPIRED
+	garbage, _ := l.Garbage(ctx, &nodev1.Segments{Segments: []*nodev1.Segment{{Folder: 2}}})
+	given["Garbage"] = len(garbage.GetSegments()) > 0
+	kept, _ := l.KeysKept(ctx, nil)
+	given["KeysKept"] = kept.GetLongestMs() > 0
+	panel := peek(l.ledger, (*state.State).Panel)
+	decided, _ := l.Decide(ctx, &nodev1.DecideRequest{Life: panel.Life, Epoch: panel.Epoch, Term: panel.Term, Candidates: []*nodev1.Binding{{}}})
+	given["Decide"] = len(decided.GetWinners()) > 0
+	date, err := l.DatePause(ctx, &nodev1.SetRunPausedRequest{Run: "r"})
+	given["DatePause"] = err == nil && date.RepairedMs == nil
+	kills, err := l.FindKills(ctx, &nodev1.KeptKills{Kills: []*nodev1.KeptKill{{Run: "r"}}})
+	given["FindKills"] = err == nil && kills.Date.RepairedMs == nil
+	cell, err := l.Describe(ctx, nil)
+	given["Describe"] = err == nil && (!cell.InUse || cell.Unused)
+	given["Found"] = succeeds(l.Found(ctx, &nodev1.FoundRequest{Founding: testFounding})) && l.mayFound()
+	return given
+}
+
 func TestARebuiltCellGivesEachAnswerOnlyOnceItHasReadWhatThatRestsOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, ctx := rebuildSlowly(t), t.Context()
-		answers := func() (given []string) {
-			note := func(what string, answered bool) {
-				if answered {
-					given = append(given, what)
-				}
-			}
-			note("digest's map", l.digest().Map != nil)
-			_, err := l.ReadMap(ctx, &nodev1.MapNews{OnlyIfCurrent: true})
-			note("map", err == nil)
-			note("keys", l.givesKeys())
-			_, err = l.Feed(ctx, &nodev1.FeedRequest{Run: "r"})
-			note("feed", err == nil)
-			tail, tailErr := l.Tail(ctx, &nodev1.TailRequest{})
-			runs, runsErr := l.ListRuns(ctx, &apiv1.ListRunsRequest{})
-			require.NoError(t, cmp.Or(tailErr, runsErr))
-			note("tail", !tail.More)
-			note("counts", !runs.GetStale())
-			return given
+		l := rebuildSlowly(t)
+		var methods []string
+		for _, method := range nodev1.Ledger_ServiceDesc.Methods {
+			methods = append(methods, method.MethodName)
 		}
-		require.Empty(t, answers())
+		for _, stream := range nodev1.Ledger_ServiceDesc.Streams {
+			methods = append(methods, stream.StreamName)
+		}
+		classified := slices.Collect(maps.Keys(answersOf(l)))
+		for _, names := range openDuringRecovery {
+			classified = append(classified, strings.Fields(names)...)
+		}
+		require.ElementsMatch(t, methods, classified, "a new method belongs in answersOf or in openDuringRecovery")
+
+		var expected []string
+		requireAlso := func(names ...string) {
+			expected = append(expected, names...)
+			for method, given := range answersOf(l) {
+				require.Equal(t, slices.Contains(expected, method), given, "%s, when only these should answer: %v", method, expected)
+			}
+		}
+		requireAlso()
 		l.readStore(&nodev1.ReindexRequest{NotesRead: true})
-		require.Equal(t, []string{"digest's map", "map"}, answers())
+		requireAlso("Watch", "ReadMap", "ChangeMap", "EndMove", "ReadPauses")
 		l.readStore(&nodev1.ReindexRequest{RecentRead: true})
-		require.Equal(t, []string{"digest's map", "map", "keys"}, answers())
+		requireAlso("Bindings")
 		l.readStore(&nodev1.ReindexRequest{Done: true})
-		require.Equal(t, []string{"digest's map", "map", "keys", "feed", "tail", "counts"}, answers())
+		requireAlso("Feed", "Tail", "ListRuns", "List")
 	})
 }
 
