@@ -67,6 +67,28 @@ func TestALedgerThatRestartsWithoutItsWorkersWaitsForOneOrForConsent(t *testing.
 	}
 }
 
+func TestAWorkerThatWasCutOffBeforeABackupCannotVouchForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := startLoneLedger(t, Config{}, nil)
+		cutOff := old.found()
+		time.Sleep(6 * time.Second)
+		heard, err := old.joinAs("heard", &nodev1.JoinRequest{Nonce: 1})
+		require.NoError(t, err)
+
+		l := startLoneLedger(t, Config{}, old.Snapshot())
+		time.Sleep(10 * time.Second)
+		back := &nodev1.JoinRequest{Nonce: 2, Receipt: cutOff.Receipt}
+		_, err = l.join(back)
+		require.ErrorContains(t, err, "rolled back")
+		require.ErrorContains(t, l.read(), "rolled back")
+
+		_, err = l.joinAs("heard", &nodev1.JoinRequest{Nonce: 3, Receipt: heard.Receipt})
+		require.NoError(t, err)
+		_, err = l.join(back)
+		require.NoError(t, err)
+	})
+}
+
 func TestTheStoreVouchesForALedgerWhoseWorkersHadAllLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		old := startLoneLedger(t, Config{}, nil)

@@ -135,13 +135,16 @@ func (s *State) hearWorker(earlier bool, now time.Time) {
 }
 
 // Vouches reports whether a worker that asks to join could show a rollback. While the log has live incarnations, only their workers
-// can: one that had left before a backup was made knows nothing of what came after.
+// can: one that had left before a backup was made knows nothing of what came after. Nor does one that was cut off by then.
 func (s *State) Vouches(req *nodev1.JoinRequest) bool {
 	if s.Joined(req) != nil { // it has yet to hear the answer, so nothing can have come after
 		return true
 	}
 	serving := s.serving()
-	isLive := slices.ContainsFunc(serving, func(inc *incarnation) bool { return inc.Worker.Name == req.Worker.GetName() })
+	isLive := slices.ContainsFunc(serving, func(inc *incarnation) bool {
+		outlastedIt := func(other *incarnation) bool { return other.renewedAt.Sub(inc.renewedAt) > timing.QuietAfter }
+		return inc.Worker.Name == req.Worker.GetName() && !slices.ContainsFunc(serving, outlastedIt)
+	})
 	return s.Signed(req.Receipt) && (isLive || len(serving) == 0)
 }
 
