@@ -62,10 +62,18 @@ func (s *Scheduler) setPaused(ctx context.Context, req *apiv1.PauseRequest, paus
 	}
 	call := &nodev1.SetPausedRequest{Id: req.Id, Paused: paused, Nonce: nonce, Abandoned: abandoned, CallsBefore: details.PauseCalls, BeganUs: req.BeganUs}
 	sb, err := ask(ctx, s, timing.FreezeWithin+callTimeout, nodev1.WorkerClient.SetPaused, call)
-	if err == nil {
-		sb.State = min(sb.State, s.awaitStatus(ctx, sb)) // no later read may give an earlier state
+	if err != nil {
+		return nil, err
 	}
-	return sb, err
+	state := s.awaitStatus(ctx, sb)
+	if state == apiv1.State_unknown {
+		state = s.statuses(ctx, []string{sb.Id}, readPatience)[0].Sandbox.GetState()
+	}
+	if state == apiv1.State_unknown {
+		return nil, sandbox.Unavailable("the call has taken effect, but the ledger of %s did not give its state; retry with the same key", sb.Id)
+	}
+	sb.State = min(sb.State, state) // no later read may give an earlier state
+	return sb, nil
 }
 
 // awaitStatus lets a caller read what it has just done, unless the ledger is slow. It returns the state that the ledger has, if it answers.
