@@ -885,6 +885,11 @@ It required `SandboxError` for right code that needs 2,100 MiB. That code [now g
 
 It removed `tar` to make a download fail, and required that this spoil the trial, which is [the bug](bugs/agent-removes-tar.md). It now makes the download fail on the trainer's side, with the same assertions.
 
+## Lists of a cell with no witness
+
+Two tests lost a cell's only worker, and then required counts that were not `stale`. That is [a bug](bugs/list-lacks-a-lost-sandbox.md): no witness can have reported.
+`TestListsAreStaleUntilWitnessesCanHaveReported...` now has a second worker, and the worker of `TestARebuiltCellGivesEachAnswer...` leaves cleanly. Their assertions stay.
+
 ## Verdicts on the changes since 687ab01f
 
 Models that had not written them read these.

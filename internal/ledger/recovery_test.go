@@ -20,15 +20,16 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// rebuildSlowly returns a rebuilt cell that has a worker, and has outlasted every timer without reading any of its store.
+// rebuildSlowly returns a rebuilt cell that has had a worker, and has outlasted every timer without reading any of its store.
 func rebuildSlowly(t *testing.T) loneLedger {
 	l := startLoneLedger(t, Config{Retention: 15 * time.Minute}, nil)
 	l.offer("c", earlierID)
 	time.Sleep(time.Second)
 	l.consent()
 	l.markIn(new([]uint64))
-	_, err := l.join(&nodev1.JoinRequest{})
+	joined, err := l.join(&nodev1.JoinRequest{})
 	require.NoError(t, err)
+	l.leave("w", joined)
 	time.Sleep(10 * time.Minute)
 	return l
 }

@@ -10,4 +10,7 @@
 
 **Test.** `TestListsAreStaleUntilWitnessesCanHaveReportedWhatALostWorkerNeverPublished`.
 
-**Cost.** A trainer that resumes waits those 5 s. This is a timer and no proof: if all of the key's witnesses are down for longer, the list still lacks the sandbox, which is dead by then.
+**Cost.** A trainer that resumes waits those 5 s. This is a timer and no proof: if the key's witnesses are another cell's, and are all down for longer, the list still lacks the sandbox, which is dead by then.
+
+**What failed.** At first the 5 s ran out in a cell with no live worker, so that a dead cell would not keep every list stale. That is just when no witness can report. A model that tested the core found that one cut of the ledger was enough (`list_lacks_losses_after_a_cut_of_the_ledger`).
+Lists now stay stale until a witness is back: `TestListsStayStaleWhileNoWitnessCanReport`. So a cell that loses all its workers must get one again before a trainer that needs a fresh list can resume.

@@ -63,9 +63,9 @@ func (s *State) awaitOrphans() { s.orphansDueMs = s.steadyMs() + orphansComeWith
 // mayLackOrphans reports whether sandboxes of an incarnation that has just been given up may have yet to be adopted.
 func (s *State) mayLackOrphans() bool { return s.steadyMs() < s.orphansDueMs }
 
-// followOrphans comes after each entry. Witnesses audit nothing while they are catching up.
+// followOrphans comes after each entry. Witnesses audit nothing while they are catching up, or have no lease.
 func (s *State) followOrphans() {
-	if s.mayLackOrphans() && !s.head.Panel.Fast && len(s.live) > 0 {
+	if s.mayLackOrphans() && (!s.head.Panel.Fast || s.settledSeats() == 0) {
 		s.awaitOrphans()
 	}
 }

@@ -92,6 +92,9 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 			s.countKilling(inc, 1)
 		}
 	}
+	if last, found := s.numbers.Max(); found && s.incarnations[last].Suspect && s.settledSeats() == 0 {
+		s.awaitOrphans() // which a checkpoint does not keep
+	}
 	if err := s.check(c.Runs); err != nil {
 		return nil, fmt.Errorf("reading a checkpoint: %w", err)
 	}

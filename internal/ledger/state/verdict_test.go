@@ -254,6 +254,7 @@ func TestAnEntryThatEndsExtensionsShowsThatBeforeItIsApplied(t *testing.T) {
 
 func TestListsAreStaleUntilWitnessesCanHaveReportedWhatALostWorkerNeverPublished(t *testing.T) {
 	c := newCell()
+	c.join("witness")
 	w := c.join("a")
 	w.silent = true
 	for w.status(1).Sandbox.GetState() != apiv1.State_lost {
@@ -262,4 +263,19 @@ func TestListsAreStaleUntilWitnessesCanHaveReportedWhatALostWorkerNeverPublished
 	require.True(t, c.ListIsStale(&nodev1.ListRequest{}, c.now) && c.AnyStale(c.now))
 	c.pass(orphansComeWithin + time.Second)
 	require.False(t, c.ListIsStale(&nodev1.ListRequest{}, c.now) || c.AnyStale(c.now))
+}
+
+func TestListsStayStaleWhileNoWitnessCanReport(t *testing.T) {
+	c := newCell()
+	onlyWitness := c.join("a")
+	c.pass(3 * time.Second)
+	onlyWitness.silent = true
+	for range 2 {
+		c.pass(time.Minute)
+		require.True(t, c.ListIsStale(&nodev1.ListRequest{}, c.now))
+		c.restart(t)
+	}
+	c.join("a")
+	c.pass(15 * time.Second)
+	require.False(t, c.ListIsStale(&nodev1.ListRequest{}, c.now))
 }
