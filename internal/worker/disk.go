@@ -45,6 +45,7 @@ type disk struct {
 	cellID string
 
 	suspects      *suspects
+	exits         *exitLog
 	latestReceipt atomic.Pointer[[]byte]
 	savingReceipt atomic.Bool
 }
@@ -60,9 +61,10 @@ func openDisk(cfg Config) (*disk, error) {
 	d := &disk{dir: cfg.Dir, identity: identity, suspects: openSuspects(cfg.Dir)}
 	d.latestReceipt.Store(new([]byte))
 	if err := d.lock(fmt.Sprintf("worker %s in cell %d of %d", cfg.Name, cfg.Cell, len(cfg.Ledgers)-cfg.AddedCells)); err != nil {
-		d.close()
+		_ = identity.Close()
 		return nil, err
 	}
+	d.exits = openExitLog(cfg.Dir)
 	return d, nil
 }
 
@@ -117,7 +119,7 @@ func (d *disk) keepWatermark(keys *witness.Witness, logger *slog.Logger) error {
 	return keys.KeepWatermark(wal.OS, filepath.Join(dir, strings.ReplaceAll(d.place, "/", "-")))
 }
 
-func (d *disk) close() { _ = d.identity.Close() }
+func (d *disk) close() { _, _ = d.exits.file.Close(), d.identity.Close() }
 
 func padded(text string) []byte { return fmt.Appendf(nil, "%-*.*s\n", lineBytes-1, lineBytes-1, text) }
 

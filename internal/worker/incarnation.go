@@ -102,7 +102,7 @@ func (w *worker) live(ctx context.Context) error {
 func (w *worker) join(ctx context.Context, previous uint32, mayLive bool) (*nodev1.JoinResponse, error) {
 	req := &nodev1.JoinRequest{Worker: w.info, Nonce: rand.Uint64(), Previous: previous, PreviousMayLive: mayLive, CellId: w.disk.cellID, Receipt: w.disk.receipt()}
 	req.Secret, req.Suspects, req.NewDirectory = w.secret, w.disk.suspects.list(), w.disk.cellID == ""
-	req.PreviousExits = w.lastExits
+	req.PreviousExits = w.disk.exits.latest.Load()
 	w.keeper.Introduce(req)
 	for began := time.Now(); ; {
 		tryCtx, cancel := context.WithTimeout(ctx, joinTimeout)
@@ -271,6 +271,7 @@ func (w *worker) hear(inc *incarnation, a answer) error {
 	w.mu.Lock()
 	inc.steadyMs = max(inc.steadyMs, a.resp.SteadyMs)
 	goesOn := inc.lease.Acknowledged(a.resp, time.Now())
+	w.disk.exits.keep(inc.number, inc.lease.Exits())
 	w.mu.Unlock()
 	if !goesOn {
 		return errFenced
@@ -325,7 +326,7 @@ func (w *worker) renew(inc *incarnation) error {
 // fence returns once none of the incarnation's sandboxes is alive.
 func (w *worker) fence(inc *incarnation) error {
 	w.mu.Lock()
-	w.current, w.lastExits = nil, inc.lease.Exits()
+	w.current = nil
 	w.mu.Unlock()
 	if inc.enclosure == nil {
 		return nil

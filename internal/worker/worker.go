@@ -123,7 +123,6 @@ type worker struct {
 	newsTimer     *time.Timer // set while some does
 	losses        []loss      // oldest first
 	removals      removals
-	lastExits     *nodev1.SeqSet // of the last incarnation
 }
 
 // Run serves until ctx ends, which loses the live sandboxes, or until the worker has drained.

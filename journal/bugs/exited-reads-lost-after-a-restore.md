@@ -10,6 +10,9 @@
 
 **Test.** `TestASandboxThatItsWorkerSawExitNeverReadsLostThoughTheStoreWentBackToo`.
 
-**Cost.** Up to 5 KB in a join. The list is in memory, and is only of the last incarnation. If the worker has restarted too, nothing is left that knows of those exits.
+**Cost.** Up to 5 KB in a join. One small write after each publish that has an exit. Older exits, and those that a power cut takes, can still read `lost`.
+
+**What failed.** At first the list was in memory, and only of the last incarnation. So a restart forgot it, and a model that tested the core found that one lost lease did too (`exited_reads_lost_after_a_fence_and_a_restore`).
+It is now in the worker's directory, and spans 8 incarnations: `TestAnAcknowledgedExitOutlivesARestartAndLaterIncarnations`.
 
 **What lost.** To doubt every sandbox that a worker does not name as lost. One that has restarted names none, so all that it was running would get 503 after any repair.

@@ -1,7 +1,7 @@
 //go:build known
 
 // Known issue (Repairs): A sandbox that read `exited` can read `lost` after its ledger and its store are both restored from a backup.
-// That takes a restart of its worker too, after which nothing is left that knows of the exit.
+// That takes a worker that has forgotten the exit. One remembers about its last 16,000, over 8 leases, and a power cut can take that list.
 
 package state
 

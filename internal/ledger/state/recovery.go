@@ -92,7 +92,10 @@ func (s *State) hearOfLastLife(inc *incarnation, req *nodev1.JoinRequest) {
 		return
 	}
 	s.recall(req.Previous, req.Worker.Name)
-	s.hearExits(req)
+	exits := req.PreviousExits.GetIncarnations()
+	for _, e := range exits[:min(len(exits), nodev1.MaxExitIncarnations)] {
+		s.hearExits(req.Worker.Name, e.GetNumber(), e.GetSeqs())
+	}
 	s.hearSuspects(req)
 	s.hearDirectory(req)
 	inc.HasEarlierMap = req.HasMap && s.head.Panel.Inherits()
@@ -102,9 +105,10 @@ func (s *State) hearOfLastLife(inc *incarnation, req *nodev1.JoinRequest) {
 }
 
 // hearExits keeps sandboxes that have read exited from reading lost, if neither their results nor their notes can be found.
-func (s *State) hearExits(req *nodev1.JoinRequest) {
-	inc, exits := s.incarnations[req.Previous], req.PreviousExits
-	if inc == nil || !inc.Earlier || inc.closed() || inc.Worker.Name != req.Worker.Name || !exits.Valid() || len(exits.GetWords()) > nodev1.MaxExitWords {
+func (s *State) hearExits(worker string, number uint32, exits *nodev1.SeqSet) {
+	s.recall(number, worker)
+	inc := s.incarnations[number]
+	if inc == nil || !inc.Earlier || inc.closed() || inc.Worker.Name != worker || !exits.Valid() || len(exits.GetWords()) > nodev1.MaxExitWords {
 		return
 	}
 	for seq := range exits.All() {

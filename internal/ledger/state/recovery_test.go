@@ -360,8 +360,8 @@ func TestASandboxThatItsWorkerSawExitNeverReadsLostThoughTheStoreWentBackToo(t *
 	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
 		c := repair()
 		c.reindexAll(append(w.cell.notes, w.commitOf(w.cell, 1, 4))...)
-		exits := new(nodev1.SeqSet).With(1).With(2)
-		c.apply(&ledgerv1.Command{Join: &nodev1.JoinRequest{Worker: w.info, Nonce: 9, Previous: w.next.Incarnation, PreviousExits: exits}})
+		exits := &nodev1.Exits{Incarnations: []*nodev1.Exits_Incarnation{{Number: w.next.Incarnation, Seqs: new(nodev1.SeqSet).With(1).With(2)}}}
+		c.apply(&ledgerv1.Command{Join: &nodev1.JoinRequest{Worker: w.info, Nonce: 9, Previous: w.next.Incarnation + 1, PreviousExits: exits}})
 		c.comeBack(w)
 		require.Equal(t, []string{"unavailable", "unavailable", "lost"}, []string{c.reads(w, 1), c.reads(w, 2), c.reads(w, 3)})
 	})

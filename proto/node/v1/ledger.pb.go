@@ -80,7 +80,7 @@ func (x AuditResponse_Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditResponse_Fate.Descriptor instead.
 func (AuditResponse_Fate) EnumDescriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{35, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{36, 0}
 }
 
 type WorkerInfo struct {
@@ -284,8 +284,8 @@ type JoinRequest struct {
 	HasMap bool `protobuf:"varint,61,opt,name=has_map,json=hasMap,proto3" json:"has_map,omitempty"`
 	// Random. The incarnation seals its bindings with it.
 	Secret []byte `protobuf:"bytes,100,opt,name=secret,proto3" json:"secret,omitempty"`
-	// The latest exits of the previous incarnation that its ledger acknowledged. A store that is restored with the ledger has none of them.
-	PreviousExits *SeqSet `protobuf:"bytes,900,opt,name=previous_exits,json=previousExits,proto3" json:"previous_exits,omitempty"`
+	// The latest exits that its ledger acknowledged. A store that is restored with the ledger has none of them.
+	PreviousExits *Exits `protobuf:"bytes,910,opt,name=previous_exits,json=previousExits,proto3" json:"previous_exits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,9 +397,54 @@ func (x *JoinRequest) GetSecret() []byte {
 	return nil
 }
 
-func (x *JoinRequest) GetPreviousExits() *SeqSet {
+func (x *JoinRequest) GetPreviousExits() *Exits {
 	if x != nil {
 		return x.PreviousExits
+	}
+	return nil
+}
+
+type Exits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest is first.
+	Incarnations  []*Exits_Incarnation `protobuf:"bytes,1,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exits) Reset() {
+	*x = Exits{}
+	mi := &file_node_v1_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exits) ProtoMessage() {}
+
+func (x *Exits) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exits.ProtoReflect.Descriptor instead.
+func (*Exits) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Exits) GetIncarnations() []*Exits_Incarnation {
+	if x != nil {
+		return x.Incarnations
 	}
 	return nil
 }
@@ -425,7 +470,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[2]
+	mi := &file_node_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +482,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[2]
+	mi := &file_node_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +495,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *JoinResponse) GetMap() *ClusterMap {
@@ -577,7 +622,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[3]
+	mi := &file_node_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +634,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[3]
+	mi := &file_node_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +647,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PublishRequest) GetReceipt() []byte {
@@ -876,7 +921,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[4]
+	mi := &file_node_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +933,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[4]
+	mi := &file_node_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +946,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PublishResponse) GetFeatureLevel() uint32 {
@@ -1080,7 +1125,7 @@ type Use struct {
 
 func (x *Use) Reset() {
 	*x = Use{}
-	mi := &file_node_v1_ledger_proto_msgTypes[5]
+	mi := &file_node_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1137,7 @@ func (x *Use) String() string {
 func (*Use) ProtoMessage() {}
 
 func (x *Use) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[5]
+	mi := &file_node_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1150,7 @@ func (x *Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Use.ProtoReflect.Descriptor instead.
 func (*Use) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Use) GetTenant() string {
@@ -1182,7 +1227,7 @@ type DemandRequest struct {
 
 func (x *DemandRequest) Reset() {
 	*x = DemandRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[6]
+	mi := &file_node_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1239,7 @@ func (x *DemandRequest) String() string {
 func (*DemandRequest) ProtoMessage() {}
 
 func (x *DemandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[6]
+	mi := &file_node_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1252,7 @@ func (x *DemandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandRequest.ProtoReflect.Descriptor instead.
 func (*DemandRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DemandRequest) GetScheduler() uint64 {
@@ -1236,7 +1281,7 @@ type DemandResponse struct {
 
 func (x *DemandResponse) Reset() {
 	*x = DemandResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[7]
+	mi := &file_node_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1293,7 @@ func (x *DemandResponse) String() string {
 func (*DemandResponse) ProtoMessage() {}
 
 func (x *DemandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[7]
+	mi := &file_node_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1306,7 @@ func (x *DemandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandResponse.ProtoReflect.Descriptor instead.
 func (*DemandResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DemandResponse) GetUses() []*Use {
@@ -1294,7 +1339,7 @@ type MeetRequest struct {
 
 func (x *MeetRequest) Reset() {
 	*x = MeetRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[8]
+	mi := &file_node_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1351,7 @@ func (x *MeetRequest) String() string {
 func (*MeetRequest) ProtoMessage() {}
 
 func (x *MeetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[8]
+	mi := &file_node_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1364,7 @@ func (x *MeetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetRequest.ProtoReflect.Descriptor instead.
 func (*MeetRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MeetRequest) GetAddress() string {
@@ -1338,7 +1383,7 @@ type MeetResponse struct {
 
 func (x *MeetResponse) Reset() {
 	*x = MeetResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[9]
+	mi := &file_node_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1395,7 @@ func (x *MeetResponse) String() string {
 func (*MeetResponse) ProtoMessage() {}
 
 func (x *MeetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[9]
+	mi := &file_node_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1408,7 @@ func (x *MeetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetResponse.ProtoReflect.Descriptor instead.
 func (*MeetResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MeetResponse) GetAddresses() []string {
@@ -1381,7 +1426,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[10]
+	mi := &file_node_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1438,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[10]
+	mi := &file_node_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1451,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 // Digest is one cell's capacity. The first of a stream lists every worker as joined.
@@ -1457,7 +1502,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[11]
+	mi := &file_node_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1514,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[11]
+	mi := &file_node_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1527,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Digest) GetJoined() []*WorkerInfo {
@@ -1678,7 +1723,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[12]
+	mi := &file_node_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1735,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[12]
+	mi := &file_node_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1748,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StatusRequest) GetIds() []*ID {
@@ -1739,7 +1784,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_node_v1_ledger_proto_msgTypes[13]
+	mi := &file_node_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1796,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[13]
+	mi := &file_node_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1809,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Status) GetSandbox() *v1.Sandbox {
@@ -1825,7 +1870,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[14]
+	mi := &file_node_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1882,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[14]
+	mi := &file_node_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1895,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StatusResponse) GetStatuses() []*Status {
@@ -1915,7 +1960,7 @@ type KeptKill struct {
 
 func (x *KeptKill) Reset() {
 	*x = KeptKill{}
-	mi := &file_node_v1_ledger_proto_msgTypes[15]
+	mi := &file_node_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +1972,7 @@ func (x *KeptKill) String() string {
 func (*KeptKill) ProtoMessage() {}
 
 func (x *KeptKill) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[15]
+	mi := &file_node_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +1985,7 @@ func (x *KeptKill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptKill.ProtoReflect.Descriptor instead.
 func (*KeptKill) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeptKill) GetCell() uint32 {
@@ -2033,7 +2078,7 @@ type FoundKills struct {
 
 func (x *FoundKills) Reset() {
 	*x = FoundKills{}
-	mi := &file_node_v1_ledger_proto_msgTypes[16]
+	mi := &file_node_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2090,7 @@ func (x *FoundKills) String() string {
 func (*FoundKills) ProtoMessage() {}
 
 func (x *FoundKills) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[16]
+	mi := &file_node_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2103,7 @@ func (x *FoundKills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundKills.ProtoReflect.Descriptor instead.
 func (*FoundKills) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FoundKills) GetKills() []*KeptKill {
@@ -2098,7 +2143,7 @@ type KeptKills struct {
 
 func (x *KeptKills) Reset() {
 	*x = KeptKills{}
-	mi := &file_node_v1_ledger_proto_msgTypes[17]
+	mi := &file_node_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2155,7 @@ func (x *KeptKills) String() string {
 func (*KeptKills) ProtoMessage() {}
 
 func (x *KeptKills) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[17]
+	mi := &file_node_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2168,7 @@ func (x *KeptKills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptKills.ProtoReflect.Descriptor instead.
 func (*KeptKills) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *KeptKills) GetKills() []*KeptKill {
@@ -2142,7 +2187,7 @@ type TakeKillsRequest struct {
 
 func (x *TakeKillsRequest) Reset() {
 	*x = TakeKillsRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[18]
+	mi := &file_node_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2199,7 @@ func (x *TakeKillsRequest) String() string {
 func (*TakeKillsRequest) ProtoMessage() {}
 
 func (x *TakeKillsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[18]
+	mi := &file_node_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2212,7 @@ func (x *TakeKillsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeKillsRequest.ProtoReflect.Descriptor instead.
 func (*TakeKillsRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TakeKillsRequest) GetCell() uint32 {
@@ -2189,7 +2234,7 @@ type KeysKeptResponse struct {
 
 func (x *KeysKeptResponse) Reset() {
 	*x = KeysKeptResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[19]
+	mi := &file_node_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2246,7 @@ func (x *KeysKeptResponse) String() string {
 func (*KeysKeptResponse) ProtoMessage() {}
 
 func (x *KeysKeptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[19]
+	mi := &file_node_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2259,7 @@ func (x *KeysKeptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysKeptResponse.ProtoReflect.Descriptor instead.
 func (*KeysKeptResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeysKeptResponse) GetLongestMs() int64 {
@@ -2248,7 +2293,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[20]
+	mi := &file_node_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2305,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[20]
+	mi := &file_node_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2318,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListRequest) GetForKill() *KeptKill {
@@ -2339,7 +2384,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[21]
+	mi := &file_node_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2396,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[21]
+	mi := &file_node_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2409,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListResponse) GetSandboxes() []*v1.Sandbox {
@@ -2407,7 +2452,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_node_v1_ledger_proto_msgTypes[22]
+	mi := &file_node_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2464,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[22]
+	mi := &file_node_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2477,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Moment) GetClockMs() int64 {
@@ -2464,7 +2509,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[23]
+	mi := &file_node_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2521,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[23]
+	mi := &file_node_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2534,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -2546,7 +2591,7 @@ type SetRunPausedRequest struct {
 
 func (x *SetRunPausedRequest) Reset() {
 	*x = SetRunPausedRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[24]
+	mi := &file_node_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2603,7 @@ func (x *SetRunPausedRequest) String() string {
 func (*SetRunPausedRequest) ProtoMessage() {}
 
 func (x *SetRunPausedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[24]
+	mi := &file_node_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2616,7 @@ func (x *SetRunPausedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRunPausedRequest.ProtoReflect.Descriptor instead.
 func (*SetRunPausedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetRunPausedRequest) GetRun() string {
@@ -2657,7 +2702,7 @@ type ReadPausesRequest struct {
 
 func (x *ReadPausesRequest) Reset() {
 	*x = ReadPausesRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	mi := &file_node_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2714,7 @@ func (x *ReadPausesRequest) String() string {
 func (*ReadPausesRequest) ProtoMessage() {}
 
 func (x *ReadPausesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[25]
+	mi := &file_node_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2727,7 @@ func (x *ReadPausesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPausesRequest.ProtoReflect.Descriptor instead.
 func (*ReadPausesRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadPausesRequest) GetCell() uint32 {
@@ -2717,7 +2762,7 @@ type PauseCalls struct {
 
 func (x *PauseCalls) Reset() {
 	*x = PauseCalls{}
-	mi := &file_node_v1_ledger_proto_msgTypes[26]
+	mi := &file_node_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2774,7 @@ func (x *PauseCalls) String() string {
 func (*PauseCalls) ProtoMessage() {}
 
 func (x *PauseCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[26]
+	mi := &file_node_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2787,7 @@ func (x *PauseCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseCalls.ProtoReflect.Descriptor instead.
 func (*PauseCalls) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PauseCalls) GetCalls() []*SetRunPausedRequest {
@@ -2778,7 +2823,7 @@ type PauseDate struct {
 
 func (x *PauseDate) Reset() {
 	*x = PauseDate{}
-	mi := &file_node_v1_ledger_proto_msgTypes[27]
+	mi := &file_node_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +2835,7 @@ func (x *PauseDate) String() string {
 func (*PauseDate) ProtoMessage() {}
 
 func (x *PauseDate) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[27]
+	mi := &file_node_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +2848,7 @@ func (x *PauseDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseDate.ProtoReflect.Descriptor instead.
 func (*PauseDate) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PauseDate) GetClockMs() int64 {
@@ -2858,7 +2903,7 @@ type SetRunPausedResponse struct {
 
 func (x *SetRunPausedResponse) Reset() {
 	*x = SetRunPausedResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[28]
+	mi := &file_node_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +2915,7 @@ func (x *SetRunPausedResponse) String() string {
 func (*SetRunPausedResponse) ProtoMessage() {}
 
 func (x *SetRunPausedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[28]
+	mi := &file_node_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +2928,7 @@ func (x *SetRunPausedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRunPausedResponse.ProtoReflect.Descriptor instead.
 func (*SetRunPausedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetRunPausedResponse) GetHeldUp() bool {
@@ -2905,7 +2950,7 @@ type PausedRuns struct {
 
 func (x *PausedRuns) Reset() {
 	*x = PausedRuns{}
-	mi := &file_node_v1_ledger_proto_msgTypes[29]
+	mi := &file_node_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +2962,7 @@ func (x *PausedRuns) String() string {
 func (*PausedRuns) ProtoMessage() {}
 
 func (x *PausedRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[29]
+	mi := &file_node_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +2975,7 @@ func (x *PausedRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PausedRuns.ProtoReflect.Descriptor instead.
 func (*PausedRuns) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PausedRuns) GetVersion() uint64 {
@@ -2960,7 +3005,7 @@ type PauseProgress struct {
 
 func (x *PauseProgress) Reset() {
 	*x = PauseProgress{}
-	mi := &file_node_v1_ledger_proto_msgTypes[30]
+	mi := &file_node_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3017,7 @@ func (x *PauseProgress) String() string {
 func (*PauseProgress) ProtoMessage() {}
 
 func (x *PauseProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[30]
+	mi := &file_node_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3030,7 @@ func (x *PauseProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseProgress.ProtoReflect.Descriptor instead.
 func (*PauseProgress) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PauseProgress) GetVersion() uint64 {
@@ -3026,7 +3071,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[31]
+	mi := &file_node_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3083,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[31]
+	mi := &file_node_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3096,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DecideRequest) GetEpoch() uint32 {
@@ -3100,7 +3145,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[32]
+	mi := &file_node_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3157,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[32]
+	mi := &file_node_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3170,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DecideResponse) GetWinners() []*Binding {
@@ -3156,7 +3201,7 @@ type BindingsRequest struct {
 
 func (x *BindingsRequest) Reset() {
 	*x = BindingsRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[33]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3213,7 @@ func (x *BindingsRequest) String() string {
 func (*BindingsRequest) ProtoMessage() {}
 
 func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[33]
+	mi := &file_node_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3226,7 @@ func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindingsRequest.ProtoReflect.Descriptor instead.
 func (*BindingsRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BindingsRequest) GetPublished() bool {
@@ -3223,7 +3268,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3280,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[34]
+	mi := &file_node_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3293,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AuditRequest) GetIds() []*ID {
@@ -3281,7 +3326,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[35]
+	mi := &file_node_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3338,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[35]
+	mi := &file_node_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3351,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AuditResponse) GetFates() []AuditResponse_Fate {
@@ -3348,7 +3393,7 @@ type AdoptRequest struct {
 
 func (x *AdoptRequest) Reset() {
 	*x = AdoptRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[36]
+	mi := &file_node_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3405,7 @@ func (x *AdoptRequest) String() string {
 func (*AdoptRequest) ProtoMessage() {}
 
 func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[36]
+	mi := &file_node_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3418,7 @@ func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptRequest.ProtoReflect.Descriptor instead.
 func (*AdoptRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AdoptRequest) GetWinners() []*Binding {
@@ -3409,7 +3454,7 @@ type ReindexRequest struct {
 
 func (x *ReindexRequest) Reset() {
 	*x = ReindexRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[37]
+	mi := &file_node_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3466,7 @@ func (x *ReindexRequest) String() string {
 func (*ReindexRequest) ProtoMessage() {}
 
 func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[37]
+	mi := &file_node_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3479,7 @@ func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReindexRequest.ProtoReflect.Descriptor instead.
 func (*ReindexRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReindexRequest) GetLife() uint64 {
@@ -3490,7 +3535,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_v1_ledger_proto_msgTypes[38]
+	mi := &file_node_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3502,7 +3547,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[38]
+	mi := &file_node_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3515,7 +3560,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Damage) GetIds() []*ID {
@@ -3557,7 +3602,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[39]
+	mi := &file_node_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3569,7 +3614,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[39]
+	mi := &file_node_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3582,7 +3627,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AnnounceRequest) GetZone() string {
@@ -3698,7 +3743,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[40]
+	mi := &file_node_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3755,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[40]
+	mi := &file_node_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3768,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AnnounceResponse) GetStoreProof() *StoreProof {
@@ -3858,7 +3903,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[41]
+	mi := &file_node_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3870,7 +3915,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[41]
+	mi := &file_node_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3883,7 +3928,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CommitRequest) GetSegment() *Segment {
@@ -3954,7 +3999,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[42]
+	mi := &file_node_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3966,7 +4011,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[42]
+	mi := &file_node_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3979,7 +4024,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CommitResponse) GetTooOld() bool {
@@ -4047,7 +4092,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[43]
+	mi := &file_node_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4059,7 +4104,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[43]
+	mi := &file_node_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4072,7 +4117,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FeedRequest) GetRun() string {
@@ -4148,7 +4193,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[44]
+	mi := &file_node_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4160,7 +4205,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[44]
+	mi := &file_node_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4173,7 +4218,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TailRequest) GetAfter() uint64 {
@@ -4226,7 +4271,7 @@ type FeedEntry struct {
 
 func (x *FeedEntry) Reset() {
 	*x = FeedEntry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[45]
+	mi := &file_node_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4238,7 +4283,7 @@ func (x *FeedEntry) String() string {
 func (*FeedEntry) ProtoMessage() {}
 
 func (x *FeedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[45]
+	mi := &file_node_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4251,7 +4296,7 @@ func (x *FeedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEntry.ProtoReflect.Descriptor instead.
 func (*FeedEntry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FeedEntry) GetPosition() uint64 {
@@ -4317,7 +4362,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[46]
+	mi := &file_node_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4329,7 +4374,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[46]
+	mi := &file_node_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4342,7 +4387,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FeedResponse) GetEnds() []uint64 {
@@ -4433,7 +4478,7 @@ type IndexFile struct {
 
 func (x *IndexFile) Reset() {
 	*x = IndexFile{}
-	mi := &file_node_v1_ledger_proto_msgTypes[47]
+	mi := &file_node_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4445,7 +4490,7 @@ func (x *IndexFile) String() string {
 func (*IndexFile) ProtoMessage() {}
 
 func (x *IndexFile) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[47]
+	mi := &file_node_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4458,7 +4503,7 @@ func (x *IndexFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexFile.ProtoReflect.Descriptor instead.
 func (*IndexFile) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *IndexFile) GetAfter() uint64 {
@@ -4524,7 +4569,7 @@ type StoreProof struct {
 
 func (x *StoreProof) Reset() {
 	*x = StoreProof{}
-	mi := &file_node_v1_ledger_proto_msgTypes[48]
+	mi := &file_node_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4536,7 +4581,7 @@ func (x *StoreProof) String() string {
 func (*StoreProof) ProtoMessage() {}
 
 func (x *StoreProof) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[48]
+	mi := &file_node_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4549,7 +4594,7 @@ func (x *StoreProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreProof.ProtoReflect.Descriptor instead.
 func (*StoreProof) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *StoreProof) GetSegment() *Segment {
@@ -4573,6 +4618,58 @@ func (x *StoreProof) GetImageStamp() uint64 {
 	return 0
 }
 
+type Exits_Incarnation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Seqs          *SeqSet                `protobuf:"bytes,2,opt,name=seqs,proto3" json:"seqs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exits_Incarnation) Reset() {
+	*x = Exits_Incarnation{}
+	mi := &file_node_v1_ledger_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exits_Incarnation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exits_Incarnation) ProtoMessage() {}
+
+func (x *Exits_Incarnation) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exits_Incarnation.ProtoReflect.Descriptor instead.
+func (*Exits_Incarnation) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *Exits_Incarnation) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Exits_Incarnation) GetSeqs() *SeqSet {
+	if x != nil {
+		return x.Seqs
+	}
+	return nil
+}
+
 // A column has one free amount for each worker, in order of incarnation.
 type Digest_Column struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4584,7 +4681,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_ledger_proto_msgTypes[49]
+	mi := &file_node_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4596,7 +4693,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[49]
+	mi := &file_node_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4609,7 +4706,7 @@ func (x *Digest_Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest_Column.ProtoReflect.Descriptor instead.
 func (*Digest_Column) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{11, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Digest_Column) GetUnit() int64 {
@@ -4637,7 +4734,7 @@ type Digest_Want struct {
 
 func (x *Digest_Want) Reset() {
 	*x = Digest_Want{}
-	mi := &file_node_v1_ledger_proto_msgTypes[50]
+	mi := &file_node_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4649,7 +4746,7 @@ func (x *Digest_Want) String() string {
 func (*Digest_Want) ProtoMessage() {}
 
 func (x *Digest_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[50]
+	mi := &file_node_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4662,7 +4759,7 @@ func (x *Digest_Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest_Want.ProtoReflect.Descriptor instead.
 func (*Digest_Want) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{11, 1}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{12, 1}
 }
 
 func (x *Digest_Want) GetShape() *v1.Resources {
@@ -4697,7 +4794,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[52]
+	mi := &file_node_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4709,7 +4806,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[52]
+	mi := &file_node_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4722,7 +4819,7 @@ func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Entry.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{41, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{42, 0}
 }
 
 func (x *CommitRequest_Entry) GetIncarnation() uint32 {
@@ -4786,7 +4883,7 @@ type FeedResponse_Chunk struct {
 
 func (x *FeedResponse_Chunk) Reset() {
 	*x = FeedResponse_Chunk{}
-	mi := &file_node_v1_ledger_proto_msgTypes[53]
+	mi := &file_node_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4798,7 +4895,7 @@ func (x *FeedResponse_Chunk) String() string {
 func (*FeedResponse_Chunk) ProtoMessage() {}
 
 func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[53]
+	mi := &file_node_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4811,7 +4908,7 @@ func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse_Chunk.ProtoReflect.Descriptor instead.
 func (*FeedResponse_Chunk) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{46, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{47, 0}
 }
 
 func (x *FeedResponse_Chunk) GetCopies() []*Extent {
@@ -4853,7 +4950,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x04lean\x18P \x01(\bR\x04lean\x12\x1b\n" +
 	"\ttiny_disk\x18R \x01(\bR\btinyDisk\x12 \n" +
 	"\vcertificate\x18d \x01(\tR\vcertificateB\v\n" +
-	"\t_features\"\xce\x03\n" +
+	"\t_features\"\xcd\x03\n" +
 	"\vJoinRequest\x12\x1b\n" +
 	"\bsuspects\x18\xb8\x03 \x03(\rR\bsuspects\x12$\n" +
 	"\rnew_directory\x18\xb9\x03 \x01(\bR\fnewDirectory\x124\n" +
@@ -4866,8 +4963,13 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"last_panel\x18< \x01(\v2\x17.swarmbox.node.v1.PanelR\tlastPanel\x12\x17\n" +
 	"\ahas_map\x18= \x01(\bR\x06hasMap\x12\x16\n" +
-	"\x06secret\x18d \x01(\fR\x06secret\x12@\n" +
-	"\x0eprevious_exits\x18\x84\a \x01(\v2\x18.swarmbox.node.v1.SeqSetR\rpreviousExitsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xab\x02\n" +
+	"\x06secret\x18d \x01(\fR\x06secret\x12?\n" +
+	"\x0eprevious_exits\x18\x8e\a \x01(\v2\x17.swarmbox.node.v1.ExitsR\rpreviousExitsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xa5\x01\n" +
+	"\x05Exits\x12G\n" +
+	"\fincarnations\x18\x01 \x03(\v2#.swarmbox.node.v1.Exits.IncarnationR\fincarnations\x1aS\n" +
+	"\vIncarnation\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12,\n" +
+	"\x04seqs\x18\x02 \x01(\v2\x18.swarmbox.node.v1.SeqSetR\x04seqs\"\xab\x02\n" +
 	"\fJoinResponse\x12/\n" +
 	"\x03map\x18\xb8\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x18\n" +
@@ -5332,256 +5434,260 @@ func file_node_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_node_v1_ledger_proto_goTypes = []any{
 	(AuditResponse_Fate)(0),         // 0: swarmbox.node.v1.AuditResponse.Fate
 	(*WorkerInfo)(nil),              // 1: swarmbox.node.v1.WorkerInfo
 	(*JoinRequest)(nil),             // 2: swarmbox.node.v1.JoinRequest
-	(*JoinResponse)(nil),            // 3: swarmbox.node.v1.JoinResponse
-	(*PublishRequest)(nil),          // 4: swarmbox.node.v1.PublishRequest
-	(*PublishResponse)(nil),         // 5: swarmbox.node.v1.PublishResponse
-	(*Use)(nil),                     // 6: swarmbox.node.v1.Use
-	(*DemandRequest)(nil),           // 7: swarmbox.node.v1.DemandRequest
-	(*DemandResponse)(nil),          // 8: swarmbox.node.v1.DemandResponse
-	(*MeetRequest)(nil),             // 9: swarmbox.node.v1.MeetRequest
-	(*MeetResponse)(nil),            // 10: swarmbox.node.v1.MeetResponse
-	(*WatchRequest)(nil),            // 11: swarmbox.node.v1.WatchRequest
-	(*Digest)(nil),                  // 12: swarmbox.node.v1.Digest
-	(*StatusRequest)(nil),           // 13: swarmbox.node.v1.StatusRequest
-	(*Status)(nil),                  // 14: swarmbox.node.v1.Status
-	(*StatusResponse)(nil),          // 15: swarmbox.node.v1.StatusResponse
-	(*KeptKill)(nil),                // 16: swarmbox.node.v1.KeptKill
-	(*FoundKills)(nil),              // 17: swarmbox.node.v1.FoundKills
-	(*KeptKills)(nil),               // 18: swarmbox.node.v1.KeptKills
-	(*TakeKillsRequest)(nil),        // 19: swarmbox.node.v1.TakeKillsRequest
-	(*KeysKeptResponse)(nil),        // 20: swarmbox.node.v1.KeysKeptResponse
-	(*ListRequest)(nil),             // 21: swarmbox.node.v1.ListRequest
-	(*ListResponse)(nil),            // 22: swarmbox.node.v1.ListResponse
-	(*Moment)(nil),                  // 23: swarmbox.node.v1.Moment
-	(*CancelRunRequest)(nil),        // 24: swarmbox.node.v1.CancelRunRequest
-	(*SetRunPausedRequest)(nil),     // 25: swarmbox.node.v1.SetRunPausedRequest
-	(*ReadPausesRequest)(nil),       // 26: swarmbox.node.v1.ReadPausesRequest
-	(*PauseCalls)(nil),              // 27: swarmbox.node.v1.PauseCalls
-	(*PauseDate)(nil),               // 28: swarmbox.node.v1.PauseDate
-	(*SetRunPausedResponse)(nil),    // 29: swarmbox.node.v1.SetRunPausedResponse
-	(*PausedRuns)(nil),              // 30: swarmbox.node.v1.PausedRuns
-	(*PauseProgress)(nil),           // 31: swarmbox.node.v1.PauseProgress
-	(*DecideRequest)(nil),           // 32: swarmbox.node.v1.DecideRequest
-	(*DecideResponse)(nil),          // 33: swarmbox.node.v1.DecideResponse
-	(*BindingsRequest)(nil),         // 34: swarmbox.node.v1.BindingsRequest
-	(*AuditRequest)(nil),            // 35: swarmbox.node.v1.AuditRequest
-	(*AuditResponse)(nil),           // 36: swarmbox.node.v1.AuditResponse
-	(*AdoptRequest)(nil),            // 37: swarmbox.node.v1.AdoptRequest
-	(*ReindexRequest)(nil),          // 38: swarmbox.node.v1.ReindexRequest
-	(*Damage)(nil),                  // 39: swarmbox.node.v1.Damage
-	(*AnnounceRequest)(nil),         // 40: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),        // 41: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),           // 42: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),          // 43: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),             // 44: swarmbox.node.v1.FeedRequest
-	(*TailRequest)(nil),             // 45: swarmbox.node.v1.TailRequest
-	(*FeedEntry)(nil),               // 46: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),            // 47: swarmbox.node.v1.FeedResponse
-	(*IndexFile)(nil),               // 48: swarmbox.node.v1.IndexFile
-	(*StoreProof)(nil),              // 49: swarmbox.node.v1.StoreProof
-	(*Digest_Column)(nil),           // 50: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),             // 51: swarmbox.node.v1.Digest.Want
-	nil,                             // 52: swarmbox.node.v1.Digest.ShortOfEntry
-	(*CommitRequest_Entry)(nil),     // 53: swarmbox.node.v1.CommitRequest.Entry
-	(*FeedResponse_Chunk)(nil),      // 54: swarmbox.node.v1.FeedResponse.Chunk
-	(*v1.Resources)(nil),            // 55: swarmbox.v1.Resources
-	(*Panel)(nil),                   // 56: swarmbox.node.v1.Panel
-	(*SeqSet)(nil),                  // 57: swarmbox.node.v1.SeqSet
-	(*ClusterMap)(nil),              // 58: swarmbox.node.v1.ClusterMap
-	(*Change)(nil),                  // 59: swarmbox.node.v1.Change
-	(v1.Supply)(0),                  // 60: swarmbox.v1.Supply
-	(*v1.Counts)(nil),               // 61: swarmbox.v1.Counts
-	(*ID)(nil),                      // 62: swarmbox.node.v1.ID
-	(*v1.Sandbox)(nil),              // 63: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),                // 64: swarmbox.v1.Error
-	(*Extent)(nil),                  // 65: swarmbox.node.v1.Extent
-	(v1.State)(0),                   // 66: swarmbox.v1.State
-	(*Binding)(nil),                 // 67: swarmbox.node.v1.Binding
-	(*Segment)(nil),                 // 68: swarmbox.node.v1.Segment
-	(*Notes)(nil),                   // 69: swarmbox.node.v1.Notes
-	(*v1.Empty)(nil),                // 70: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),      // 71: swarmbox.v1.ListRunsRequest
-	(*v1.AcceptKeyLossRequest)(nil), // 72: swarmbox.v1.AcceptKeyLossRequest
-	(*FoundRequest)(nil),            // 73: swarmbox.node.v1.FoundRequest
-	(*MapNews)(nil),                 // 74: swarmbox.node.v1.MapNews
-	(*ClusterMap_Move)(nil),         // 75: swarmbox.node.v1.ClusterMap.Move
-	(*Segments)(nil),                // 76: swarmbox.node.v1.Segments
-	(*v1.ListRunsResponse)(nil),     // 77: swarmbox.v1.ListRunsResponse
-	(*CopyChunk)(nil),               // 78: swarmbox.node.v1.CopyChunk
-	(*CellDescription)(nil),         // 79: swarmbox.node.v1.CellDescription
-	(*ReplicaDescription)(nil),      // 80: swarmbox.node.v1.ReplicaDescription
+	(*Exits)(nil),                   // 3: swarmbox.node.v1.Exits
+	(*JoinResponse)(nil),            // 4: swarmbox.node.v1.JoinResponse
+	(*PublishRequest)(nil),          // 5: swarmbox.node.v1.PublishRequest
+	(*PublishResponse)(nil),         // 6: swarmbox.node.v1.PublishResponse
+	(*Use)(nil),                     // 7: swarmbox.node.v1.Use
+	(*DemandRequest)(nil),           // 8: swarmbox.node.v1.DemandRequest
+	(*DemandResponse)(nil),          // 9: swarmbox.node.v1.DemandResponse
+	(*MeetRequest)(nil),             // 10: swarmbox.node.v1.MeetRequest
+	(*MeetResponse)(nil),            // 11: swarmbox.node.v1.MeetResponse
+	(*WatchRequest)(nil),            // 12: swarmbox.node.v1.WatchRequest
+	(*Digest)(nil),                  // 13: swarmbox.node.v1.Digest
+	(*StatusRequest)(nil),           // 14: swarmbox.node.v1.StatusRequest
+	(*Status)(nil),                  // 15: swarmbox.node.v1.Status
+	(*StatusResponse)(nil),          // 16: swarmbox.node.v1.StatusResponse
+	(*KeptKill)(nil),                // 17: swarmbox.node.v1.KeptKill
+	(*FoundKills)(nil),              // 18: swarmbox.node.v1.FoundKills
+	(*KeptKills)(nil),               // 19: swarmbox.node.v1.KeptKills
+	(*TakeKillsRequest)(nil),        // 20: swarmbox.node.v1.TakeKillsRequest
+	(*KeysKeptResponse)(nil),        // 21: swarmbox.node.v1.KeysKeptResponse
+	(*ListRequest)(nil),             // 22: swarmbox.node.v1.ListRequest
+	(*ListResponse)(nil),            // 23: swarmbox.node.v1.ListResponse
+	(*Moment)(nil),                  // 24: swarmbox.node.v1.Moment
+	(*CancelRunRequest)(nil),        // 25: swarmbox.node.v1.CancelRunRequest
+	(*SetRunPausedRequest)(nil),     // 26: swarmbox.node.v1.SetRunPausedRequest
+	(*ReadPausesRequest)(nil),       // 27: swarmbox.node.v1.ReadPausesRequest
+	(*PauseCalls)(nil),              // 28: swarmbox.node.v1.PauseCalls
+	(*PauseDate)(nil),               // 29: swarmbox.node.v1.PauseDate
+	(*SetRunPausedResponse)(nil),    // 30: swarmbox.node.v1.SetRunPausedResponse
+	(*PausedRuns)(nil),              // 31: swarmbox.node.v1.PausedRuns
+	(*PauseProgress)(nil),           // 32: swarmbox.node.v1.PauseProgress
+	(*DecideRequest)(nil),           // 33: swarmbox.node.v1.DecideRequest
+	(*DecideResponse)(nil),          // 34: swarmbox.node.v1.DecideResponse
+	(*BindingsRequest)(nil),         // 35: swarmbox.node.v1.BindingsRequest
+	(*AuditRequest)(nil),            // 36: swarmbox.node.v1.AuditRequest
+	(*AuditResponse)(nil),           // 37: swarmbox.node.v1.AuditResponse
+	(*AdoptRequest)(nil),            // 38: swarmbox.node.v1.AdoptRequest
+	(*ReindexRequest)(nil),          // 39: swarmbox.node.v1.ReindexRequest
+	(*Damage)(nil),                  // 40: swarmbox.node.v1.Damage
+	(*AnnounceRequest)(nil),         // 41: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),        // 42: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),           // 43: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),          // 44: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),             // 45: swarmbox.node.v1.FeedRequest
+	(*TailRequest)(nil),             // 46: swarmbox.node.v1.TailRequest
+	(*FeedEntry)(nil),               // 47: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),            // 48: swarmbox.node.v1.FeedResponse
+	(*IndexFile)(nil),               // 49: swarmbox.node.v1.IndexFile
+	(*StoreProof)(nil),              // 50: swarmbox.node.v1.StoreProof
+	(*Exits_Incarnation)(nil),       // 51: swarmbox.node.v1.Exits.Incarnation
+	(*Digest_Column)(nil),           // 52: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),             // 53: swarmbox.node.v1.Digest.Want
+	nil,                             // 54: swarmbox.node.v1.Digest.ShortOfEntry
+	(*CommitRequest_Entry)(nil),     // 55: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),      // 56: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.Resources)(nil),            // 57: swarmbox.v1.Resources
+	(*Panel)(nil),                   // 58: swarmbox.node.v1.Panel
+	(*ClusterMap)(nil),              // 59: swarmbox.node.v1.ClusterMap
+	(*Change)(nil),                  // 60: swarmbox.node.v1.Change
+	(*SeqSet)(nil),                  // 61: swarmbox.node.v1.SeqSet
+	(v1.Supply)(0),                  // 62: swarmbox.v1.Supply
+	(*v1.Counts)(nil),               // 63: swarmbox.v1.Counts
+	(*ID)(nil),                      // 64: swarmbox.node.v1.ID
+	(*v1.Sandbox)(nil),              // 65: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),                // 66: swarmbox.v1.Error
+	(*Extent)(nil),                  // 67: swarmbox.node.v1.Extent
+	(v1.State)(0),                   // 68: swarmbox.v1.State
+	(*Binding)(nil),                 // 69: swarmbox.node.v1.Binding
+	(*Segment)(nil),                 // 70: swarmbox.node.v1.Segment
+	(*Notes)(nil),                   // 71: swarmbox.node.v1.Notes
+	(*v1.Empty)(nil),                // 72: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),      // 73: swarmbox.v1.ListRunsRequest
+	(*v1.AcceptKeyLossRequest)(nil), // 74: swarmbox.v1.AcceptKeyLossRequest
+	(*FoundRequest)(nil),            // 75: swarmbox.node.v1.FoundRequest
+	(*MapNews)(nil),                 // 76: swarmbox.node.v1.MapNews
+	(*ClusterMap_Move)(nil),         // 77: swarmbox.node.v1.ClusterMap.Move
+	(*Segments)(nil),                // 78: swarmbox.node.v1.Segments
+	(*v1.ListRunsResponse)(nil),     // 79: swarmbox.v1.ListRunsResponse
+	(*CopyChunk)(nil),               // 80: swarmbox.node.v1.CopyChunk
+	(*CellDescription)(nil),         // 81: swarmbox.node.v1.CellDescription
+	(*ReplicaDescription)(nil),      // 82: swarmbox.node.v1.ReplicaDescription
 }
 var file_node_v1_ledger_proto_depIdxs = []int32{
-	55,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	57,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	1,   // 1: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	56,  // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
-	57,  // 3: swarmbox.node.v1.JoinRequest.previous_exits:type_name -> swarmbox.node.v1.SeqSet
-	58,  // 4: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
-	56,  // 5: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
-	59,  // 6: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	57,  // 7: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
-	55,  // 8: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	55,  // 9: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	60,  // 10: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
-	31,  // 11: swarmbox.node.v1.PublishRequest.pauses:type_name -> swarmbox.node.v1.PauseProgress
-	6,   // 12: swarmbox.node.v1.PublishRequest.uses:type_name -> swarmbox.node.v1.Use
-	56,  // 13: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	30,  // 14: swarmbox.node.v1.PublishResponse.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
-	55,  // 15: swarmbox.node.v1.Use.held:type_name -> swarmbox.v1.Resources
-	55,  // 16: swarmbox.node.v1.Use.freed_per_ks:type_name -> swarmbox.v1.Resources
-	55,  // 17: swarmbox.node.v1.Use.asked_per_ks:type_name -> swarmbox.v1.Resources
-	6,   // 18: swarmbox.node.v1.DemandRequest.uses:type_name -> swarmbox.node.v1.Use
-	6,   // 19: swarmbox.node.v1.DemandResponse.uses:type_name -> swarmbox.node.v1.Use
-	6,   // 20: swarmbox.node.v1.DemandResponse.own:type_name -> swarmbox.node.v1.Use
-	1,   // 21: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	50,  // 22: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	50,  // 23: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	50,  // 24: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	56,  // 25: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	58,  // 26: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
-	61,  // 27: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	51,  // 28: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
-	6,   // 29: swarmbox.node.v1.Digest.uses:type_name -> swarmbox.node.v1.Use
-	52,  // 30: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
-	1,   // 31: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	62,  // 32: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	63,  // 33: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	64,  // 34: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	65,  // 35: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	14,  // 36: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	25,  // 37: swarmbox.node.v1.KeptKill.resume:type_name -> swarmbox.node.v1.SetRunPausedRequest
-	16,  // 38: swarmbox.node.v1.FoundKills.kills:type_name -> swarmbox.node.v1.KeptKill
-	23,  // 39: swarmbox.node.v1.FoundKills.now:type_name -> swarmbox.node.v1.Moment
-	28,  // 40: swarmbox.node.v1.FoundKills.date:type_name -> swarmbox.node.v1.PauseDate
-	16,  // 41: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
-	16,  // 42: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
-	66,  // 43: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	62,  // 44: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	63,  // 45: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	23,  // 46: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
-	25,  // 47: swarmbox.node.v1.CancelRunRequest.resume:type_name -> swarmbox.node.v1.SetRunPausedRequest
-	25,  // 48: swarmbox.node.v1.ReadPausesRequest.paused:type_name -> swarmbox.node.v1.SetRunPausedRequest
-	25,  // 49: swarmbox.node.v1.PauseCalls.calls:type_name -> swarmbox.node.v1.SetRunPausedRequest
-	16,  // 50: swarmbox.node.v1.PauseCalls.left_out:type_name -> swarmbox.node.v1.KeptKill
-	67,  // 51: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	67,  // 52: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	56,  // 53: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	62,  // 54: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	0,   // 55: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	67,  // 56: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	68,  // 57: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	62,  // 58: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	62,  // 59: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	49,  // 60: swarmbox.node.v1.AnnounceResponse.store_proof:type_name -> swarmbox.node.v1.StoreProof
-	68,  // 61: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	53,  // 62: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	69,  // 63: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	49,  // 64: swarmbox.node.v1.CommitResponse.store_proof:type_name -> swarmbox.node.v1.StoreProof
-	65,  // 65: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	62,  // 66: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	62,  // 67: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	46,  // 68: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	54,  // 69: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	68,  // 70: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	68,  // 71: swarmbox.node.v1.StoreProof.segment:type_name -> swarmbox.node.v1.Segment
-	55,  // 72: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	60,  // 73: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
-	59,  // 74: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	65,  // 75: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	2,   // 76: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	4,   // 77: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	4,   // 78: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
-	70,  // 79: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	11,  // 80: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	9,   // 81: swarmbox.node.v1.Ledger.Meet:input_type -> swarmbox.node.v1.MeetRequest
-	7,   // 82: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
-	13,  // 83: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	21,  // 84: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	71,  // 85: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	70,  // 86: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	24,  // 87: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	25,  // 88: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	25,  // 89: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	26,  // 90: swarmbox.node.v1.Ledger.ReadPauses:input_type -> swarmbox.node.v1.ReadPausesRequest
-	18,  // 91: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
-	19,  // 92: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
-	18,  // 93: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
-	18,  // 94: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
-	70,  // 95: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
-	32,  // 96: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	34,  // 97: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	35,  // 98: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	37,  // 99: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	72,  // 100: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	70,  // 101: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	70,  // 102: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
-	73,  // 103: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	74,  // 104: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
-	58,  // 105: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
-	58,  // 106: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
-	75,  // 107: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
-	40,  // 108: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	42,  // 109: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	44,  // 110: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	45,  // 111: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	48,  // 112: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	39,  // 113: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	62,  // 114: swarmbox.node.v1.Ledger.Owner:input_type -> swarmbox.node.v1.ID
-	76,  // 115: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	38,  // 116: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	70,  // 117: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	3,   // 118: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	5,   // 119: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	23,  // 120: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.node.v1.Moment
-	23,  // 121: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	12,  // 122: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	10,  // 123: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
-	8,   // 124: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
-	15,  // 125: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	22,  // 126: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	77,  // 127: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	23,  // 128: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	70,  // 129: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	28,  // 130: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
-	29,  // 131: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
-	27,  // 132: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
-	70,  // 133: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
-	18,  // 134: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
-	70,  // 135: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
-	17,  // 136: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
-	20,  // 137: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
-	33,  // 138: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	78,  // 139: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	36,  // 140: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	70,  // 141: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	70,  // 142: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	79,  // 143: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	80,  // 144: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
-	70,  // 145: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	74,  // 146: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
-	70,  // 147: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
-	70,  // 148: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
-	70,  // 149: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
-	41,  // 150: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	43,  // 151: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	47,  // 152: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	47,  // 153: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	70,  // 154: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	70,  // 155: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	1,   // 156: swarmbox.node.v1.Ledger.Owner:output_type -> swarmbox.node.v1.WorkerInfo
-	76,  // 157: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	76,  // 158: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	69,  // 159: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	118, // [118:160] is the sub-list for method output_type
-	76,  // [76:118] is the sub-list for method input_type
-	76,  // [76:76] is the sub-list for extension type_name
-	76,  // [76:76] is the sub-list for extension extendee
-	0,   // [0:76] is the sub-list for field type_name
+	58,  // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
+	3,   // 3: swarmbox.node.v1.JoinRequest.previous_exits:type_name -> swarmbox.node.v1.Exits
+	51,  // 4: swarmbox.node.v1.Exits.incarnations:type_name -> swarmbox.node.v1.Exits.Incarnation
+	59,  // 5: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
+	58,  // 6: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
+	60,  // 7: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	61,  // 8: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
+	57,  // 9: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	57,  // 10: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	62,  // 11: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
+	32,  // 12: swarmbox.node.v1.PublishRequest.pauses:type_name -> swarmbox.node.v1.PauseProgress
+	7,   // 13: swarmbox.node.v1.PublishRequest.uses:type_name -> swarmbox.node.v1.Use
+	58,  // 14: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	31,  // 15: swarmbox.node.v1.PublishResponse.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
+	57,  // 16: swarmbox.node.v1.Use.held:type_name -> swarmbox.v1.Resources
+	57,  // 17: swarmbox.node.v1.Use.freed_per_ks:type_name -> swarmbox.v1.Resources
+	57,  // 18: swarmbox.node.v1.Use.asked_per_ks:type_name -> swarmbox.v1.Resources
+	7,   // 19: swarmbox.node.v1.DemandRequest.uses:type_name -> swarmbox.node.v1.Use
+	7,   // 20: swarmbox.node.v1.DemandResponse.uses:type_name -> swarmbox.node.v1.Use
+	7,   // 21: swarmbox.node.v1.DemandResponse.own:type_name -> swarmbox.node.v1.Use
+	1,   // 22: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
+	52,  // 23: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	52,  // 24: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	52,  // 25: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	58,  // 26: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	59,  // 27: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
+	63,  // 28: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	53,  // 29: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	7,   // 30: swarmbox.node.v1.Digest.uses:type_name -> swarmbox.node.v1.Use
+	54,  // 31: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
+	1,   // 32: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
+	64,  // 33: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	65,  // 34: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	66,  // 35: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	67,  // 36: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	15,  // 37: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	26,  // 38: swarmbox.node.v1.KeptKill.resume:type_name -> swarmbox.node.v1.SetRunPausedRequest
+	17,  // 39: swarmbox.node.v1.FoundKills.kills:type_name -> swarmbox.node.v1.KeptKill
+	24,  // 40: swarmbox.node.v1.FoundKills.now:type_name -> swarmbox.node.v1.Moment
+	29,  // 41: swarmbox.node.v1.FoundKills.date:type_name -> swarmbox.node.v1.PauseDate
+	17,  // 42: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
+	17,  // 43: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
+	68,  // 44: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	64,  // 45: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	65,  // 46: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	24,  // 47: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
+	26,  // 48: swarmbox.node.v1.CancelRunRequest.resume:type_name -> swarmbox.node.v1.SetRunPausedRequest
+	26,  // 49: swarmbox.node.v1.ReadPausesRequest.paused:type_name -> swarmbox.node.v1.SetRunPausedRequest
+	26,  // 50: swarmbox.node.v1.PauseCalls.calls:type_name -> swarmbox.node.v1.SetRunPausedRequest
+	17,  // 51: swarmbox.node.v1.PauseCalls.left_out:type_name -> swarmbox.node.v1.KeptKill
+	69,  // 52: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	69,  // 53: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	58,  // 54: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	64,  // 55: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	0,   // 56: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	69,  // 57: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	70,  // 58: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	64,  // 59: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	64,  // 60: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	50,  // 61: swarmbox.node.v1.AnnounceResponse.store_proof:type_name -> swarmbox.node.v1.StoreProof
+	70,  // 62: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	55,  // 63: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	71,  // 64: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	50,  // 65: swarmbox.node.v1.CommitResponse.store_proof:type_name -> swarmbox.node.v1.StoreProof
+	67,  // 66: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	64,  // 67: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	64,  // 68: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	47,  // 69: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	56,  // 70: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	70,  // 71: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	70,  // 72: swarmbox.node.v1.StoreProof.segment:type_name -> swarmbox.node.v1.Segment
+	61,  // 73: swarmbox.node.v1.Exits.Incarnation.seqs:type_name -> swarmbox.node.v1.SeqSet
+	57,  // 74: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	62,  // 75: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
+	60,  // 76: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	67,  // 77: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	2,   // 78: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	5,   // 79: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	5,   // 80: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
+	72,  // 81: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	12,  // 82: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	10,  // 83: swarmbox.node.v1.Ledger.Meet:input_type -> swarmbox.node.v1.MeetRequest
+	8,   // 84: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
+	14,  // 85: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	22,  // 86: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	73,  // 87: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	72,  // 88: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	25,  // 89: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	26,  // 90: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	26,  // 91: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	27,  // 92: swarmbox.node.v1.Ledger.ReadPauses:input_type -> swarmbox.node.v1.ReadPausesRequest
+	19,  // 93: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
+	20,  // 94: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
+	19,  // 95: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
+	19,  // 96: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
+	72,  // 97: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
+	33,  // 98: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	35,  // 99: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	36,  // 100: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	38,  // 101: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	74,  // 102: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	72,  // 103: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	72,  // 104: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
+	75,  // 105: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	76,  // 106: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
+	59,  // 107: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
+	59,  // 108: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
+	77,  // 109: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
+	41,  // 110: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	43,  // 111: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	45,  // 112: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	46,  // 113: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	49,  // 114: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	40,  // 115: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	64,  // 116: swarmbox.node.v1.Ledger.Owner:input_type -> swarmbox.node.v1.ID
+	78,  // 117: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	39,  // 118: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	72,  // 119: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	4,   // 120: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	6,   // 121: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	24,  // 122: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.node.v1.Moment
+	24,  // 123: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	13,  // 124: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	11,  // 125: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
+	9,   // 126: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
+	16,  // 127: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	23,  // 128: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	79,  // 129: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	24,  // 130: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	72,  // 131: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	29,  // 132: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
+	30,  // 133: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
+	28,  // 134: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
+	72,  // 135: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	19,  // 136: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	72,  // 137: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	18,  // 138: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
+	21,  // 139: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	34,  // 140: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	80,  // 141: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	37,  // 142: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	72,  // 143: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	72,  // 144: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	81,  // 145: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	82,  // 146: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
+	72,  // 147: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	76,  // 148: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	72,  // 149: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
+	72,  // 150: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
+	72,  // 151: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
+	42,  // 152: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	44,  // 153: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	48,  // 154: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	48,  // 155: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	72,  // 156: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	72,  // 157: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	1,   // 158: swarmbox.node.v1.Ledger.Owner:output_type -> swarmbox.node.v1.WorkerInfo
+	78,  // 159: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	78,  // 160: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	71,  // 161: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	120, // [120:162] is the sub-list for method output_type
+	78,  // [78:120] is the sub-list for method input_type
+	78,  // [78:78] is the sub-list for extension type_name
+	78,  // [78:78] is the sub-list for extension extendee
+	0,   // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_ledger_proto_init() }
@@ -5594,15 +5700,15 @@ func file_node_v1_ledger_proto_init() {
 	file_node_v1_map_proto_init()
 	file_node_v1_witness_proto_init()
 	file_node_v1_ledger_proto_msgTypes[0].OneofWrappers = []any{}
-	file_node_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
-	file_node_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
+	file_node_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
+	file_node_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_ledger_proto_rawDesc), len(file_node_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   54,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -79,8 +79,8 @@ func (s *SeqSet) From(first uint64) iter.Seq[uint64] {
 	}
 }
 
-// MaxExitWords bounds JoinRequest.PreviousExits, to about 16,000 sandboxes.
-const MaxExitWords = 256
+// These bound JoinRequest.PreviousExits, to about 16,000 sandboxes of each of its incarnations.
+const MaxExitWords, MaxExitIncarnations = 256, 8
 
 // Last drops all but so many of the set's highest words, and returns it.
 func (s *SeqSet) Last(words int) *SeqSet {
