@@ -107,6 +107,16 @@ func (l *ledger) Status(ctx context.Context, req *nodev1.StatusRequest) (*nodev1
 	return within(ctx, l.env, l.longReads, build)
 }
 
+func (l *ledger) FindWorkers(ctx context.Context, req *nodev1.StatusRequest) (*nodev1.StatusResponse, error) {
+	resp := &nodev1.StatusResponse{}
+	return resp, l.inTurns(ctx, req.Ids, func(s *state.State, ids []*nodev1.ID) {
+		for _, id := range ids {
+			worker := s.WorkerOf(id.GetIncarnation())
+			resp.Statuses = append(resp.Statuses, &nodev1.Status{Sandbox: &apiv1.Sandbox{Worker: worker.GetName()}, Address: worker.GetAddress()})
+		}
+	})
+}
+
 func (l *ledger) List(ctx context.Context, req *nodev1.ListRequest) (*nodev1.ListResponse, error) {
 	if err := l.barrier(ctx); err != nil {
 		return nil, err

@@ -56,8 +56,8 @@ func (l loneLedger) givesKeys() bool {
 // openDuringRecovery has the ledger's methods that need not wait for the store, by the reason.
 var openDuringRecovery = map[string]string{
 	"the recovery needs it":               "Announce Commit Reindex File DueNotes Join Publish Extend CopyMap",
-	"it says nothing of the cell's past":  "Clock Now Meet Demand Identify",
-	"it only adds to what is known":       "NoteDamage KeepKills DropKills TakeKills",
+	"it says nothing of the cell's past":  "Clock Now Meet Demand Identify FindWorkers",
+	"it only adds to what is known":       "Adopt NoteDamage KeepKills DropKills TakeKills",
 	"it waits for the last life's fences": "CancelRun SetRunPaused",
 }
 

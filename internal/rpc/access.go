@@ -67,6 +67,7 @@ var callers = map[string][]credentials.Role{
 	nodev1.Ledger_Demand_FullMethodName:        {scheduler},
 	nodev1.Ledger_Meet_FullMethodName:          {scheduler},
 	nodev1.Ledger_Status_FullMethodName:        {scheduler},
+	nodev1.Ledger_FindWorkers_FullMethodName:   {scheduler},
 	nodev1.Ledger_List_FullMethodName:          {scheduler},
 	nodev1.Ledger_ListRuns_FullMethodName:      {scheduler},
 	nodev1.Ledger_Now_FullMethodName:           {scheduler},

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -41,17 +42,42 @@ func (s *Scheduler) askWorkersOfUnknown(ctx context.Context, ids []*nodev1.ID, s
 	}
 }
 
+// findWorkers groups IDs by their workers. For a cell that has had no quorum since this scheduler started, it asks any replica.
+func (s *Scheduler) findWorkers(ctx context.Context, ids []*nodev1.ID, within time.Duration) map[rpc.Target][]*nodev1.ID {
+	byWorker, unheard := map[rpc.Target][]*nodev1.ID{}, make([]int, len(ids))
+	workers := make([]rpc.Target, len(ids))
+	for i, id := range ids {
+		workers[i].Worker, workers[i].Address = s.view.Owner(sandbox.IDOf(id))
+		workers[i].Cell, unheard[i] = id.Cell, -1
+		if workers[i].Address == "" && s.view.LastHeard(id.Cell).Life == 0 {
+			unheard[i] = int(id.Cell)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	s.byCell(unheard, func(cell uint32, indexes []int) {
+		req := &nodev1.StatusRequest{}
+		for _, i := range indexes {
+			req.Ids = append(req.Ids, ids[i])
+		}
+		found, _ := ledgerclient.Hedge(ctx, s.ledgers()[cell], readPatience, nodev1.LedgerClient.FindWorkers, req) // or they stay unknown
+		for j, i := range indexes[:min(len(indexes), len(found.GetStatuses()))] {
+			workers[i].Worker, workers[i].Address = found.Statuses[j].Sandbox.GetWorker(), found.Statuses[j].Address
+		}
+	})
+	for i, worker := range workers {
+		if worker.Address != "" {
+			byWorker[worker] = append(byWorker[worker], ids[i])
+		}
+	}
+	return byWorker
+}
+
 // askWorkers returns, by ID, the runs and labels of the sandboxes for which their workers answer a question.
 func (s *Scheduler) askWorkers(ctx context.Context, ids []*nodev1.ID, within time.Duration,
 	question func(nodev1.WorkerClient, context.Context, *nodev1.StatusRequest, ...grpc.CallOption) (*nodev1.StatusResponse, error),
 ) map[string]*nodev1.Status {
-	byWorker := map[rpc.Target][]*nodev1.ID{}
-	for _, id := range ids {
-		if name, address := s.view.Owner(sandbox.IDOf(id)); address != "" {
-			worker := rpc.Target{Address: address, Cell: id.Cell, Worker: name}
-			byWorker[worker] = append(byWorker[worker], id)
-		}
-	}
+	byWorker := s.findWorkers(ctx, ids, within)
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	var calls errgroup.Group

@@ -75,3 +75,24 @@ func TestAWorkerSaysLostOnlyWhereItsLedgerCannotAnswer(t *testing.T) {
 		})
 	}
 }
+
+// A loneReplica has no quorum, and knows of one worker.
+type loneReplica struct {
+	answeringLedger
+	worker string
+}
+
+func (l loneReplica) FindWorkers(context.Context, *nodev1.StatusRequest) (*nodev1.StatusResponse, error) {
+	return &nodev1.StatusResponse{Statuses: []*nodev1.Status{{Address: l.worker}}}, nil
+}
+
+func TestASchedulerThatStartsWithNoQuorumStillAsksTheWorkers(t *testing.T) {
+	t.Parallel()
+	replica := loneReplica{answeringLedger{err: sandbox.Unavailable("no quorum")}, rpctest.Serve(t, &nodev1.Worker_ServiceDesc, oddWorker{})}
+	s := New(Config{Ledgers: topology.Ledgers{{rpctest.Serve(t, &nodev1.Ledger_ServiceDesc, replica)}}})
+	defer s.ledgers().Close()
+	defer s.view.Close()
+	require.Eventually(t, func() bool {
+		return s.statuses(t.Context(), []string{sandbox.ID{Incarnation: 1, Seq: 1}.String()}, readPatience)[0].Sandbox.GetState() == apiv1.State_lost
+	}, time.Minute, time.Millisecond)
+}

@@ -145,6 +145,14 @@ func succeeds(req *nodev1.JoinRequest, old *incarnation) bool {
 	return !req.PreviousMayLive && old.Worker.Name == req.Worker.Name && old.Worker.Address == req.Worker.Address
 }
 
+// WorkerOf returns nil unless the incarnation is live.
+func (s *State) WorkerOf(number uint32) *nodev1.WorkerInfo {
+	if inc := s.liveIncarnation(number); inc != nil {
+		return inc.Worker
+	}
+	return nil
+}
+
 func (s *State) addIncarnation(inc *incarnation) {
 	s.incarnations[inc.number()] = inc
 	s.numbers.Insert(inc.number())

@@ -5374,7 +5374,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\asegment\x12'\n" +
 	"\x0fsegment_version\x18\x02 \x01(\x04R\x0esegmentVersion\x12\x1f\n" +
 	"\vimage_stamp\x18\x03 \x01(\x06R\n" +
-	"imageStamp2\xf7\x16\n" +
+	"imageStamp2\xc9\x17\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12D\n" +
@@ -5383,7 +5383,8 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x05Watch\x12\x1e.swarmbox.node.v1.WatchRequest\x1a\x18.swarmbox.node.v1.Digest0\x01\x12E\n" +
 	"\x04Meet\x12\x1d.swarmbox.node.v1.MeetRequest\x1a\x1e.swarmbox.node.v1.MeetResponse\x12K\n" +
 	"\x06Demand\x12\x1f.swarmbox.node.v1.DemandRequest\x1a .swarmbox.node.v1.DemandResponse\x12K\n" +
-	"\x06Status\x12\x1f.swarmbox.node.v1.StatusRequest\x1a .swarmbox.node.v1.StatusResponse\x12E\n" +
+	"\x06Status\x12\x1f.swarmbox.node.v1.StatusRequest\x1a .swarmbox.node.v1.StatusResponse\x12P\n" +
+	"\vFindWorkers\x12\x1f.swarmbox.node.v1.StatusRequest\x1a .swarmbox.node.v1.StatusResponse\x12E\n" +
 	"\x04List\x12\x1d.swarmbox.node.v1.ListRequest\x1a\x1e.swarmbox.node.v1.ListResponse\x12G\n" +
 	"\bListRuns\x12\x1c.swarmbox.v1.ListRunsRequest\x1a\x1d.swarmbox.v1.ListRunsResponse\x123\n" +
 	"\x03Now\x12\x12.swarmbox.v1.Empty\x1a\x18.swarmbox.node.v1.Moment\x12C\n" +
@@ -5607,84 +5608,86 @@ var file_node_v1_ledger_proto_depIdxs = []int32{
 	10,  // 83: swarmbox.node.v1.Ledger.Meet:input_type -> swarmbox.node.v1.MeetRequest
 	8,   // 84: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
 	14,  // 85: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	22,  // 86: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	73,  // 87: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	72,  // 88: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	25,  // 89: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	26,  // 90: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	26,  // 91: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	27,  // 92: swarmbox.node.v1.Ledger.ReadPauses:input_type -> swarmbox.node.v1.ReadPausesRequest
-	19,  // 93: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
-	20,  // 94: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
-	19,  // 95: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
-	19,  // 96: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
-	72,  // 97: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
-	33,  // 98: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	35,  // 99: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	36,  // 100: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	38,  // 101: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	74,  // 102: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	72,  // 103: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	72,  // 104: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
-	75,  // 105: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	76,  // 106: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
-	59,  // 107: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
-	59,  // 108: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
-	77,  // 109: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
-	41,  // 110: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	43,  // 111: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	45,  // 112: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	46,  // 113: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	49,  // 114: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	40,  // 115: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	64,  // 116: swarmbox.node.v1.Ledger.Owner:input_type -> swarmbox.node.v1.ID
-	78,  // 117: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	39,  // 118: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	72,  // 119: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	4,   // 120: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	6,   // 121: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	24,  // 122: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.node.v1.Moment
-	24,  // 123: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	13,  // 124: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	11,  // 125: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
-	9,   // 126: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
-	16,  // 127: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	23,  // 128: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	79,  // 129: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	24,  // 130: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	72,  // 131: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	29,  // 132: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
-	30,  // 133: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
-	28,  // 134: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
-	72,  // 135: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
-	19,  // 136: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
-	72,  // 137: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
-	18,  // 138: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
-	21,  // 139: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
-	34,  // 140: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	80,  // 141: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	37,  // 142: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	72,  // 143: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	72,  // 144: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	81,  // 145: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	82,  // 146: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
-	72,  // 147: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	76,  // 148: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
-	72,  // 149: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
-	72,  // 150: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
-	72,  // 151: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
-	42,  // 152: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	44,  // 153: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	48,  // 154: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	48,  // 155: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	72,  // 156: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	72,  // 157: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	1,   // 158: swarmbox.node.v1.Ledger.Owner:output_type -> swarmbox.node.v1.WorkerInfo
-	78,  // 159: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	78,  // 160: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	71,  // 161: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	120, // [120:162] is the sub-list for method output_type
-	78,  // [78:120] is the sub-list for method input_type
+	14,  // 86: swarmbox.node.v1.Ledger.FindWorkers:input_type -> swarmbox.node.v1.StatusRequest
+	22,  // 87: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	73,  // 88: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	72,  // 89: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	25,  // 90: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	26,  // 91: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	26,  // 92: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	27,  // 93: swarmbox.node.v1.Ledger.ReadPauses:input_type -> swarmbox.node.v1.ReadPausesRequest
+	19,  // 94: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
+	20,  // 95: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
+	19,  // 96: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
+	19,  // 97: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
+	72,  // 98: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
+	33,  // 99: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	35,  // 100: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	36,  // 101: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	38,  // 102: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	74,  // 103: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	72,  // 104: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	72,  // 105: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
+	75,  // 106: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	76,  // 107: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
+	59,  // 108: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
+	59,  // 109: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
+	77,  // 110: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
+	41,  // 111: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	43,  // 112: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	45,  // 113: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	46,  // 114: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	49,  // 115: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	40,  // 116: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	64,  // 117: swarmbox.node.v1.Ledger.Owner:input_type -> swarmbox.node.v1.ID
+	78,  // 118: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	39,  // 119: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	72,  // 120: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	4,   // 121: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	6,   // 122: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	24,  // 123: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.node.v1.Moment
+	24,  // 124: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	13,  // 125: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	11,  // 126: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
+	9,   // 127: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
+	16,  // 128: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	16,  // 129: swarmbox.node.v1.Ledger.FindWorkers:output_type -> swarmbox.node.v1.StatusResponse
+	23,  // 130: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	79,  // 131: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	24,  // 132: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	72,  // 133: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	29,  // 134: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
+	30,  // 135: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
+	28,  // 136: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
+	72,  // 137: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	19,  // 138: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	72,  // 139: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	18,  // 140: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
+	21,  // 141: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	34,  // 142: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	80,  // 143: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	37,  // 144: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	72,  // 145: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	72,  // 146: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	81,  // 147: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	82,  // 148: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
+	72,  // 149: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	76,  // 150: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	72,  // 151: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
+	72,  // 152: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
+	72,  // 153: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
+	42,  // 154: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	44,  // 155: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	48,  // 156: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	48,  // 157: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	72,  // 158: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	72,  // 159: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	1,   // 160: swarmbox.node.v1.Ledger.Owner:output_type -> swarmbox.node.v1.WorkerInfo
+	78,  // 161: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	78,  // 162: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	71,  // 163: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	121, // [121:164] is the sub-list for method output_type
+	78,  // [78:121] is the sub-list for method input_type
 	78,  // [78:78] is the sub-list for extension type_name
 	78,  // [78:78] is the sub-list for extension extendee
 	0,   // [0:78] is the sub-list for field type_name

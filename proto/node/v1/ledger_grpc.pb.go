@@ -30,6 +30,7 @@ const (
 	Ledger_Meet_FullMethodName          = "/swarmbox.node.v1.Ledger/Meet"
 	Ledger_Demand_FullMethodName        = "/swarmbox.node.v1.Ledger/Demand"
 	Ledger_Status_FullMethodName        = "/swarmbox.node.v1.Ledger/Status"
+	Ledger_FindWorkers_FullMethodName   = "/swarmbox.node.v1.Ledger/FindWorkers"
 	Ledger_List_FullMethodName          = "/swarmbox.node.v1.Ledger/List"
 	Ledger_ListRuns_FullMethodName      = "/swarmbox.node.v1.Ledger/ListRuns"
 	Ledger_Now_FullMethodName           = "/swarmbox.node.v1.Ledger/Now"
@@ -86,6 +87,8 @@ type LedgerClient interface {
 	// Demand takes what tenants ask of one scheduler, and returns the sum for all that call this replica. Nothing is logged.
 	Demand(ctx context.Context, in *DemandRequest, opts ...grpc.CallOption) (*DemandResponse, error)
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
+	// FindWorkers gives only the name and address of each sandbox's worker, as one replica knows them. It needs no quorum.
+	FindWorkers(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	ListRuns(ctx context.Context, in *v1.ListRunsRequest, opts ...grpc.CallOption) (*v1.ListRunsResponse, error)
 	// Now dates a CancelRun. So does FindKills.
@@ -245,6 +248,16 @@ func (c *ledgerClient) Status(ctx context.Context, in *StatusRequest, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StatusResponse)
 	err := c.cc.Invoke(ctx, Ledger_Status_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) FindWorkers(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StatusResponse)
+	err := c.cc.Invoke(ctx, Ledger_FindWorkers_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -620,6 +633,8 @@ type LedgerServer interface {
 	// Demand takes what tenants ask of one scheduler, and returns the sum for all that call this replica. Nothing is logged.
 	Demand(context.Context, *DemandRequest) (*DemandResponse, error)
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
+	// FindWorkers gives only the name and address of each sandbox's worker, as one replica knows them. It needs no quorum.
+	FindWorkers(context.Context, *StatusRequest) (*StatusResponse, error)
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	ListRuns(context.Context, *v1.ListRunsRequest) (*v1.ListRunsResponse, error)
 	// Now dates a CancelRun. So does FindKills.
@@ -719,6 +734,9 @@ func (UnimplementedLedgerServer) Demand(context.Context, *DemandRequest) (*Deman
 }
 func (UnimplementedLedgerServer) Status(context.Context, *StatusRequest) (*StatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
+}
+func (UnimplementedLedgerServer) FindWorkers(context.Context, *StatusRequest) (*StatusResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindWorkers not implemented")
 }
 func (UnimplementedLedgerServer) List(context.Context, *ListRequest) (*ListResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
@@ -976,6 +994,24 @@ func _Ledger_Status_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).Status(ctx, req.(*StatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_FindWorkers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).FindWorkers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_FindWorkers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).FindWorkers(ctx, req.(*StatusRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1619,6 +1655,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Status",
 			Handler:    _Ledger_Status_Handler,
+		},
+		{
+			MethodName: "FindWorkers",
+			Handler:    _Ledger_FindWorkers_Handler,
 		},
 		{
 			MethodName: "List",
