@@ -89,6 +89,8 @@ func answersOf(l loneLedger) map[string]bool {
 	given["Audit"] = err == nil && audit.Fates[0] == nodev1.AuditResponse_EXPIRED
 	garbage, _ := l.Garbage(ctx, &nodev1.Segments{Segments: []*nodev1.Segment{{Folder: 2}}})
 	given["Garbage"] = len(garbage.GetSegments()) > 0
+	owner, _ := l.Owner(ctx, earlier[0])
+	given["Owner"] = owner.GetName() != ""
 	kept, _ := l.KeysKept(ctx, nil)
 	given["KeysKept"] = kept.GetLongestMs() > 0
 	panel := peek(l.ledger, (*state.State).Panel)

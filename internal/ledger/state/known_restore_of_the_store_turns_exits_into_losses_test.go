@@ -15,6 +15,7 @@ import (
 func TestBugAnExitOutlivesARestoreOfTheLedgerAndTheStore(t *testing.T) {
 	old := newCell()
 	w := old.join("a")
+	w.publish(change(1, apiv1.State_running))
 	old.pass(time.Second)
 	ledger, store := old.Checkpoint(), old.notes
 	w.publish(change(1, apiv1.State_exited))
