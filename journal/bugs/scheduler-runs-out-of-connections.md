@@ -9,10 +9,17 @@
 A silent flood from 7,000 addresses still kept a new client out. But a client speaks as soon as it has connected, however slow its link. So once a new address's connection has been silent for 1 s
 at a scheduler's full port, silent ones make way for newcomers, the longest silent first. The new client then waited for under 1 s.
 
-**Open.** A flood that sends a whole TLS hello on each connection, with fewer than four from each address, still delays new clients by about 10 s (`handshake_flood_keeps_clients_out`). Each of those looks like a client on a slow link, whom the grace period is there to protect.
-To close them sooner would also let the flood buy a signature from the scheduler as often as it can connect. That needs a filter in front of the scheduler.
+A flood that sent a whole TLS hello on each connection still delayed every new client by about 10 s (`handshake_flood_keeps_clients_out`). The longest wait of that test's two clients, on an overloaded machine:
 
-**Test.** `TestTunnelsLeaveHalfOfTheConnections`, `TestAFloodFromManyAddressesKeepsNoOtherWaiting` and `TestASilentFloodFromAnyNumberOfAddressesKeepsNoOtherWaiting`.
+| tried | wait |
+|---|---|
+| The oldest handshake makes way after 250 ms. | 4.5 to 8.4 s. Hellos came faster than they could be signed, so the kernel's queue stayed full and dropped the client's SYNs. |
+| Once a handshake has been silent for 2 s, a full port closes new addresses at once, and known ones displace a handshake. | 4.4 and 7.2 s |
+| That, and no walk over every address for each newcomer. This was kept. | 2.6 to 4.6 s. In one run nine later clients waited for 0 to 1.0 s. |
+
+**Open.** A client that comes in a flood's first seconds still waits. And an address that has never been admitted cannot be told from the flood, so it gets in only by chance, after retries.
+
+**Test.** `TestTunnelsLeaveHalfOfTheConnections`, `TestAFloodFromManyAddressesKeepsNoOtherWaiting`, `TestAFloodOfHellosKeepsNoKnownAddressWaiting` and `TestASilentFloodFromAnyNumberOfAddressesKeepsNoOtherWaiting`.
 
 **Cost.** Under a `ulimit -n` of 1,024 a scheduler has 320 connections into sandboxes. While a port is full and stalled, a host with many handshakes under way has some closed, and must dial again. During a silent flood, so must a new address that is slow to send its first message, which may have only 20 ms.
 

@@ -2,7 +2,6 @@ package port
 
 import (
 	"cmp"
-	"container/list"
 	"net"
 	"net/netip"
 	"sync"
@@ -16,9 +15,6 @@ import (
 // full, its further connections are closed at once, which keeps that queue short, and its strangers make way for others.
 const floodSize = 4
 
-// leastSilence is how long a stranger has to send its first message, even in a flood.
-const leastSilence = 20 * time.Millisecond
-
 // maxAdmitted bounds the addresses that are remembered as having been admitted. Beyond it they are all forgotten.
 const maxAdmitted = 1 << 16
 
@@ -26,12 +22,12 @@ const maxAdmitted = 1 << 16
 type sources struct {
 	mu        sync.Mutex
 	byAddress map[string]*source
+	// crowded has the addresses with at least floodSize strangers.
+	crowded map[string]bool
 	// admitted has the addresses of known callers. Their handshakes get the whole grace before they count as a flood.
 	admitted map[string]bool
-	// silent has the strangers of other addresses that are being read, and have never been answered, in the order of those reads.
-	silent list.List
-	// silentClosedAt is when one of those last made way.
-	silentClosedAt time.Time
+	// The strangers of other addresses that are being read: those that have never been answered, and those that have.
+	unanswered, answered silences
 }
 
 type source struct {
@@ -65,6 +61,9 @@ func (s *sources) add(c *Conn) {
 		s.byAddress[c.source] = &source{map[*Conn]struct{}{}, time.Now()}
 	}
 	s.byAddress[c.source].strangers[c] = struct{}{}
+	if len(s.byAddress[c.source].strangers) >= floodSize {
+		s.crowded[c.source] = true
+	}
 }
 
 // remove is for a stranger that is admitted or closed.
@@ -76,6 +75,9 @@ func (s *sources) remove(c *Conn, admitted bool) {
 		return
 	}
 	delete(from.strangers, c)
+	if len(from.strangers) < floodSize {
+		delete(s.crowded, c.source)
+	}
 	if admitted {
 		from.stalledAt = time.Now()
 		if len(s.admitted) >= maxAdmitted {
@@ -86,55 +88,6 @@ func (s *sources) remove(c *Conn, admitted bool) {
 	if len(from.strangers) == 0 {
 		delete(s.byAddress, c.source)
 	}
-}
-
-// beginSilence counts a stranger as silent until end is called, unless its address is a known caller's.
-func (s *sources) beginSilence(c *Conn) (end func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if c.source == "" || s.admitted[c.source] {
-		return func() {}
-	}
-	entry := s.silent.PushBack(c)
-	return func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.silent.Remove(entry)
-	}
-}
-
-// longestSilent drops those whose address has been admitted since their read began. It is called with mu held.
-func (s *sources) longestSilent() *list.Element {
-	for s.silent.Len() > 0 {
-		entry := s.silent.Front()
-		c := entry.Value.(*Conn)
-		if !s.admitted[c.source] && !c.known.Load() {
-			return entry
-		}
-		s.silent.Remove(entry)
-	}
-	return nil
-}
-
-// silentToClose is for a flood from so many addresses that none stands out. A caller speaks as soon as it has connected,
-// however slow its link, so one that is silent for floodAfter shows a flood. While that goes on, the one that has been silent
-// longest makes way for each newcomer, or the kernel's queue would fill. It is called with mu held.
-func (s *sources) silentToClose(floodAfter time.Duration) net.Conn {
-	longest := s.longestSilent()
-	if longest == nil || floodAfter == 0 {
-		return nil
-	}
-	c := longest.Value.(*Conn)
-	allowed := floodAfter
-	if time.Since(s.silentClosedAt) < floodAfter {
-		allowed = leastSilence
-	}
-	if time.Since(c.came) < allowed {
-		return nil
-	}
-	s.silent.Remove(longest)
-	s.silentClosedAt = time.Now()
-	return c
 }
 
 // toClose returns the newcomer if its address is flooding, or else a stranger of one that is, or else a silent one, or nil.
@@ -151,14 +104,14 @@ func (s *sources) toClose(newcomer net.Conn, limits Limits) net.Conn {
 	if flooding(sourceOf(newcomer)) {
 		return newcomer
 	}
-	for address, from := range s.byAddress {
+	for address := range s.crowded {
 		if flooding(address) {
-			for c := range from.strangers {
+			for c := range s.byAddress[address].strangers {
 				return c
 			}
 		}
 	}
-	return s.silentToClose(limits.FloodAfter)
+	return s.silentToClose(newcomer, limits.FloodAfter)
 }
 
 // place returns a new stranger once there is room for it. It returns nil if it has closed the connection instead.

@@ -121,8 +121,16 @@ type pipeFrom struct {
 
 func (p pipeFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: p.source} }
 
-// Each flooder has an address of its own, sends nothing, and is replaced 200 ms after it has been closed.
 func TestASilentFloodFromAnyNumberOfAddressesKeepsNoOtherWaiting(t *testing.T) {
+	connectInFlood(t, nil, net.IPv4(10, 9, 0, 1), 2*time.Second)
+}
+
+func TestAFloodOfHellosKeepsNoKnownAddressWaiting(t *testing.T) {
+	connectInFlood(t, []byte("hello"), net.IPv4(127, 0, 0, 1), 3*time.Second)
+}
+
+// Each flooder has an address of its own, sends only its hello, and is replaced 200 ms after it has been closed.
+func connectInFlood(t *testing.T, hello []byte, from net.IP, after time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		const places, flooders, roundTrip = 32, 120, 2 * time.Second
 		plain := backlog{queue: make(chan net.Conn, flooders+1)}
@@ -133,9 +141,9 @@ func TestASilentFloodFromAnyNumberOfAddressesKeepsNoOtherWaiting(t *testing.T) {
 			}
 		}()
 		var addresses atomic.Uint32
-		dial := func() net.Conn {
+		dial := func(source net.IP) net.Conn {
 			caller, server := net.Pipe()
-			plain.queue <- pipeFrom{server, binary.BigEndian.AppendUint32(nil, 10<<24+addresses.Add(1))}
+			plain.queue <- &pipeFrom{server, source}
 			return caller
 		}
 		flood, stop := context.WithCancel(t.Context())
@@ -143,12 +151,16 @@ func TestASilentFloodFromAnyNumberOfAddressesKeepsNoOtherWaiting(t *testing.T) {
 		for range flooders {
 			flooding.Go(func() {
 				for ctxtime.Sleep(flood, 200*time.Millisecond) {
-					_, _ = io.ReadAll(dial())
+					conn := dial(binary.BigEndian.AppendUint32(nil, 10<<24+addresses.Add(1)))
+					if hello != nil {
+						_, _ = conn.Write(hello)
+					}
+					_, _ = io.ReadAll(conn)
 				}
 			})
 		}
-		time.Sleep(2 * time.Second)
-		began, client := time.Now(), dial()
+		time.Sleep(after)
+		began, client := time.Now(), dial(from)
 		for range 2 { // a handshake on a slow link
 			_, err := client.Write([]byte{0})
 			assert.NoError(t, err)
@@ -173,7 +185,7 @@ func TestASilentFloodClosesNothingOfACallerThatWasAdmittedDuringARead(t *testing
 		var closed sync.Map
 		accept := func(name string, source net.IP) *Conn {
 			_, server := net.Pipe()
-			plain.queue <- pipeFrom{server, source}
+			plain.queue <- &pipeFrom{server, source}
 			conn, err := guard.Accept()
 			require.NoError(t, err)
 			t.Cleanup(func() { conn.Close() })

@@ -57,7 +57,7 @@ type listener struct {
 // stranger it accepts nothing, and newcomers wait in the kernel's queue.
 func Guard(plain net.Listener, limits Limits) net.Listener {
 	l := &listener{Listener: plain, strangers: budget.New(limits.Strangers), known: budget.NewPerPeer(limits.Known, limits.PerPeer), limits: limits}
-	l.sources.byAddress, l.sources.admitted = map[string]*source{}, map[string]bool{}
+	l.sources.byAddress, l.sources.crowded, l.sources.admitted = map[string]*source{}, map[string]bool{}, map[string]bool{}
 	moving := limits.Strangers / movingPart
 	l.admissions = rate.NewLimiter(rate.Limit(moving), int(moving))
 	l.open, l.close = context.WithCancel(context.Background())
@@ -104,13 +104,13 @@ func (l *listener) moving() bool { return l.admissions.Tokens() < float64(l.admi
 // A Conn is a guarded connection, below any TLS.
 type Conn struct {
 	net.Conn
-	listener *listener
-	came     time.Time
-	source   string
-	known    atomic.Bool
-	heard    atomic.Int64  // bytes, while it is a stranger
-	answered atomic.Bool   // something has been written to it
-	decided  chan struct{} // closed once it is known, or closed
+	listener   *listener
+	came       time.Time
+	source     string
+	known      atomic.Bool
+	heard      atomic.Int64              // bytes, while it is a stranger
+	answeredAt atomic.Pointer[time.Time] // when it was last written to, as a stranger
+	decided    chan struct{}             // closed once it is known, or closed
 
 	mu     sync.Mutex
 	hold   *budget.Hold
@@ -135,9 +135,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 		return c.Conn.Read(p)
 	}
 	if left := maxStrangerBytes - c.heard.Load(); left > 0 {
-		if !c.answered.Load() {
-			defer c.listener.sources.beginSilence(c)()
-		}
+		defer c.listener.sources.beginSilence(c)()
 		n, err := c.Conn.Read(p[:min(int64(len(p)), left)])
 		c.heard.Add(int64(n))
 		return n, err
@@ -147,7 +145,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
-	c.answered.Store(true)
+	if !c.known.Load() {
+		c.answeredAt.Store(new(time.Now()))
+	}
 	return c.Conn.Write(p)
 }
 

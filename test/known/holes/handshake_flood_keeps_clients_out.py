@@ -1,5 +1,5 @@
 # Known issue (Hostile nodes): A flood of unfinished TLS handshakes from about a thousand addresses or more, with no token, keeps new clients
-# out of a scheduler for many seconds.
+# out of a scheduler for its first few seconds. While it lasts, an address that has never been admitted gets in only by chance.
 
 """A caller with no token keeps 7,000 connections open to a scheduler, each from an address of its
 own, and begins a TLS handshake on each that it never finishes.
