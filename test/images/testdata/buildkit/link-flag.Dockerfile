@@ -1,0 +1,4 @@
+RUN mkdir -m 700 /there && touch /there/old
+COPY --link docs /new/docs
+COPY --link --chown=7:8 a.txt /owned/
+COPY --link --chmod=600 a.txt /there/
