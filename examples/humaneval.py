@@ -14,7 +14,6 @@ import os
 import signal
 import sys
 import time
-from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 from urllib.request import urlopen
@@ -24,6 +23,8 @@ from human_eval.data import read_problems
 import swarmbox
 
 PASSED = "every test passed"
+# Only this one is delayed for the kill to catch, since a sleeping job still reserves a core.
+SLOW_JOB = "HumanEval/82/reference"
 
 
 def rollouts(delay_s: float = 0) -> list[swarmbox.Job]:
@@ -31,16 +32,17 @@ def rollouts(delay_s: float = 0) -> list[swarmbox.Job]:
     jobs = []
     for name, problem in read_problems().items():
         for kind, completion in ("reference", problem["canonical_solution"]), ("stub", "    pass"):
+            key = f"{name}/{kind}"
             program = [
-                f"import time; time.sleep({delay_s})",
+                f"import time; time.sleep({delay_s if key == SLOW_JOB else 0})",
                 problem["prompt"] + completion,
                 problem["test"],
                 f"check({problem['entry_point']})",
                 f"print({PASSED!r})",  # so that a bare exit(0) earns nothing
             ]
             files = {"main.py": "\n".join(program)}
-            key = f"{name}/{kind}"
-            jobs.append(swarmbox.Job(["python3", "main.py"], key=key, files=files, timeout_s=30))
+            command, labels = ["python3", "main.py"], {"job": key}
+            jobs.append(swarmbox.Job(command, key=key, files=files, labels=labels, timeout_s=30))
     return jobs
 
 
@@ -49,11 +51,13 @@ def score(
 ) -> dict[str, int]:
     rewards = {}
     with client.run() as run:
-        run.submit(jobs[: len(jobs) // 2])
-        run.flush()
+        slow = [job.key for job in jobs].index(SLOW_JOB)
+        for some in jobs[:slow], [jobs[slow]]:
+            run.submit(some)
+            run.flush()
         if partway:
             partway(run.name)
-        run.submit(jobs[len(jobs) // 2 :])
+        run.submit(jobs[slow + 1 :])
         for outcome in run.results():
             if isinstance(outcome, swarmbox.Lost):
                 continue  # lost on every try: leave it out of the batch, rather than score it
@@ -72,13 +76,12 @@ def score(
     return rewards
 
 
-def busiest_worker(url: str, run: str) -> str:
-    """Name the worker that runs the most of a run. A batch may leave some workers with none."""
-    for _ in range(50):  # a list may be 5 s behind
+def worker_of_slow_job(url: str, run: str) -> str:
+    for _ in range(300):  # a list may be some seconds behind
         with urlopen(f"{url}/v1/runs/{run}/sandboxes?state=running") as reply:
-            running = Counter[str](sandbox["worker"] for sandbox in json.load(reply)["sandboxes"])
-        if running:
-            return running.most_common(1)[0][0]
+            for sandbox in json.load(reply)["sandboxes"]:
+                if sandbox["labels"]["job"] == SLOW_JOB:
+                    return str(sandbox["worker"])
         time.sleep(0.1)
     raise SystemExit("nothing is running, so a kill would show nothing")
 
@@ -92,15 +95,15 @@ def main() -> None:
     urls = [node["url"] for node in nodes if node["role"] == "scheduler"]
 
     def kill(run: str) -> None:
-        victim = busiest_worker(urls[0], run)
+        victim = worker_of_slow_job(urls[0], run)
         print(f"killing {victim}")
         os.kill(next(node["pid"] for node in nodes if node["name"] == victim), signal.SIGKILL)
 
     with swarmbox.Client(urls) as client:
         rewards = score(client, rollouts())
         if args.kill_a_worker:
-            # These programs take milliseconds. With a delay, the kill is sure to catch some.
-            if score(client, rollouts(delay_s=8), partway=kill) != rewards:
+            # These programs take milliseconds. With a delay, the kill is sure to catch one.
+            if score(client, rollouts(delay_s=15), partway=kill) != rewards:
                 raise SystemExit("the rewards changed")
             print("the rewards are the same")
 
