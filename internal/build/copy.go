@@ -116,6 +116,9 @@ func (p *planner) addFiles(all *edits, s *stage, one *nodev1.ImageEdit, from str
 			return fmt.Errorf("it copies over %d MiB", sandbox.MaxDiskMiB)
 		}
 	}
+	if len(one.Files) == 0 && !one.Replace && !selection.Parents {
+		one.Destination = "/" // a pattern with no match makes no directory
+	}
 	all.add(one, nil)
 	return p.reserve(bytesPerFile * len(one.Files))
 }

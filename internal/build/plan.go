@@ -198,8 +198,9 @@ func (p *planner) stage(index int) (*stage, error) {
 		entrypoint: sandbox.Entrypoint(base), command: base.GetCommand()[len(sandbox.Entrypoint(base)):], shell: base.GetShell(),
 	}
 	maps.Copy(s.env, base.GetEnv())
-	s.variables, s.labels = maps.Clone(s.env), map[string]string{}
+	s.variables, s.labels = map[string]string{}, map[string]string{}
 	maps.Copy(s.variables, variables)
+	maps.Copy(s.variables, s.env) // which outranks even an ARG that the parent declared later
 	maps.Copy(s.labels, base.GetLabels())
 	for _, trigger := range base.GetOnBuild() {
 		if err := p.trigger(s, instructionAt(from.line, "ONBUILD "+trigger), trigger); err != nil {

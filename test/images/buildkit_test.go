@@ -1,7 +1,9 @@
 package images
 
 import (
+	"bytes"
 	"flag"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -9,6 +11,9 @@ import (
 	"strings"
 	"testing"
 
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/mutate"
+	"github.com/google/go-containerregistry/pkg/v1/tarball"
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/lab/imagetest"
@@ -21,7 +26,9 @@ const describeTree = `cd /; find . -mindepth 1 \( -path ./bin -o -path ./dev -o 
 	`while read -r f; do printf %s "$(stat -c '%A %u:%g %N' "$f")"; [ -L "$f" -o ! -f "$f" ] || printf ' %s [%s]' $(stat -c %h "$f") "$(head -c 300 "$f" | tr -c ' -~' .)"; echo; done`
 
 func sharedContext(t *testing.T, dockerfile string) string {
-	archive := imagetest.Layer(imagetest.Dir("top", 0o750), imagetest.File("top/f", 0o4711, "member"), imagetest.HardLink("top/twin", "top/f"),
+	twin := imagetest.HardLink("top/twin", "top/f")
+	twin.Mode = 0o4711
+	archive := imagetest.Layer(imagetest.Dir("top", 0o750), imagetest.File("top/f", 0o4711, "member"), twin,
 		imagetest.Symlink("top/link", "/nowhere"), imagetest.File("implied/g", 0o600, "g"))
 	dir := newContext(t, dockerfile,
 		".dockerignore", "Dockerfile\n.dockerignore\n**/*.log\nhidden\n!hidden/deep/kept\n", "hidden/secret", "s", "hidden/deep/kept", "k",
@@ -44,6 +51,27 @@ func sharedContext(t *testing.T, dockerfile string) string {
 	return dir
 }
 
+// pushStrictBase pushes a base that BuildKit can run too. It needs true digests in the config, and modes on hard links.
+func pushStrictBase(t *testing.T, l lab) string {
+	program, err := os.ReadFile("/bin/busybox")
+	require.NoError(t, err)
+	entries := []imagetest.Entry{
+		imagetest.File("bin/busybox", 0o755, string(program)), imagetest.File("etc/group", 0o644, "staff:x:9:ann\n"),
+		imagetest.File("etc/passwd", 0o644, "root:x:0:0::/root:/bin/sh\nann:x:7:8::/home/ann:/bin/sh\n"),
+	}
+	for command := range strings.FieldsSeq("sh awk cat chmod chown cp env find head id ln ls mkdir mkfifo sort stat touch tr") {
+		entries = append(entries, imagetest.Symlink("bin/"+command, "busybox"))
+	}
+	packed := imagetest.Layer(entries...)
+	layer, err := tarball.LayerFromOpener(func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(packed)), nil })
+	require.NoError(t, err)
+	image, err := mutate.AppendLayers(imagetest.Image(v1.Config{}), layer)
+	require.NoError(t, err)
+	name, err := l.registry.Push(t.Context(), "base:strict", image)
+	require.NoError(t, err)
+	return name
+}
+
 func treeFromBuildKit(t *testing.T, base, dockerfile string) []byte {
 	dir := sharedContext(t, dockerfile+"USER 0\nSHELL [\"/bin/sh\", \"-c\"]\nRUN mkdir -p /tmp; ("+describeTree+") >/tmp/tree\n")
 	out := t.TempDir()
@@ -57,6 +85,7 @@ func treeFromBuildKit(t *testing.T, base, dockerfile string) []byte {
 
 func TestBuildsGiveTheTreesThatBuildKitGave(t *testing.T) {
 	w := startWorkshop(t, workers(1, 8))
+	w.base = pushStrictBase(t, w.lab)
 	names, _ := filepath.Glob("testdata/buildkit/*.Dockerfile")
 	require.NotEmpty(t, names)
 	for _, name := range names {

@@ -57,6 +57,7 @@ type copier struct {
 	chmod      func(*tar.Header)
 	firstNames map[any]string // by inode in from
 	inodes     map[string]any // the inverse
+	inArchive  bool
 }
 
 // Apply takes the tree of the edit's from, or else its Pieces end to end.
@@ -71,7 +72,7 @@ func (t *Target) Apply(edit *nodev1.ImageEdit, from *convert.Tree, pieces io.Rea
 	}
 	files := edit.Files
 	if from != nil {
-		if files, err = Select(from, edit.Selection, maxImageFiles, c.effort); err != nil {
+		if files, err = Select(from, edit.Selection, maxImageFiles, c.effort); err != nil || len(files) == 0 && !edit.Selection.Parents {
 			return err
 		}
 	}
@@ -124,7 +125,7 @@ func (c *copier) makeDirectories(dir string, mode int64) error {
 		return fmt.Errorf("%q is not a directory", dir)
 	}
 	of, err := c.owner()
-	if c.edit.Replace { // a mount's owner has only the mount
+	if c.edit.Replace || c.inArchive { // the owner has only the mount, or the archive's own members
 		of = owner{}
 	}
 	if err == nil {
@@ -191,7 +192,7 @@ func (c *copier) write(file *nodev1.CopiedFile, opened convert.OpenFile, destina
 			return c.unpack(opened.Content, destination)
 		}
 	}
-	if strings.HasSuffix(c.edit.Destination, "/") || len(file.To) == 0 && !c.edit.Replace { // only a directory's contents are copied
+	if strings.HasSuffix(c.edit.Destination, "/") || len(file.To) == 0 && !c.edit.Replace && !c.edit.Restore { // only a directory's contents are copied
 		if err := c.makeDirectories(destination, c.newDirectoryMode()); err != nil {
 			return err
 		}
@@ -204,29 +205,29 @@ func (c *copier) write(file *nodev1.CopiedFile, opened convert.OpenFile, destina
 	case file.Named && !intoDirectory:
 		header.Name = destination
 	}
-	if opened.Inode != nil && header.Typeflag == tar.TypeReg {
+	if opened.Inode != nil && !file.Named && header.Typeflag == tar.TypeReg {
 		if first := c.firstNames[opened.Inode]; c.inodes[first] == opened.Inode {
 			header.Typeflag, header.Linkname = tar.TypeLink, first
 		}
 		c.firstNames[opened.Inode] = header.Name
 	}
 	c.inodes[header.Name] = opened.Inode
-	return c.place("/", header, opened.Content, false)
+	return c.place("/", header, opened.Content)
 }
 
 // newDirectoryMode is that of --chmod, if it is octal.
 func (c *copier) newDirectoryMode() int64 {
 	if bits, isOctal := octalMode(c.edit.Chmod); isOctal {
-		return bits
+		return bits & 0o777
 	}
 	return plainDirectory
 }
 
 // place follows the links of the image on the way to an entry. A directory also follows one at its own name, as /lib often is.
 // A member of an archive keeps its mode, and replaces any kind of file.
-func (c *copier) place(root string, header *tar.Header, content io.Reader, isMember bool) error {
+func (c *copier) place(root string, header *tar.Header, content io.Reader) error {
 	parentsMode := int64(plainDirectory)
-	if !isMember {
+	if !c.inArchive {
 		c.chmod(header)
 		parentsMode = c.newDirectoryMode()
 	}
@@ -241,7 +242,7 @@ func (c *copier) place(root string, header *tar.Header, content io.Reader, isMem
 	if err != nil {
 		return err
 	}
-	if old := c.Stat(header.Name); !isMember && old != nil && Is(old, unix.S_IFDIR) != (header.Typeflag == tar.TypeDir) {
+	if old := c.Stat(header.Name); !c.inArchive && old != nil && Is(old, unix.S_IFDIR) != (header.Typeflag == tar.TypeDir) {
 		return fmt.Errorf("it cannot replace %q, since only one of them is a directory", header.Name)
 	}
 	if c.edit.Chown != "" {

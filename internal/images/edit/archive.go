@@ -57,12 +57,17 @@ func (c *copier) unpack(file io.Reader, destination string) error {
 		return err
 	}
 	defer plain.Close()
+	if err := c.makeDirectories(destination, plainDirectory); err != nil {
+		return err
+	}
+	c.inArchive = true
+	defer func() { c.inArchive = false }()
 	charged := &headerReader{Reader: plain, effort: c.effort}
 	for archive := tar.NewReader(charged); ; charged.inFile = false {
 		header, err := archive.Next()
 		switch charged.inFile = true; {
 		case err == io.EOF:
-			return c.makeDirectories(destination, plainDirectory)
+			return nil
 		case lacksFilter(err):
 			return fmt.Errorf("an xz file with a filter other than LZMA2 is not served, so COPY it and RUN tar: %w", err)
 		case err != nil:
@@ -73,7 +78,7 @@ func (c *copier) unpack(file io.Reader, destination string) error {
 			header.Linkname = path.Join(destination, path.Join("/", header.Linkname))
 		}
 		header.Name = path.Join(destination, path.Join("/", header.Name))
-		if err := c.place(destination, header, archive, true); err != nil {
+		if err := c.place(destination, header, archive); err != nil {
 			return fmt.Errorf("%.200q: %w", header.Name, err)
 		}
 	}

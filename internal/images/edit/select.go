@@ -188,7 +188,7 @@ func (s *selector) addTree(top *nodev1.CopiedFile) error {
 		return err
 	}
 	excluded, err := s.excludes.MatchesOrParentMatches(string(top.To))
-	excluded = excluded && len(top.To) > 0
+	excluded = excluded && len(top.To) > 0 && !top.Named // as in BuildKit, they match only below a source
 	switch {
 	case err != nil || excluded && !s.excludes.Exclusions():
 		return err

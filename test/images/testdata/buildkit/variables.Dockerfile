@@ -11,7 +11,6 @@ ARG GLOBAL TARGETOS
 WORKDIR /$GLOBAL/$TARGETOS
 FROM base AS last
 ARG TARGETSTAGE WHO=ann MODE=600
-ENV --unset D
 COPY --chown=$WHO --chmod=$MODE a.txt $LEFT/
 RUN echo "$GIVEN|$TARGETSTAGE|$SHADOWED|${D-unset}|$PWD" >/second
 RUN ["sh", "-c", "echo \"$0\" >/third", "$A"]
