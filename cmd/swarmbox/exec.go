@@ -46,12 +46,21 @@ exec with the same --key fails if the command has had input: use attach to add m
 	flags.StringVarP(&e.request.User, "user", "u", "", "whom to run as, in a sandbox that has an image")
 	flags.StringVar(&e.request.Key, "key", "", "names the command: the same key gives the same execution")
 	flags.BoolVarP(&e.detach, "detach", "d", false, "print the command's key, and do not wait")
+	// Flags may follow the ID, but those after the command's name are the command's.
+	flags.SetInterspersed(false)
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
+		if err := flags.Parse(args[1:]); err != nil {
+			return err
+		}
+		e.request.Command = flags.Args()
+		return cobra.MinimumNArgs(1)(cmd, flags.Args())
+	}
 	return passExitCode(withSession(cmd, e.run))
 }
 
 func (e *execFlags) run(ctx context.Context, s session, args []string) (err error) {
 	req := &e.request
-	req.Id, req.Command, req.TimeoutS, req.OpenStdin = args[0], args[1:], e.timeout.Seconds(), e.stdin
+	req.Id, req.TimeoutS, req.OpenStdin = args[0], e.timeout.Seconds(), e.stdin
 	req.CpuTimeS = e.cpuTime.Seconds()
 	req.Env, err = namedValues("env", e.env)
 	if err != nil {

@@ -32,6 +32,9 @@ Given a snapshot's name, say whether it is pending, stored or lost. It fails if 
 	return withSession(withJSON(cmd), func(ctx context.Context, s session, args []string) (err error) {
 		var snapshot *apiv1.Snapshot
 		exists := sandbox.IsSnapshot(args[0])
+		if exists && (key != "" || keep != 0) {
+			return errors.New("--keep and --key are for a new snapshot, and cannot change one that exists")
+		}
 		if exists {
 			snapshot, err = s.GetSnapshot(ctx, args[0])
 		} else {

@@ -219,6 +219,9 @@ func testLife(t *testing.T, a api, cli cli) {
 		return strings.TrimSpace(cli(t, "run", "-d", "--run", "life", "-l", "a=b", "--", "sh", "-c", "echo up; sleep 600").succeeds())
 	}
 	id, other := detached(), detached()
+	require.Equal(t, "-d -- -i\n", cli(t, "exec", id, "echo", "-d", "--", "-i").succeeds())
+	cli(t, "snapshot", "--keep=1h", "snapshot:"+id).failsWith(1, "cannot change one that exists")
+	require.Equal(t, "/usr\n", cli(t, "exec", id, "--cwd", "/usr", "--", "pwd").succeeds())
 	exec := cli(t, "exec", "-i", id, "--", "sh", "-c", "tr a-z A-Z; exit 5")
 	exec.Stdin = strings.NewReader("loud")
 	require.Equal(t, "LOUD", exec.exits(5).stdout.String())
