@@ -158,7 +158,9 @@ server = h.HTTPServer(("", 8000), Echo); print(flush=True); server.serve_forever
         headers |= {"Authorization": f"Bearer {token}", "Cookie": "its=own"}
         tls = ssl.create_default_context(cafile=ca_file)
         tls.check_hostname = False  # the URL has an address, and the certificate a name
-        client = swarmbox.Client(cluster.urls, ca_file=ca_file, token=token)
+        client = swarmbox.Client(
+            cluster.urls, ca_file=ca_file, token=token + "\n"
+        )  # as in its file
         with client, client.start() as box:
             next(box.spawn(["python3", "-c", server]).output())
             request = urllib.request.Request(box.url(8000) + "a?b", headers=headers)

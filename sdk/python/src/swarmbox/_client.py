@@ -56,7 +56,7 @@ class AsyncClient:
             schedulers = [address.strip() for address in schedulers.split(",")]
         ca_file = ca_file or os.environ.get("SWARMBOX_CA")
         ca = Path(ca_file).read_bytes() if ca_file else None
-        token = token or os.environ.get("SWARMBOX_TOKEN")
+        token = (token or os.environ.get("SWARMBOX_TOKEN", "")).strip() or None
         if token and not ca:
             raise ValueError("a token is sent only over TLS: give ca_file (SWARMBOX_CA) too")
         self._transport = Transport(schedulers, Credentials(token, ca), patience_s)

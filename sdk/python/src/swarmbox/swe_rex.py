@@ -99,7 +99,7 @@ class _Runtime(RemoteRuntime):  # type: ignore[misc]
 
     @property
     def _headers(self) -> dict[str, str]:
-        token = os.environ.get("SWARMBOX_TOKEN")
+        token = os.environ.get("SWARMBOX_TOKEN", "").strip()
         return {**super()._headers, **({"Swarmbox-Token": token} if token else {})}
 
     async def _request(self, *args: Any, **kwargs: Any) -> Any:
