@@ -3,9 +3,14 @@
 import secrets
 import time
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+from unittest.mock import Mock
+
+import pytest
 
 import swarmbox
-from swarmbox import Job, Result
+from swarmbox import Conflict, Job, Result
+from swarmbox._transport import Transport
 
 from .cluster import Cluster, eventually
 
@@ -47,3 +52,39 @@ def test_another_trainer_resumes_a_run_and_its_job_is_run_again(
             client.attach(second.id).spawn(["touch", "go"])
             [outcome] = outcomes.result()
         assert isinstance(outcome, Result) and outcome.scorable and run.reruns == 1
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize("method", ["Pause", "PauseRun", "KillRun"])
+async def test_a_dead_trainers_late_call_undoes_no_later_one(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, method: str
+) -> None:
+    call, held = Transport.call, list[Any]()
+
+    async def die_in_it(transport: Transport, name: str, *rest: Any) -> Any:
+        if name == method and not held:
+            held.append(lambda: call(transport, name, *rest))
+            raise InterruptedError
+        return await call(transport, name, *rest)
+
+    async with swarmbox.AsyncClient(cluster.urls) as client:
+        run = client.run(f"late-{secrets.token_hex(4)}")
+        async with await client.start(run=run.name) as box:
+            late: Any = {"Pause": box.pause, "PauseRun": run.pause, "KillRun": run.cancel}[method]
+            with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+                patch.setattr(Transport, "call", die_in_it)
+                await late()
+            await (box if method == "Pause" else client.run(run.name)).resume()
+            with pytest.raises(Conflict):
+                await held[0]()
+            assert (await box.exec(["true"])).exit_code == 0
+
+
+def test_a_trainer_whose_clock_is_behind_still_resumes(
+    client: swarmbox.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with client.start() as box:
+        box.pause()
+        monkeypatch.setattr("swarmbox._pause.time", Mock(time_ns=lambda: time.time_ns() - 10**12))
+        box.resume()
+        assert box.exec(["true"]).exit_code == 0

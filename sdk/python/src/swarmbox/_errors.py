@@ -21,6 +21,7 @@ class SwarmboxError(Exception):
     """How long the cluster asked to be left alone, if it did."""
     key: str | None = None
     """The job that it is about, if a run raised it for one job."""
+    _scheduler_time_us = 0
 
 
 class BadRequest(SwarmboxError):
@@ -144,7 +145,7 @@ def from_answer(error: pb.Error) -> SwarmboxError:
         failure.progress = describe_progress(error.image)
     if error.object_failing:
         failure = ObjectFailing(error.message)
-    failure.retry_after_s = error.retry_after_s
+    failure.retry_after_s, failure._scheduler_time_us = error.retry_after_s, error.scheduler_time_us
     if isinstance(failure, SandboxLost | Expired | BadRequest):
         failure.cursor = error.cursor
     return failure

@@ -2,9 +2,10 @@
 
 import logging
 import time
+from functools import partial
 
 from ._errors import Unavailable
-from ._pause import call_keys
+from ._pause import call_keys, send_dated
 from ._proto import api_pb2 as pb
 from ._scheduler import Manner
 from ._transport import Transport
@@ -18,7 +19,8 @@ async def kill_run(transport: Transport, run: str, live_ids: list[str]) -> None:
     while True:
         with call_keys(transport, ("run", run)) as (key, abandoned):
             request = pb.KillRunRequest(run=run, key=key, abandoned_keys=abandoned, partial=True)
-            reply = await transport.call("KillRun", request, pb.KillRunResponse, _KILLING)
+            send = partial(transport.call, "KillRun", request, pb.KillRunResponse, _KILLING)
+            reply = await send_dated(request, send)
         if not reply.missing.cells:
             return
         tries += 1
