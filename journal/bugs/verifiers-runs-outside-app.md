@@ -1,6 +1,6 @@
 # verifiers' agents ran in `/`, and its graders looked in `/app`
 
-**Found by** a model that compared the adapters with the frameworks' source. It had no script.
+**Found by** a model that compared the adapters with the frameworks' source. Script: `verifiers_misses_files_in_the_working_directory`.
 
 **How it showed.** With no `workdir`, in an image that names none, a right answer was written to `/` and scored 0.
 
@@ -11,5 +11,3 @@
 **Tests.** `test_a_default_workdir_is_for_an_image_that_names_none`, and `make frameworks` with the real verifiers.
 
 **Cost.** Two more commands at such a start. A converted image does not record whether it named `/` or nothing, so `WORKDIR /` also gives `/app`.
-
-**Read, with nothing to mend.** NeMo Gym 0.4.0 has no Docker provider. Its Apptainer provider uses `sh`, as ours does, and its own `exec` passes a timeout of 180 s.

@@ -8,11 +8,15 @@ import_path = "swarmbox.verifiers_provider.SwarmboxBackend"
 import asyncio
 import contextlib
 import posixpath
+import re
 import signal
+import weakref
 from collections.abc import AsyncIterator, Iterator
+from typing import Any
 from urllib.parse import urlsplit
 
-from verifiers.v1.errors import SandboxError
+from verifiers.v1.errors import RolloutError, SandboxError
+from verifiers.v1.restore import LIVE
 from verifiers.v1.runtimes import (
     CustomRuntimeConfig,
     CustomRuntimeInfo,
@@ -31,7 +35,13 @@ from ._trial import MAX_OUTPUT_BYTES, WEB_PORTS, Trial, as_text
 from ._types import Job, Output
 
 _KILL_AT_EXIT_S = 5
+_LOOPBACK = "127.0.0.1", "localhost"
+_LISTENING_PORT = re.compile(r":([0-9A-F]{4}) 00000000:0000 0A ")
 _DEFAULT_WORKDIR = "/app"  # as in verifiers' Docker runtime
+
+
+class SpoiledSandboxError(RolloutError):  # type: ignore[misc]
+    """For a read, whose `SandboxError` verifiers' graders take for a file that is missing."""
 
 
 class SwarmboxConfig(CustomRuntimeConfig, NetworkPolicyConfig):  # type: ignore[misc]
@@ -63,6 +73,7 @@ class SwarmboxBackend(RuntimeBackend):  # type: ignore[misc]
         self.config = config
         self.info = CustomRuntimeInfo(**config.model_dump())
         self._trial = Trial(config.run, "neither the task nor the runtime names its memory")
+        self._rollouts = weakref.WeakSet[Any]()
 
     async def start(self) -> None:
         config = self.config
@@ -89,9 +100,21 @@ class SwarmboxBackend(RuntimeBackend):  # type: ignore[misc]
         self, routes: list[str] | None, network: NetworkPolicyConfig | None = None
     ) -> None:
         policy = NetworkPolicyConfig() if routes is None else network or self.config
-        rules = self._destinations(policy) + [r for route in routes or [] for r in _rules(route)]
+        self._rollouts.update(r for r in LIVE if r.runtime and r.runtime.backend is self)
+        outward = await self._outward(routes or [])
+        rules = self._destinations(policy) + [rule for route in outward for rule in _rules(route)]
         async with _calling(self._trial) as sandbox:
             await sandbox.set_network(list(dict.fromkeys(rules)))
+
+    async def _outward(self, routes: list[str]) -> list[str]:
+        """Leave out those to verifiers' relays, which listen inside the sandbox."""
+        if not any(urlsplit(route).hostname in _LOOPBACK for route in routes):
+            return routes
+        with _as_sandbox_error():
+            table = (await self._trial.exec(["cat", "/proc/net/tcp"])).stdout.decode()
+        ports = {int(port, 16) for port in _LISTENING_PORT.findall(table)}
+        urls = map(urlsplit, routes)
+        return [u.geturl() for u in urls if not (u.hostname in _LOOPBACK and u.port in ports)]
 
     async def exec(self, runtime: Runtime, argv: list[str], env: dict[str, str]) -> RuntimeProcess:
         async with _calling(self._trial) as sandbox:
@@ -107,7 +130,7 @@ class SwarmboxBackend(RuntimeBackend):  # type: ignore[misc]
     async def read(self, runtime: Runtime, path: str, max_bytes: int | None = None) -> bytes:
         command = ["cat"] if max_bytes is None else ["head", "-c", str(max_bytes)]
         stdout, stderr = bytearray(), bytearray()
-        async with _calling(self._trial) as sandbox:
+        async with _reading(self._trial) as sandbox:
             options = self._options(runtime, {})
             async for event in sandbox.stream([*command, "--", path], **options):
                 if isinstance(event, Output):
@@ -125,6 +148,12 @@ class SwarmboxBackend(RuntimeBackend):  # type: ignore[misc]
             await sandbox.write_file(path, data, user=runtime.user or "")
 
     async def teardown(self) -> None:
+        """A reward that comes from the trace alone has had no call by which to fail."""
+        for rollout in self._rollouts:
+            if self._trial.mark.error and not rollout.failure:
+                with contextlib.suppress(ValueError):  # it had only borrowed the sandbox
+                    rollout.fail(SandboxError(str(self._trial.mark.error)))
+        self._rollouts.clear()
         await self._trial.stop()
 
     def cleanup(self) -> None:
@@ -229,3 +258,14 @@ async def _calling(trial: Trial) -> AsyncIterator[AsyncSandbox]:
     with _as_sandbox_error():
         async with trial.calling() as sandbox:
             yield sandbox
+
+
+@contextlib.asynccontextmanager
+async def _reading(trial: Trial) -> AsyncIterator[AsyncSandbox]:
+    try:
+        async with _calling(trial) as sandbox:
+            yield sandbox
+    except SandboxError as error:
+        if trial.mark.error:
+            raise SpoiledSandboxError(str(error)) from error
+        raise

@@ -1,12 +1,16 @@
 import asyncio
+import contextlib
 import socket
 import sys
 from typing import Any
+from unittest.mock import patch
 
 import verifiers.v1 as vf
 from verifiers.v1.configs.interception import InterceptionServerConfig
 from verifiers.v1.interception import make_interception
 from verifiers.v1.interception.tunnel.custom import CustomTunnel
+
+from swarmbox import AsyncClient, AsyncSandbox
 
 from . import shell_harness
 from .common import IMAGE, kill_worker
@@ -28,6 +32,12 @@ class Sum(vf.Task[vf.TaskData]):  # type: ignore[misc]
     async def is_right(self, trace: Any, runtime: Any) -> float:
         if "kill" in self.data.prompt:
             kill_worker()
+        if "swallow" in self.data.prompt:
+            async with AsyncClient() as client:
+                await client.attach(runtime.backend.info.id).kill()
+            with contextlib.suppress(Exception):
+                await runtime.run(["true"], {})
+            return 0
         if (await runtime.run(["test", "-e", "/app/sum"], {})).exit_code:
             return 0
         return float(await runtime.read("sum", max_bytes=10) == b"42\n")
@@ -42,6 +52,9 @@ async def main() -> None:
     config = vf.AgentConfig(
         harness={"id": "shell_harness"}, runtime=RUNTIME, model="m", client=client
     )
+    asked = patch.object(
+        AsyncSandbox, "set_network", autospec=True, side_effect=AsyncSandbox.set_network
+    ).start()
     solve = f"exec 3<>/dev/tcp/127.0.0.1/{port} && echo $(($(cat numbers))) >sum"
     async with server, vf.make_agent(config, interception=server) as agent:
 
@@ -56,9 +69,13 @@ async def main() -> None:
             await verdict(solve, workdir="/app", network={"allow": []}),
             await verdict("true"),
             await verdict(solve, network={"block": ["example.com"]}),
+            await verdict(solve + " # swallow"),
             await verdict(solve + " # kill"),
         ]
-        assert verdicts == [1, 1, 0, "SandboxError", "SandboxError"], verdicts
+        assert verdicts == [1, 1, 0, *["SandboxError"] * 3], verdicts
+        assert {rule for call in asked.call_args_list for rule in call.args[1]} == {
+            f"127.0.0.1:{port}"
+        }
 
 
 asyncio.run(main())
