@@ -30,6 +30,11 @@ def failure_to_start(command: Sequence[str]) -> ExecResult | None:
     return None
 
 
+def in_best_shell(command: str) -> list[str]:
+    """Run it with bash if the sandbox has that, and otherwise with sh."""
+    return ["sh", "-c", 'command -v bash >/dev/null && exec bash -c "$0"; exec sh -c "$0"', command]
+
+
 def check_scorable(done: Exit) -> None:
     """Raise if a command's outcome is an operator's doing or the platform's.
 

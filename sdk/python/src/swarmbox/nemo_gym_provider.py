@@ -12,6 +12,7 @@ from nemo_gym.sandbox.providers.base import (
     SandboxStatus,
 )
 
+from ._adapters import in_best_shell
 from ._errors import SandboxLost, SwarmboxError
 from ._trial import Trial, as_text
 from ._types import Job, Reason, State
@@ -81,7 +82,7 @@ class SwarmboxProvider:
         user: str | int | None = None,
     ) -> SandboxExecResult:
         done = await _trial(handle).exec(
-            ["sh", "-c", command],
+            in_best_shell(command),  # its SWE agent begins each with `source`
             cwd=cwd or "",
             env=env or {},
             timeout_s=timeout_s or 0,

@@ -24,6 +24,7 @@ async def main() -> None:
         assert (await box.exec(grade)).return_code == 1
         await box.exec("echo 42 >n")
         assert (await box.exec(grade)).return_code == 0
+        assert (await box.exec("source /dev/null")).return_code == 0
         await box.download("/app/n", "out/n")
         assert await asyncio.to_thread(Path("out/n").read_text) == "42\n"
         assert (await box.exec("whoami", user="agent")).stdout == "agent\n"
