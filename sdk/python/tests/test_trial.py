@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from swarmbox import Job, NotFound, SandboxLost
+from swarmbox._adapters import in_best_shell
 from swarmbox._trial import Trial
 
 from .cluster import Cluster, eventually, up
@@ -164,6 +165,21 @@ async def test_a_default_workdir_is_for_an_image_that_names_none(
     async with started(image, default_workdir="/app") as trial:
         assert trial.workdir == expected
         assert (await trial.exec(["touch", "answer"], cwd=expected)).ok
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+async def test_sparse_files_neither_fill_the_trainers_disk_nor_spoil_it(
+    registry: str, tmp_path: Path
+) -> None:
+    async with started(f"{registry}/debian:test", "/logs") as trial:
+        for size in "64M", "100G":
+            make = f"source /dev/null && truncate -s {size} /logs/holes && echo 0 >/logs/reward"
+            assert (await trial.exec(in_best_shell(make))).ok
+            await trial.download_directory("/logs", tmp_path / size)
+            assert (tmp_path / size / "reward").read_text() == "0\n"
+    holes = (tmp_path / "64M/holes").stat()
+    assert holes.st_size == 64 << 20 and holes.st_blocks < 8192
 
 
 @pytest.mark.usefixtures("shared")

@@ -4,20 +4,20 @@ import asyncio
 import errno
 import os
 import re
-import shutil
 import tarfile
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import IO, TYPE_CHECKING
 
-from ._transfers import CopyFailed, check_size, explain, receive, send
+from ._transfers import CopyFailed, check_size, explain, receive, send, write_sparsely
 
 if TYPE_CHECKING:
     from ._sandbox import AsyncSandbox
 
 MAX_DOWNLOAD_BYTES = 1 << 30
 _TAR_SAW_A_CHANGE = re.compile(rb"changed as we read it|removed before we read it|File shrank")
+_PIECE_BYTES = 1 << 20
 _CANNOT_ENTER = 66
 # tar's own -C reads backslashes as escapes. ls says why cd has failed, which dash does not.
 _ENTER = (
@@ -114,7 +114,8 @@ def _extract(tar: tarfile.TarFile, member: tarfile.TarInfo, root: Path, made: se
         path.hardlink_to(original)
     elif content := tar.extractfile(member):
         with path.open("xb") as file:
-            shutil.copyfileobj(content, file)
+            while piece := content.read(_PIECE_BYTES):
+                write_sparsely(file, piece)
         path.chmod(member.mode & 0o755 | 0o600)
         os.utime(path, (member.mtime, member.mtime))
     return True

@@ -33,10 +33,18 @@ walk .
 """.replace("\n", " ")
 
 
+async def is_too_large(sandbox: AsyncSandbox, source: str, user: str, max_bytes: int) -> bool:
+    """Whether a directory's large files alone are known to have over so many bytes."""
+    script = 'CDPATH= cd -P -- "$0" && find . -type f -size +102400k -exec stat -c %s {} +'
+    sizes = (await sandbox.exec(["bash", "-c", script, source], user=user)).stdout.split()
+    return sum(int(size[:20]) for size in sizes if size.isdigit()) > max_bytes
+
+
 async def download(
     sandbox: AsyncSandbox, source: str, target: Path, user: str, max_bytes: int
 ) -> list[str]:
-    """Return the names that were left out."""
+    """Return the names that were left out. If it is too large, so are its files of over 100 MiB."""
+    streamed_bytes = 0 if await is_too_large(sandbox, source, user, max_bytes) else max_bytes
     fields = iter((await _run(sandbox, ["bash", "-c", _LIST, source], user)).split(b"\0"))
     with tempfile.TemporaryFile() as archive:
         with tarfile.open(fileobj=archive, mode="w") as tar:
@@ -48,7 +56,7 @@ async def download(
                     try:
                         if entry.isfile():
                             inside = f"{source}/{entry.name}"
-                            await read_into(sandbox, inside, content, user, max_bytes)
+                            await read_into(sandbox, inside, content, user, streamed_bytes)
                             entry.size = content.tell()
                     except (BadRequest, Forbidden, NotFound, CopyFailed, UnicodeError):
                         entry.type = tarfile.FIFOTYPE  # so it is left out, and named

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import os
 import secrets
 import stat
 from pathlib import Path
@@ -55,7 +56,7 @@ async def receive(
     stderr, events = b"", sandbox.stream(command, env={"LC_ALL": "C"}, user=user)
     async with contextlib.aclosing(events):
         while isinstance(event := await anext(events), Output):
-            into.write(event.stdout)
+            write_sparsely(into, event.stdout)
             stderr = (stderr + event.stderr)[-_KEPT_ERROR_BYTES:]
             check_size(into.tell(), max_bytes)
     return event, stderr
@@ -98,9 +99,17 @@ async def read_into(
         raise CopyFailed(f"cannot download {source}: {explain(done, stderr)}")
 
 
+def write_sparsely(file: IO[bytes], piece: bytes) -> None:
+    """Append to a file. Zeros take no room, or a sandbox's holes could fill this machine's disk."""
+    if piece == bytes(len(piece)):
+        file.truncate(file.seek(len(piece), os.SEEK_CUR))
+    else:
+        file.write(piece)
+
+
 def check_size(size: int, max_bytes: int) -> None:
     if size > max_bytes:
-        raise OSError(f"the download has more than {max_bytes} bytes")
+        raise CopyFailed(f"the download has more than {max_bytes} bytes")
 
 
 def explain(done: Exit, stderr: bytes) -> str:

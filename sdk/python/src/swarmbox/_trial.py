@@ -198,14 +198,17 @@ class Trial:
     async def download_directory(self, source: str, target: Path) -> None:
         async with self._downloading(source) as sandbox:
             limit = _MAX_DOWNLOAD_BYTES
-            try:
-                left_out = await sandbox.download(source, target, user="root", max_bytes=limit)
-            except CopyFailed:
+            left_out = None
+            # No disk is larger than the limit, so only the agent's sparse files can be.
+            if not await _file_by_file.is_too_large(sandbox, source, "root", limit):
+                with contextlib.suppress(CopyFailed):
+                    left_out = await sandbox.download(source, target, user="root", max_bytes=limit)
+            if left_out is None:
                 left_out = await _file_by_file.download(sandbox, source, target, "root", limit)
         if left_out:
             logging.getLogger("swarmbox").warning(
                 "the download of %s left out %d entries, such as %.200r, that are links "
-                "to outside it, special files or unreadable",
+                "to outside it, special files, unreadable or too large",
                 source,
                 len(left_out),
                 left_out[0],
