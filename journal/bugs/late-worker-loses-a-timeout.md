@@ -11,12 +11,12 @@
 - A disk's delays counted from before the start, which the timeout does not include.
 - Reading the code showed an error the other way too. A CPU that was stopped for most of an interval had done little work, so only a small part of its stolen time was believed.
 
-**Fix.** The worker tells the helper when a program has had its time. Until then the helper waits for up to 2 s past the deadline, unless the threads are asleep and have hardly run.
+**Fix.** The worker tells the helper when a program has had its time. Until then the helper waits for up to 2 s past the deadline, or 0.5 s if the threads show that little can be owed, or not at all if they are asleep and have hardly run.
 If the program ends meanwhile, the worker calls that a timeout unless it was owed the time. A disk excuses a timeout only if it was slow after the exec. A sandbox that is runnable at both ends of an interval is charged no part of a stopped CPU.
 
 **Tests.** `TestAWorkerThatIsLateForADeadlineLosesNothing`, `TestAProgramThatEndsAfterItsDeadlineGainsNothingByALateWorker`, `TestADiskThatStalledBeforeAProgramBeganDoesNotExcuseItsTimeout`.
 `TestAStallAfterAProgramHasHadItsTimeExcusesNothing` and `TestACPUThatWasStoppedStallsOnlyWhatWasRunnableThroughout` use written counters.
 
-**Cost.** A timeout's kill comes up to 25 ms later, and 2 s later while the worker is paused. It costs one more order and one more reading of the threads.
+**Cost.** A timeout's kill comes up to 25 ms later, and up to 2 s later while the worker is paused. It costs one more order and one more reading of the threads.
 
 **Rejected.** A helper that asks its worker: the question would wait behind output that nobody reads. A longer lead for every extension: it does nothing before the first look, and a slow program would pass.

@@ -121,7 +121,7 @@ func TestAProgramThatEndsAfterItsDeadlineGainsNothingByALateWorker(t *testing.T)
 	mark := marker()
 	s := enclose(t, linux.Config{}).Begin(runtimetest.Command("python3", "-S", "-c", `
 import os, time
-while time.process_time() < 0.1: pass
+while time.process_time() < 0.3: pass
 os.mkfifo("go")
 os.system("sleep `+mark+` &")
 open("go")`))

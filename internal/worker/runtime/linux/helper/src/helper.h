@@ -422,6 +422,7 @@ struct program {
     int64_t executed_us;                       // on CLOCK_MONOTONIC too
     bool deadline_is_final;                    // by the worker's word
     int64_t overdue_since_us;                  // in running_us; 0 unless it runs on past its deadline, for want of that word
+    int64_t grace_us;                          // how long it may
     struct usage usage;    // for its ending
     struct thread_times last_threads; // likewise, if it has failed
     struct {

@@ -82,8 +82,8 @@ enum { MIN_WAIT_US = 1000 };
 enum { BRIEF_US = 500 * 1000 };
 // A host that stalls a program makes its worker late too. So a deadline waits this long for an extension that may be owed.
 enum { GRACE_US = 2 * 1000 * 1000 };
-// None is owed to threads that are asleep, and have wanted less of a CPU than this.
-enum { NEGLIGIBLE_NS = 50 * 1000 * 1000 };
+// It waits only this long if its threads show that little can be.
+enum { SHORT_GRACE_US = 500 * 1000 };
 
 static int64_t start_limit_us(struct program *program) {
     return MAX(program->timeout_us, MIN_START_LIMIT_US);
@@ -175,16 +175,28 @@ static bool has_completed(struct program *program) {
     return !program->idle || program->children.exit_code != 0;
 }
 
+static int64_t grace_us(struct program *program) {
+    enum { NEGLIGIBLE_US = 50 * 1000, LITTLE_US = 250 * 1000, LITTLE_FRACTION = 10 };
+    struct thread_times threads = program->last_threads;
+    int64_t wanted_us = (threads.ran_ns + threads.waited_ns) / 1000;
+    if (threads.waiting_for_io) return GRACE_US;
+    if (!threads.runnable) return wanted_us < NEGLIGIBLE_US ? 0 : wanted_us < LITTLE_US ? SHORT_GRACE_US : GRACE_US;
+    if (getpid() != 1) return GRACE_US; // the threads may be older than a command
+    int64_t lived_us = now_us(CLOCK_MONOTONIC) - program->executed_us;
+    int64_t unhindered_us = threads.ran_ns / MIN(MAX(sandbox.cpu_millis, 1), threads.runnable * 1000);
+    return lived_us - unhindered_us < lived_us / LITTLE_FRACTION ? SHORT_GRACE_US : GRACE_US;
+}
+
 // This is for a deadline that has passed.
 static int64_t grace_left_us(struct program *program) {
     if (program->deadline_is_final) return 0;
     if (!program->overdue_since_us) {
         if (has_completed(program)) return 0;
-        struct thread_times threads = program->last_threads = read_thread_times();
-        if (!threads.runnable && !threads.waiting_for_io && threads.ran_ns + threads.waited_ns < NEGLIGIBLE_NS) return 0;
+        program->last_threads = read_thread_times();
+        if (!(program->grace_us = grace_us(program))) return 0;
         program->overdue_since_us = running_us();
     }
-    return program->overdue_since_us + GRACE_US - running_us();
+    return program->overdue_since_us + program->grace_us - running_us();
 }
 
 static bool has_order(void) { return poll(&(struct pollfd){channel, POLLIN, 0}, 1, 0) > 0 && !worker_has_hung_up(); }
