@@ -22,6 +22,17 @@ func (k *ownKills) watch(command commandName) (killed *atomic.Bool, stop func())
 	return killed, func() { k.watched.Delete(killed) }
 }
 
+// isShared reports whether several of this proxy's calls follow a command.
+func (k *ownKills) isShared(command commandName) bool {
+	calls := 0
+	for _, name := range k.watched.Range {
+		if name == command {
+			calls++
+		}
+	}
+	return calls > 1
+}
+
 // note is called before the kill is sent.
 func (k *ownKills) note(command commandName) {
 	for killed, name := range k.watched.Range {

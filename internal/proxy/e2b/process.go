@@ -2,6 +2,7 @@ package e2b
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -124,7 +125,7 @@ type follower func(ctx context.Context, stdout, stderr io.Writer) (*apiv1.ExecEv
 // An output sends each piece that is written to it.
 type output func([]byte) error
 
-func (send output) Write(p []byte) (int, error) { return len(p), send(p) }
+func (send output) Write(p []byte) (int, error) { return len(p), send(bytes.Clone(p)) }
 
 // relay sends a command's output and exit as E2B's events, with keepalives between them. before is the command as it was
 // when the call began.
@@ -151,21 +152,24 @@ func (s server) relay(ctx context.Context, command *client.Command, follow follo
 		return sendEvent(processEvent{Start: &startEvent{command.Pid}})
 	}
 
-	killedHere, stopWatching := s.kills.watch(commandName{command.ID, command.Key})
+	name := commandName{command.ID, command.Key}
+	killedHere, stopWatching := s.kills.watch(name)
 	defer stopWatching()
+	data := &backlog{send: sendEvent, isShared: func() bool { return s.kills.isShared(name) }}
 	var lastStderr string
 	exit, err := follow(ctx, output(func(p []byte) error {
 		if before.Terminal {
-			return sendEvent(processEvent{Data: &dataEvent{Pty: p}})
+			return data.add(processEvent{Data: &dataEvent{Pty: p}})
 		}
-		return sendEvent(processEvent{Data: &dataEvent{Stdout: p}})
+		return data.add(processEvent{Data: &dataEvent{Stdout: p}})
 	}), output(func(p []byte) error {
 		lastStderr = fmt.Sprintf("%.500q", bytes.TrimSpace(p))
-		return sendEvent(processEvent{Data: &dataEvent{Stderr: p}})
+		return data.add(processEvent{Data: &dataEvent{Stderr: p}})
 	}))
 	if err != nil && command.Pid != 0 {
 		go command.Unfollow(context.WithoutCancel(ctx)) // if this fails, the worker soon forgets the follower
 	}
+	err = cmp.Or(err, data.flush())
 	switch {
 	case err != nil && context.Cause(ctx) == errTimedOut:
 		return errTimedOut

@@ -141,6 +141,16 @@ def test_output_is_kept_for_the_slower_follower() -> None:
             assert len(slow.wait().stdout) == len(ahead.result().stdout) == size
 
 
+def test_a_handle_that_nobody_reads_holds_up_no_other() -> None:
+    size = 40 << 20
+    with e2b.Sandbox.create(metadata={"swarmbox.memory_mib": "64"}) as box:
+        script = f"read; head -c {size} /dev/zero"
+        unread = box.commands.run(script, background=True, stdin=True, timeout=0)
+        second = box.commands.connect(unread.pid, timeout=0)
+        box.commands.send_stdin(unread.pid, "\n")
+        assert len(second.wait().stdout) == len(unread.wait().stdout) == size
+
+
 def test_killing_a_command(box: e2b.Sandbox) -> None:
     command = box.commands.run("sleep 600", background=True)
     assert command.kill()
