@@ -11,3 +11,5 @@
 **Test.** `test_a_copys_mode_is_not_for_the_directories_above_it`.
 
 **Cost.** One more step in the build for each such `copy`.
+
+**The fix missed a case**, which a model that tested it saw. With a variable in the destination, it made a directory named `$W`, and still locked the real ones. The path now goes through an `ARG`. Test: `test_a_copys_destination_may_have_a_variable`.

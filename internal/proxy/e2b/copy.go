@@ -14,7 +14,7 @@ import (
 const makeLink = `at=$0; case $at in */) at=$at$1;; *) [ ! -d "$at" ] || at=$at/$1;; esac; mkdir -p "$(dirname "$at")"; ln -sfn -- "$2" "$at"; chown -h "$3" "$at"`
 
 // makeParents's arguments are a path, and the owner of the directories that are made above it.
-const makeParents = `owner=$1; above() { set -- "$(dirname -- "$1")"; [ -d "$1" ] || { above "$1"; mkdir -p -- "$1"; chown -- "$owner" "$1"; }; }; above "$0"`
+const makeParents = `owner=$1; above() { set -- "$(dirname -- "$1")"; [ -d "$1" ] || { above "$1"; mkdir -p -- "$1"; chown -- "$owner" "$1"; }; }; above "${0}_"`
 
 // A copyStep is a template's copy. Its upload is an archive of what the SDK has selected, and is unpacked in a stage of its own.
 type copyStep struct {
@@ -31,14 +31,24 @@ func (d *dockerfile) copy(c copyStep) {
 		c.destination = homeOf(d.user) + "/" + strings.TrimSuffix(rest, "/")
 	}
 	if target := linkIn(c.upload, c.source); target != "" { // which a COPY would follow
-		d.run("root", "/bin/sh", "-ec", makeLink, c.destination, path.Base(c.source), target, c.owner)
+		d.runOnPath(makeLink, c.destination, path.Base(c.source), target, c.owner)
 		return
 	}
 	if c.mode != "" { // which a COPY would give them too
-		d.run("root", "/bin/sh", "-ec", makeParents, c.destination+"_", c.owner)
+		d.runOnPath(makeParents, c.destination, c.owner)
 	}
 	source := strings.ReplaceAll(quote(c.source), "$", `\$`)
 	d.add("COPY --from=%s --chown=%s --chmod=%s %s", c.stage, c.owner, c.mode, list(source, quote(c.destination)))
+}
+
+// runOnPath runs a script as root. Its first argument has its variables expanded, as a COPY's destination does.
+func (d *dockerfile) runOnPath(script, name string, args ...string) {
+	command := []string{"/bin/sh", "-ec", script, name}
+	if strings.Contains(name, "$") {
+		d.add("ARG SWARMBOX_COPY_TO=%s", quote(name))
+		command = []string{"/bin/sh", "-c", `exec /bin/sh -ec "$0" "$SWARMBOX_COPY_TO" "$@"`, script}
+	}
+	d.run("root", append(command, args...)...)
 }
 
 // linkIn returns the target of an archive's member, if that is a symbolic link. The build reports an archive that is not sound.

@@ -377,6 +377,15 @@ def test_a_copys_mode_is_not_for_the_directories_above_it(registry: str, tmp_pat
     assert found == ["user:755"] * 3 + ["user:600"] * 2
 
 
+def test_a_copys_destination_may_have_a_variable(registry: str, tmp_path: Path) -> None:
+    (tmp_path / "key").touch()
+    template = e2b.Template(file_context_path=tmp_path).from_image(f"{registry}/debian:test")
+    template.set_envs({"W": "/w w"}).copy("key", "$W/k/key", mode=0o644)
+    built = e2b.Template.build(template, f"template-{uuid.uuid4()}", cpu_count=1, memory_mb=128)
+    with e2b.Sandbox.create(built.template_id) as box:
+        assert box.commands.run('stat -c %a "$W/k" "$W/k/key"; ls').stdout == "755\n644\n"
+
+
 def test_files_with_only_busybox(registry: str) -> None:
     with e2b.Sandbox.create(f"{registry}/busybox:test") as box:
         box.files.write("/a/b", "hi")
