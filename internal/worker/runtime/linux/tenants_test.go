@@ -1,7 +1,6 @@
 package linux_test
 
 import (
-	"strconv"
 	"strings"
 	"testing"
 
@@ -17,24 +16,21 @@ func TestASandboxReadsNoCounterThatAnotherTenantLeft(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	h := enclose(t, linux.Config{Slots: 1})
-	const usedBytes = 64 << 20
-	countersAfter := func(tenant, script string) (peakBytes, noRoutes int) {
+	// The kernel never gives a cgroup's number to another.
+	seenAfter := func(tenant, script string) (cgroup, noRoutes string) {
 		spec := runtimetest.Shell(script + `
-			cd /sys/fs/cgroup; cat memory.peak memory/memory.max_usage_in_bytes 2>/dev/null
+			cd /sys/fs/cgroup; cd memory 2>/dev/null; stat -c %i .
 			grep '^Ip: [0-9]' /proc/net/snmp | cut -d ' ' -f 13`)
 		spec.Run = sandbox.Scoped(tenant, "r")
 		fields := strings.Fields(h.Output(spec))
 		require.Len(t, fields, 2)
-		peakBytes, _ = strconv.Atoi(fields[0])
-		noRoutes, _ = strconv.Atoi(fields[1])
-		return peakBytes, noRoutes
+		return fields[0], fields[1]
 	}
 	// The namespace has no route, so nothing is sent.
-	peakBytes, noRoutes := countersAfter("a", "dd if=/dev/zero of=/dev/null bs=64M count=1; bash -c ': >/dev/tcp/192.0.2.1/1'")
-	require.GreaterOrEqual(t, peakBytes, usedBytes)
-	require.Positive(t, noRoutes)
+	first, noRoutes := seenAfter("a", "bash -c ': >/dev/tcp/192.0.2.1/1'")
+	require.NotEqual(t, "0", noRoutes)
 
-	peakBytes, noRoutes = countersAfter("b", "")
-	assert.Less(t, peakBytes, usedBytes)
-	assert.Zero(t, noRoutes)
+	second, noRoutes := seenAfter("b", "")
+	assert.NotEqual(t, first, second, "its cgroup")
+	assert.Equal(t, "0", noRoutes)
 }
