@@ -19,6 +19,7 @@ type model struct {
 	schedulers, slots int
 	lagS              float64
 	startsPerS        float64 // 0 for no limit
+	slowEveryS        int     // if set, the hosts start a quarter as many in one second of so many
 	tenants           []*nodev1.Tenancy_Tenant
 	loads             []*load
 }
@@ -92,6 +93,9 @@ func (m model) run(seconds int) {
 		}
 		random.Shuffle(len(arrivals), func(i, j int) { arrivals[i], arrivals[j] = arrivals[j], arrivals[i] })
 		starts := m.startsPerS / stepsPerS
+		if m.slowEveryS > 0 && second%m.slowEveryS == 0 {
+			starts /= 4
+		}
 		for _, l := range arrivals {
 			spec := &sandbox.Spec{Run: sandbox.Scoped(l.tenant, "r"), Priority: l.priority, CpuMillis: 1000 * l.slotsOfCPU, MemoryMib: 512}
 			gate := gates[random.IntN(cmp.Or(l.schedulers, m.schedulers))]
