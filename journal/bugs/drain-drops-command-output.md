@@ -13,3 +13,4 @@
 **Cost.** A drain takes 5 to 60 s longer.
 
 **What remains.** A second reading of an exit can still get 409 within the minute, which is a known issue. To wait for that would add a minute to each worker of a rolling restart.
+The scenario *rolling-restart* gives all of its nodes 66 s of load, so it would then restart only one worker under load. A fix needs clients to say that they are done with a key, or the output to pass to another node. `drain_drops_output_that_was_sent` shows it.

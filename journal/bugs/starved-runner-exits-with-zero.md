@@ -9,6 +9,7 @@
 **Test.** `TestAStarvedRunnerThatGivesUpOnATestIsNotScoredThoughItExitsWithZero`.
 
 **Cost.** One more small program at each signal of the host. A starved success that stops its own server is run again.
+HumanEval's 328 jobs, at under 20 a second on four cores, needed no rerun at 687ab01f or now, with or without overselling. That was one run of each, with 7 to 27% of the CPU stolen. A dense host was not measured.
 
 **Rejected.** Holding back every starved success. At half speed any 3 s of work is starved, so an oversold host would run most jobs twice, and fail builds and agents' commands.
 
