@@ -1,8 +1,8 @@
 # A snapshot got 503 for ever once the store lost a layer that another cell had pulled
 
-**Found by** a model that tested the operator's tools: `snapshot_of_another_cells_image_is_never_mended`. [An earlier fix](snapshots-with-a-store-for-each-cell.md) had brought it.
+**Found by** a model that tested the operator's tools, as a suspicion. Its script did not show it, but the test below did. [An earlier fix](snapshots-with-a-store-for-each-cell.md) had brought it.
 
-**How it showed.** The layer was never converted again, though its registry was up, and the snapshot was never called lost.
+**How it showed.** With two collectors in each cell, both restarted, the snapshot was neither mended nor called lost.
 
 **Cause.** The scheduler asks each collector of the cell that pulled the image, and stops at an error. One that did not know the image's name gave an error for another cell's snapshot.
 

@@ -147,7 +147,7 @@ func (l *Library) KeepImage(ctx context.Context, req *nodev1.KeepImageRequest) (
 			record.Image, record.UntilS = old, until.Unix()
 		}
 		record.Image.SourceCells = nil // this store has it all
-		err = l.shelf.writeCopies(ctx, rootPrefix+req.Root, record)
+		err = l.shelf.writeAndStamp(ctx, rootPrefix+req.Root, record)
 	}
 	return &nodev1.KeepImageResponse{Missing: missing}, unavailable(err)
 }
@@ -158,8 +158,16 @@ func (s *shelf) writeCopies(ctx context.Context, name string, record *nodev1.Ima
 			return err
 		}
 	}
-	s.changed(ctx)
 	return nil
+}
+
+// writeAndStamp is writeCopies for a record without which a copy of the store would give wrong answers.
+func (s *shelf) writeAndStamp(ctx context.Context, name string, record *nodev1.ImageRecord) error {
+	err := s.writeCopies(ctx, name, record)
+	if err == nil {
+		s.changed(ctx)
+	}
+	return err
 }
 
 // readCopies returns the first copy that is sound and live, or nil.

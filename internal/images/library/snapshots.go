@@ -71,6 +71,9 @@ func (s *shelf) readSnapshot(ctx context.Context, root string) (image *nodev1.Im
 
 func (l *Library) findSnapshot(ctx context.Context, req *nodev1.FindSnapshotRequest, root string) (*nodev1.FoundSnapshot, error) {
 	image, doubt, tombstone, err := l.shelf.readSnapshot(ctx, root)
+	// In a slow store a burial takes longer than any call, so it goes on for the next one to find.
+	burying, cancel := context.WithTimeout(context.WithoutCancel(ctx), doubtLasts/2)
+	defer cancel()
 	switch {
 	case err != nil:
 		return nil, err
@@ -79,22 +82,20 @@ func (l *Library) findSnapshot(ctx context.Context, req *nodev1.FindSnapshotRequ
 	case image == nil && !req.Abandoned:
 		return &nodev1.FoundSnapshot{}, nil
 	case image == nil:
-		return l.buryUnlessStored(ctx, root, sandbox.Lost("%s was lost with its worker, or the store has lost its record", req.Name))
+		return l.buryUnlessStored(burying, root, sandbox.Lost("%s was lost with its worker, or the store has lost its record", req.Name))
 	case doubt != nil:
 		return nil, errInDoubt
 	case req.Remove:
-		return l.bury(ctx, root, image, sandbox.Expired("%s has been deleted", req.Name))
+		return l.bury(burying, root, image, sandbox.Expired("%s has been deleted", req.Name))
 	}
 	state, err := l.conditionOf(ctx, layersOf(image.File))
 	if state == beyondRepair || state == needsMender && req.NoOtherMender {
-		return l.bury(ctx, root, image, sandbox.Lost("the store has lost a layer of %s", req.Name))
+		return l.bury(burying, root, image, sandbox.Lost("the store has lost a layer of %s", req.Name))
 	}
 	return &nodev1.FoundSnapshot{State: apiv1.Snapshot_stored, Image: image, NeedsMender: state == needsMender}, err
 }
 
 func (l *Library) buryUnlessStored(ctx context.Context, root string, why *apiv1.Error) (*nodev1.FoundSnapshot, error) {
-	ctx, cancel := context.WithTimeout(ctx, doubtLasts/2)
-	defer cancel()
 	if err := l.shelf.writeCopies(ctx, doubtPrefix+root, &nodev1.ImageRecord{UntilS: time.Now().Add(doubtLasts).Unix()}); err != nil {
 		return nil, err
 	}
@@ -108,7 +109,7 @@ func (l *Library) buryUnlessStored(ctx context.Context, root string, why *apiv1.
 }
 
 func (l *Library) bury(ctx context.Context, root string, image *nodev1.Image, why *apiv1.Error) (*nodev1.FoundSnapshot, error) {
-	err := l.shelf.writeCopies(ctx, tombstonePrefix+root, &nodev1.ImageRecord{Error: why, UntilS: time.Now().Add(tombstoneLasts).Unix()})
+	err := l.shelf.writeAndStamp(ctx, tombstonePrefix+root, &nodev1.ImageRecord{Error: why, UntilS: time.Now().Add(tombstoneLasts).Unix()})
 	return &nodev1.FoundSnapshot{State: apiv1.Snapshot_lost, Image: image, Error: why}, err
 }
 

@@ -167,7 +167,7 @@ func (l *Library) makeStep(ctx context.Context, req *nodev1.BuildStepRequest) (*
 	}
 	if err == nil {
 		record := &nodev1.ImageRecord{Image: image, UntilS: time.Now().Add(keepFor).Unix()}
-		err = l.changeRoot(ctx, req.Root, func() error { return l.shelf.writeCopies(ctx, rootPrefix+req.Root, record) })
+		err = l.changeRoot(ctx, req.Root, func() error { return l.shelf.writeAndStamp(ctx, rootPrefix+req.Root, record) })
 	}
 	return &nodev1.BuildStepResponse{Image: image}, unavailable(err)
 }
