@@ -167,9 +167,7 @@ func (w *worker) keepLease(inc *incarnation) error {
 			return fmt.Errorf("its disk has failed. Keep %s, whose results are shipped if it can be read again: %w", w.cfg.Dir, err)
 		}
 		patience := renewal.Patience(inc.lease, time.Now())
-		if inc.lease.InDanger(time.Now()) {
-			inc.caller.AskToExtend(inc.lease, func(askedAt time.Time) { deliver(inc, extensions, askedAt) })
-		}
+		inc.caller.Guard(inc.lease, time.Now(), func(askedAt time.Time) { deliver(inc, extensions, askedAt) })
 		if req := w.nextPublish(inc, inc.lease.NextOrBare); req.Bulk {
 			go w.publishBulk(inc, req, answers)
 		} else {

@@ -261,9 +261,7 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 // publish does not wait for the answer, nor for those to earlier publishes.
 func (w *worker) publish(inc *incarnation) {
 	patience := renewal.Patience(inc.lease, w.clock())
-	if inc.lease.InDanger(w.clock()) {
-		inc.caller.AskToExtend(inc.lease, func(askedAt time.Time) { w.extend(inc, askedAt) })
-	}
+	inc.caller.Guard(inc.lease, w.clock(), func(askedAt time.Time) { w.extend(inc, askedAt) })
 	req := w.nextPublish(inc, inc.lease.NextOrBare)
 	if req.Bulk {
 		w.Go(func() { w.publishBulk(inc, req) })

@@ -1,17 +1,17 @@
 // Package renewal makes the calls that get and keep a lease. Their number must not grow when a ledger is slow, or one
 // that falls behind once would stay behind:
 //
-//   - While answers keep coming, however late, a worker makes one call for each publish.
-//   - When they stop, it tries the other replicas and asks for extensions. But it repeats no such call to a replica that
-//     has yet to answer the last, and no publish that has failed while it is getting extensions.
+//   - While answers keep coming, however late, a worker makes one call for each publish, and at most one more a second.
+//   - When they stop, it tries the other replicas and asks for extensions. But it leaves at most one copy of a publish and two
+//     such requests unanswered at a replica, and repeats no publish that has failed while it is getting extensions.
 //
 // It waits only through package env, so the simulation runs it too. See journal/calls-for-a-lease.md.
 package renewal
 
 import (
 	"context"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/env"
@@ -27,6 +27,8 @@ const (
 	urgentPatience = 20 * time.Millisecond
 	// lookEvery is how often a copy of a publish that is held back sees whether it may go.
 	lookEvery = 100 * time.Millisecond
+	// callsApart lets a call go with each heartbeat, but not with each piece of news.
+	callsApart = timing.PublishEvery * 3 / 4
 )
 
 // Join asks every replica, so that none has yet to be dialled when the lease depends on it. The longer the worker has
@@ -52,12 +54,13 @@ type Caller struct {
 	latest       uint64 // the number of the latest publish
 	heardClockMs int64
 	extendedAt   time.Time // when an extension last brought the clock
+	listenedAt   time.Time
 }
 
-// unanswered has the calls that one replica has yet to answer.
+// unanswered has the calls that one replica has yet to answer. It is guarded by the caller's mu.
 type unanswered struct {
-	publishes        int // guarded by the caller's mu
-	clock, extension atomic.Bool
+	publishes, extensions, clocks int
+	askedToExtendAt               time.Time
 }
 
 // New returns the caller for an incarnation that ends with ctx.
@@ -121,23 +124,32 @@ func (c *Caller) Publish(req *nodev1.PublishRequest, patience time.Duration) (*n
 	return resp, err
 }
 
-// AskToExtend is for a lease that is in danger. It calls granted with the time of its request, for each replica that
-// grants it. It asks them all, since one that has not heard from the worker makes it a suspect.
-func (c *Caller) AskToExtend(l *lease.Lease, granted func(askedAt time.Time)) {
+// Guard comes before each publish. If the lease is in danger it asks for an extension, and calls granted with the time of
+// its request, for each replica that grants it. It asks them all, since one that has not heard from the worker makes it a suspect.
+func (c *Caller) Guard(l *lease.Lease, now time.Time, granted func(askedAt time.Time)) {
 	askedAt := c.env.Now()
 	c.mu.Lock()
-	req, hears := l.ExtensionRequest(c.heardClockMs), c.isExtended()
+	req := l.ExtensionRequest(c.heardClockMs)
+	listens := l.Unanswered() && !c.isExtended() && askedAt.Sub(c.listenedAt) >= callsApart
+	if listens {
+		c.listenedAt = askedAt
+	}
 	c.mu.Unlock()
-	if !hears {
+	if listens {
 		c.env.Go(c.listen)
 	}
+	if !l.InDanger(now) {
+		return
+	}
 	for i := range c.replicas {
-		if asking := &c.replicas[i].extension; !asking.Swap(true) {
+		if to := &c.replicas[i]; c.beginExtension(to, askedAt) {
 			c.env.Go(func() {
 				ctx, cancel := c.env.WithTimeout(c.ctx, timing.Extension)
 				defer cancel()
 				now, err := c.ledger.Replica(i).Extend(ctx, req)
-				asking.Store(false)
+				c.mu.Lock()
+				to.extensions--
+				c.mu.Unlock()
 				if err == nil {
 					c.hear(now, askedAt)
 					granted(askedAt)
@@ -147,24 +159,49 @@ func (c *Caller) AskToExtend(l *lease.Lease, granted func(askedAt time.Time)) {
 	}
 }
 
+// beginExtension allows a second request about a heartbeat after the first. On the slowest links, one at a time would
+// be granted further apart than an extension lasts.
+func (c *Caller) beginExtension(to *unanswered, now time.Time) bool {
+	const most = int(timing.SlowRoundTrip / timing.PublishEvery)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if to.extensions >= most || to.extensions > 0 && now.Sub(to.askedToExtendAt) < callsApart {
+		return false
+	}
+	to.extensions, to.askedToExtendAt = to.extensions+1, now
+	return true
+}
+
 // isExtended reports whether the last round of requests got an extension. It is called with mu held.
 func (c *Caller) isExtended() bool { return c.env.Now().Sub(c.extendedAt) < timing.LogPause }
 
 // listen gets proof from one replica that the worker can hear its ledger. On a slow network that comes seconds before
-// an acknowledgement or an extension, which wait for other replicas.
+// an acknowledgement or an extension, which wait for other replicas. No extension is granted without it, so it
+// cannot wait until the lease is in danger.
 func (c *Caller) listen() {
 	ctx, cancel := c.env.WithTimeout(c.ctx, timing.EchoAge)
 	defer cancel()
-	first := c.ledger.Preferred()
-	for n := range c.replicas {
-		i := (first + n) % len(c.replicas)
-		if asking := &c.replicas[i].clock; ctx.Err() == nil && !asking.Swap(true) {
-			now, err := c.ledger.Replica(i).Clock(ctx, &apiv1.Empty{})
-			asking.Store(false)
-			if err == nil {
-				c.hear(now, time.Time{})
-				return
-			}
+	order := make([]int, len(c.replicas))
+	for n := range order {
+		order[n] = (c.ledger.Preferred() + n) % len(order)
+	}
+	c.mu.Lock()
+	slices.SortStableFunc(order, func(a, b int) int { return c.replicas[a].clocks - c.replicas[b].clocks })
+	c.mu.Unlock()
+	count := func(replica, delta int) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.replicas[replica].clocks += delta
+	}
+	for _, i := range order {
+		count(i, 1)
+		now, err := c.ledger.Replica(i).Clock(ctx, &apiv1.Empty{})
+		count(i, -1)
+		if err == nil {
+			c.hear(now, time.Time{})
+		}
+		if err == nil || ctx.Err() != nil {
+			return
 		}
 	}
 }
