@@ -63,6 +63,8 @@ type Spool struct {
 	freeCheckedAt time.Time
 	checkingFree  bool
 	writes, reads failure
+	writeSeenAt   time.Time // when the write under way was last looked at; zero if there is none
+	writeHeld     time.Duration
 	// The worker's present incarnation, and the position before which the results of its earlier ones are.
 	incarnation uint32
 	earlierEnd  wal.Pos
@@ -221,9 +223,13 @@ func (s *Spool) Unsynced() int {
 func (s *Spool) write() (ok bool) {
 	s.mu.Lock()
 	batch := s.waiting[:len(s.waiting):len(s.waiting)]
+	s.writeSeenAt = s.env.Now()
 	s.mu.Unlock()
 
 	err := s.log.Sync()
+	s.mu.Lock()
+	s.writeSeenAt, s.writeHeld = time.Time{}, 0
+	s.mu.Unlock()
 	s.note(&s.writes, err)
 	wasFailing := s.writeFailing.Swap(err != nil)
 	if err != nil {
