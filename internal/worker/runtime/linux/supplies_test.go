@@ -143,6 +143,9 @@ func TestWorkersDoNotPromiseWhatTheyUseThemselves(t *testing.T) {
 		})
 	}
 	require.Eventually(t, func() bool { return last.Supplies().MemoryMiB < hostMiB }, runtimetest.Patience, pollInterval)
+	require.Eventually(t, func() bool {
+		return last.Needs(&sandbox.Spec{MemoryMib: hostMiB}).MemoryMiB == last.Supplies().MemoryMiB
+	}, runtimetest.Patience, pollInterval, "the largest sandbox must fit an idle host, and fill it")
 }
 
 // A hostOfProcesses lends so many.
