@@ -11,6 +11,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/spool"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -43,10 +44,15 @@ func (w *worker) beginDrain() {
 
 // drained reports whether the worker has handed over all that it can.
 func (w *worker) drained(inc *incarnation) bool {
+	return w.handedOver(inc) && (w.drainIsOverdue.Load() || !w.execs.Awaited())
+}
+
+// handedOver leaves out the unread output of sandboxes that have ended, which is only ever kept for a time.
+func (w *worker) handedOver(inc *incarnation) bool {
 	w.mu.Lock()
 	empty := w.desk.Used().Slots == 0 && len(inc.boxes) == 0 && inc.lease.AllTaken() && !w.hasEarlierNews(inc)
 	w.mu.Unlock()
-	return empty && !w.execs.Awaited() && !inc.enclosure.Connected() && w.spool.Bytes() == 0 && inc.snapshots.Pending() == 0 && !w.keeper.Needed()
+	return empty && !inc.enclosure.Connected() && w.spool.Bytes() == 0 && inc.snapshots.Pending() == 0 && !w.keeper.Needed()
 }
 
 // liveUntilDrained is live, cut short if a drain that Config.Terminated began cannot finish.
@@ -80,12 +86,15 @@ func (w *worker) drainWhenTerminated(ctx context.Context) error {
 	began, progress := time.Now(), rate.Sometimes{Interval: logDrainEvery}
 	for range ctxtime.Ticks(ctx, checkDrainEvery) {
 		w.mu.Lock()
-		hasLease, live := w.current != nil, w.desk.Used().Slots
+		inc, live := w.current, w.desk.Used().Slots
 		w.mu.Unlock()
 		switch {
-		case !hasLease: // so it has no sandbox to wait for, and its ledger may never come back
+		case inc == nil: // so it has no sandbox to wait for, and its ledger may never come back
 			return errors.New("it has no lease")
-		case time.Since(began) >= w.cfg.DrainTimeout:
+		case time.Since(began) < w.cfg.DrainTimeout:
+		case time.Since(began) < w.cfg.DrainTimeout+timing.StatusLag && w.handedOver(inc):
+			w.drainIsOverdue.Store(true) // it leaves with its next publish
+		default:
 			return fmt.Errorf("--drain-timeout of %v has passed, and %d live sandboxes are lost", w.cfg.DrainTimeout, live)
 		}
 		progress.Do(func() {

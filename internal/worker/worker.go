@@ -108,6 +108,7 @@ type worker struct {
 	lingerMs   atomic.Uint32 // as the ledger last asked
 
 	lateReservations atomic.Int64 // see reserveDisk
+	drainIsOverdue   atomic.Bool
 
 	requestBytes atomic.Int64 // see holdRequest
 	collections  rate.Sometimes

@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"bytes"
+	"net/http"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -72,6 +74,18 @@ func TestADrainEndsAtItsTimeout(t *testing.T) {
 	require.ErrorContains(t, cluster.Terminate(t.Context(), worker), "exit status 1")
 	require.Contains(t, worker.LogTail(), "--drain-timeout of 1s has passed, and 1 live sandboxes are lost")
 	a.waitForState(id, "lost")
+}
+
+func TestOutputThatNobodyReadsDoesNotFailADrain(t *testing.T) {
+	_, a, worker, id := startBusy(t, "--drain-timeout", "20s")
+	command := strings.NewReader(`{"key": "server", "command": ["sleep", "1000"], "drop_unread": true}`)
+	events, err := http.Post(a.urls[0]+"/v1/sandboxes/"+id+"/exec", "application/json", command)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, events.StatusCode)
+	require.NoError(t, events.Body.Close())
+	ok[sandbox](a, "DELETE", "/v1/sandboxes/"+id, nil)
+	require.Equal(t, "killed", a.result(id).Reason)
+	require.NoError(t, cluster.Terminate(t.Context(), worker))
 }
 
 func TestNoRoleIsReadyWithoutItsLedgerAndADrainDoesNotWaitForIt(t *testing.T) {
