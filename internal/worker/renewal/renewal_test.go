@@ -1,12 +1,21 @@
 package renewal
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/rpc/rpctest"
 	"github.com/swarmbox/swarmbox/internal/timing"
+	"github.com/swarmbox/swarmbox/internal/topology"
+	"github.com/swarmbox/swarmbox/internal/worker/lease"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // A worker asks at each heartbeat, and at news, after which its heartbeats count from that moment.
@@ -30,4 +39,28 @@ func TestExtensionsLeaveNoGapOnTheSlowestLinks(t *testing.T) {
 			}
 		}
 	}
+}
+
+type ledgerWithAClock struct {
+	nodev1.UnimplementedLedgerServer
+}
+
+func (ledgerWithAClock) Clock(context.Context, *apiv1.Empty) (*nodev1.Moment, error) {
+	return &nodev1.Moment{ClockMs: 7}, nil
+}
+
+func TestOnASlowLinkAWorkerHearsTheClockBeforeItsLeaseIsInDanger(t *testing.T) {
+	cells := ledgerclient.New(rpc.Network{}, topology.Ledgers{{rpctest.ServeInCell(t, 0, &nodev1.Ledger_ServiceDesc, ledgerWithAClock{})}})
+	defer cells.Close()
+	c := New(t.Context(), env.Env{}, cells[0])
+	require.Eventually(t, func() bool {
+		l, now := lease.New("w", &nodev1.JoinResponse{}), time.Now()
+		first := l.Next(now.Add(-timing.SlowRoundTrip))
+		l.NextOrBare(now.Add(-timing.PublishEvery))
+		l.Acknowledged(&nodev1.PublishResponse{Number: first.Number, Renewed: true}, now)
+		c.Guard(l, now, func(time.Time) {})
+		next := &nodev1.PublishRequest{}
+		c.Stamp(next)
+		return !l.InDanger(now) && next.HeardClockMs == 7
+	}, 20*time.Second, 10*time.Millisecond)
 }
