@@ -16,7 +16,7 @@ With no live incarnation, any worker with a signed receipt will do, or the store
 
 **Cost.** Nothing on a create. A cell whose whole ledger restarts just as all of its workers are lost for good needs an operator, and its cursors end.
 
-**What remains.** A backup from a time with no live workers is shown up only by the store, and so only once a result has been stored since. A worker that was cut off before the backup, and was still live in it, can vouch wrongly in the same way.
+**What remains.** A backup from a time with no live workers is shown up only by the store, and so only once a result has been stored since. A worker that was cut off [in the last 3 s](bugs/cut-off-worker-vouches-for-a-backup.md) before the backup can vouch wrongly in the same way.
 If every disk is restored together, the cell is bit for bit what it once was.
 
 ## Every life is marked in the store

@@ -10,7 +10,7 @@
 
 **Test.** `TestNoLateCopyOfACallUndoesALaterCall`, `TestASchedulerThatIsLongCutOffSendsTenantsElsewhere`.
 
-**Cost.** One more read for each change. A caller that sends neither field is as exposed as before. `Drain` [has a date](interrupted-pause-undoes-a-resume.md). `AcceptKeyLoss` and `RemoveImage` have neither.
+**Cost.** One more read for each change. A caller that sends neither field is as exposed as before. `Drain` [has a date](interrupted-pause-undoes-a-resume.md). So [has `AcceptKeyLoss`](late-call-accepts-a-later-key-loss.md).
 
 **What failed.** At first such a scheduler refused every call of a tenant. A model that tested the fix found that a tenant then never read `lost` while its ledger was down (`no_quorum_tenant_never_reads_lost`). Reads of statuses by ID now go by the old tokens.
 It also found that a removal with the key of an earlier change succeeded and did nothing (`removal_with_a_used_key_leaves_the_token`). A key now counts only with its request: `TestAnotherRequestWithAUsedKeyTakesEffect`.
