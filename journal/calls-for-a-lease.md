@@ -18,8 +18,9 @@ Only the last was built.
 
 A lease is *in danger* when no answer has come for 1.5 s, or less than 3.1 s of it is left. Until then a publish goes to one replica, and is hedged only if the last was quick.
 
-In danger, the worker asks each replica for an extension and sends it a copy of the publish, unless that replica has yet to answer the last such call. One replica is asked for the clock, unless an extension has just brought it.
-By that rule a pause of 4.5 s leaves about 13 calls waiting for each worker, where it left about 30. Joins slow down to one a second for each replica.
+In danger, the worker asks each replica for an extension and sends it a copy of the publish, unless that replica has yet to answer the last copy, or the last two requests.
+One replica is asked for the clock whenever a publish is unanswered, unless an extension has just brought it. To wait for danger [lost cells on slow links](bugs/hung-disks-on-slow-links-lose-a-cell.md).
+By that rule a pause of 4.5 s leaves about 17 calls waiting for each worker, where it left about 30. Joins slow down to one a second for each replica.
 
 What a ledger grants has not changed, and `models/lease.pml` lets a worker ask at any time, so the model stands as it is.
 

@@ -1,6 +1,6 @@
 # What the fixes to 687ab01f cost
 
-**Method.** Sixteen steady fault scenarios ran side by side, on a machine of 32 cores with steady CPU. The two commits ran in turn,
+**Method.** Sixteen steady fault scenarios ran in three rounds, of up to seven side by side, on a machine of 32 cores with steady CPU. The two commits ran in turn,
 once to warm up and then three times each.
 
     go test ./test/faults -v -run 'TestScenarios/steady/(collector-lost|scheduler-lost|ledger-leader-cut|ledger-leader-stopped|ledger-short-cuts|worker-silent|worker-short-cuts|worker-restarted|witnesses-one|witnesses-two|fleet-full|worker-short-of-memory|ledger-leader-disk-crawls|ledger-five-lose-two|snapshots-nodes-fail|images-nodes-fail)$'
@@ -14,15 +14,3 @@ once to warm up and then three times each.
 
 No cost shows at this load. Peak rates, commands and the adapters were not timed. Each file in [bugs](bugs/README.md) has its own fix's cost.
 
-## With stolen CPU
-
-`make test` failed twice on a machine whose hypervisor stole about a third of its CPU, and up to 56%.
-
-| code | what failed |
-|---|---|
-| ae085714, with the first form of the new renewals | At least 21 steady scenarios, before the suite was stopped: refusals with room, stalls and late starts. The simulation broke its new bound on a lease's calls, and found a deadlock between a repair and `cell add`. Both are fixed. |
-| 3565a66a | 34 of the 54 steady scenarios: refusals with room, herding and stalls. The heavy ones were not finished. Six tests of the runtime: four got `lost` where they expect a verdict, and two timed out on large files. Those six passed twice by themselves, and their cause is not known. |
-
-A profile of 4 s of the first had helpers in `_raw_write_unlock_irq`, paravirtual spinlocks and calls between CPUs. That suggests locks
-of the kernel whose holders the hypervisor had stopped. It has not been shown.
-Timeouts now leave out stolen time, which may make `lost` likelier on such a host.

@@ -12,4 +12,4 @@
 
 **Cost.** Its live sandboxes are lost. None of them could have had a result.
 
-**What remains.** A disk that is full, or hangs, is still waited for.
+**What remains.** A disk that is full is still waited for. [One that hangs](hung-disk-keeps-its-lease.md) was too.
