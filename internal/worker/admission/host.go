@@ -27,7 +27,10 @@ const (
 	tick, ticks = lateAfter / 3, 30
 	// slowTicks is in how many of those a host must have finished late starts, to be remembered as slow.
 	slowTicks = ticks / 4
-	countBits = 24
+	// A host that was slow in the last waryTicks would be so again if its candidates all won at once. So unless it has since
+	// been brisk, it lets no more wait for slow witnesses than it has lately started in waryBacklog ticks.
+	waryTicks, waryBacklog = 10 * ticks, ticks / 2
+	countBits              = 24
 )
 
 // Starts counts a host's starts. It has no pointers or locks, so that processes can share it.
@@ -37,6 +40,7 @@ type Starts struct {
 	late      [ticks]counter // those of done that took over lateAfter
 	slowAt    atomic.Int64   // the last tick in which the host was known to be slow
 	undecided [ticks]counter // candidates, by when they were admitted
+	briskAt   atomic.Int64   // like slowAt
 }
 
 // A Host is one worker's handle on its host's starts and promises.
@@ -82,6 +86,9 @@ func (h Host) Allows(now time.Time, overdue bool) (more int64, late bool) {
 		window = int64(startsPerSlowCore*h.Cores) + c.done/2
 	}
 	most := min(stretch*window-c.justAdmitted, int64(undecidedPerCore*h.Cores)-c.undecided)
+	if slowAt := h.Starts.slowAt.Load(); c.undecided > c.justAdmitted && slowAt > h.Starts.briskAt.Load() && h.tickAt(now)-slowAt < waryTicks {
+		most = min(most, max(int64(stretch*startsPerSlowCore*h.Cores), c.allDone*waryBacklog/ticks)-c.undecided)
+	}
 	if overdue && h.isBrisk(c) {
 		window = max(window, stretch*c.done)
 	}
@@ -128,6 +135,7 @@ func (h Host) isBrisk(c census) bool { return c.done >= int64(startsPerCore*h.Co
 func (h Host) isSlow(now time.Time, c census) bool {
 	// One that finishes half of a burst in lateAfter can take the next in time, however late the last one made it.
 	if max(c.done, c.allDone*int64(lateAfter/tick+1)/ticks) >= int64(startsPerCore*h.Cores)/2 {
+		h.Starts.briskAt.Store(h.tickAt(now))
 		return false
 	}
 	// A few late starts may have causes of their own.
