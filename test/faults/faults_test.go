@@ -46,8 +46,8 @@ type scenario struct {
 	flags   []string // for the bench
 }
 
-func (s scenario) with(variant, flag string, value any) scenario {
-	s.variant, s.flags = "-"+variant, []string{flag, fmt.Sprint(value)}
+func (s scenario) with(variant string, flags ...string) scenario {
+	s.variant, s.flags = variant, flags
 	return s
 }
 
@@ -164,11 +164,12 @@ func run(t *testing.T, s scenario, turn *turn) {
 		command = append([]string{"taskset", "--cpu-list", twoCPUs(t)}, command...)
 	}
 	text, err := turn.runBench(command)
-	require.NoError(t, err, "%s", text)
-
 	var r report.Report
-	require.NoError(t, report.ReadJSON(out+"/report.json", &r))
-	require.True(t, r.Passed)
+	require.NoError(t, report.ReadJSON(out+"/report.json", &r), "%v: %s", err, text)
+	if s.variant != overloaded || !onlyRefused(&r) {
+		require.NoError(t, err, "%s", text)
+		require.True(t, r.Passed)
+	}
 	scarcest := slices.MinFunc(slices.Concat(everyScenarioExercises, w.Expect.Exercises), func(a, b string) int {
 		return cmp.Compare(r.Cases[a], r.Cases[b])
 	})

@@ -1,8 +1,11 @@
 package faults
 
 import (
+	"fmt"
 	"os/exec"
 	"runtime"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,7 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/swarmbox/swarmbox/internal/lab/bench/report"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/lab/history/check"
 )
 
 // A scenario requires that every create is accepted, and that each starts in time. No worker can do both on a kernel that
@@ -22,8 +27,10 @@ const (
 	processesPerSandbox = 2
 	// A steady scenario offers up to 40 creates a second, and its nodes cost the host half as much again.
 	processesPerScenario = 40 * processesPerSandbox * 3 / 2
-	// Slow links hold up to so many seconds of creates, which must all start in the second after the links recover.
-	heldSeconds = 4
+	// A create crosses a slow link so many times. All that are on their way start in the second after it recovers.
+	crossings = 4
+	// A scaled scenario has a create for so many of the host's processes, and at least a steady one's rate.
+	processesPerScaledCreate, leastScaledRate = 8, 40
 )
 
 // A host is how many empty processes a second this machine starts, each in namespaces of its own.
@@ -57,15 +64,28 @@ func measureHost(t *testing.T) (best host) {
 // sideBySide is how many steady scenarios the host can take.
 func (h host) sideBySide() int { return max(outagesAtOnce, int(h/processesPerScenario)) }
 
-// runsOf returns the scenario as it is, unless the kernel could not start the processes of its busiest second.
-// Then it runs twice, under the same rules: at its whole rate with simulated sandboxes, and with real ones at the host's limit.
+// runsOf returns the scenario as it is, unless it is a heavy one whose slow links end in more processes than the kernel can start.
+// Then each of its demands is made where it can be met. Every rule holds at the whole rate with simulated sandboxes, and at
+// the host's rate with real ones. With real ones at the whole rate, creates may be refused, and every other rule holds.
 func (h host) runsOf(s scenario) []scenario {
-	busiest := s.peakCreatesPerS() * processesPerSandbox
-	if s.Does(workload.Delay) {
-		busiest *= heldSeconds
+	var burst float64
+	for _, f := range s.Faults {
+		if f.Do == workload.Delay {
+			burst = max(burst, s.peakCreatesPerS()*max(1, crossings*f.Amount/1000))
+		}
 	}
-	if busiest <= float64(h) {
+	if waveOf(s.Workload) != "heavy" || burst*processesPerSandbox <= float64(h) {
 		return []scenario{s}
 	}
-	return []scenario{s.with("simulated", "--runtime", "simulated"), s.with("real", "--scale-rate", float64(h)/busiest)}
+	scale := max(float64(h)/processesPerScaledCreate, leastScaledRate) / s.peakCreatesPerS()
+	return []scenario{s.with("-simulated", "--runtime=simulated"), s.with("-scaled", fmt.Sprint("--scale-rate=", scale)), s.with(overloaded)}
+}
+
+const overloaded = "-overloaded"
+
+// onlyRefused reports whether a run's only fault was to refuse creates.
+func onlyRefused(r *report.Report) bool {
+	return len(r.Violations) > 0 && len(r.FaultsNotInjected) == 0 && !slices.ContainsFunc(r.Violations, func(v check.Violation) bool {
+		return v.Rule != "P5.room" && (v.Count != 1 || !strings.HasPrefix(v.Summary, "the accepted fraction"))
+	})
 }
