@@ -56,6 +56,9 @@ func (s *Spool) Failed() error {
 		s.writeHeld += min(now.Sub(s.writeSeenAt), stalledAfter) // so that a pause of the worker does not count
 		s.writeSeenAt = now
 	}
+	if _, durable, _ := s.log.Bounds(); durable != s.durableSeen { // a backlog is written in many pieces
+		s.durableSeen, s.writeHeld = durable, 0
+	}
 	if s.writeHeld >= hungAfter {
 		return fmt.Errorf("a write has not returned in %v", hungAfter)
 	}

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,36 +35,52 @@ func TestADiskIsGivenUpOnlyAfterAMinuteOfErrors(t *testing.T) {
 	}
 }
 
-// A hungDisk finishes no fsync while its gate is full.
-type hungDisk struct {
+// A slowDisk takes so long over each fsync.
+type slowDisk struct {
 	*waltest.Disk
-	gate chan struct{}
+	takes *atomic.Int64
 }
 
-func (d hungDisk) Create(path string) (wal.File, error) {
+func (d slowDisk) Create(path string) (wal.File, error) {
 	file, err := d.Disk.Create(path)
-	return hungFile{file, d.gate}, err
+	return slowFile{file, d.takes}, err
 }
 
-type hungFile struct {
+type slowFile struct {
 	wal.File
-	gate chan struct{}
+	takes *atomic.Int64
 }
 
-func (f hungFile) Sync() error {
-	f.gate <- struct{}{}
-	<-f.gate
+func (f slowFile) Sync() error {
+	time.Sleep(time.Duration(f.takes.Load()))
 	return f.File.Sync()
+}
+
+func openOnASlowDisk(t *testing.T, takes time.Duration) *Spool {
+	disk := slowDisk{waltest.NewDisk(1), new(atomic.Int64)}
+	s, err := Open(disk, dir)
+	require.NoError(t, err)
+	t.Cleanup(s.Close)
+	disk.takes.Store(int64(takes))
+	return s
+}
+
+func TestADiskThatIsSlowWithABacklogIsWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := openOnASlowDisk(t, hungAfter/3), time.Now()
+		for range 8 {
+			s.Record(&nodev1.Shipment{Exit: &nodev1.Change{Seq: 1}, Result: make([]byte, 2<<20)}, func() {})
+		}
+		for ; s.Unsynced() > 0; time.Sleep(time.Second) {
+			require.NoError(t, s.Failed())
+		}
+		require.Greater(t, time.Since(began), hungAfter*3/2)
+	})
 }
 
 func TestADiskThatHoldsOneWriteIsGivenUpAfterTwoMinutes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		disk := hungDisk{waltest.NewDisk(1), make(chan struct{}, 1)}
-		s, err := Open(disk, dir)
-		require.NoError(t, err)
-		defer s.Close()
-		disk.gate <- struct{}{}
-		defer func() { <-disk.gate }()
+		s := openOnASlowDisk(t, 24*time.Hour)
 		s.Record(&nodev1.Shipment{Exit: &nodev1.Change{Seq: 1}}, func() {})
 		time.Sleep(time.Hour) // as if the worker were paused
 		for began := time.Now(); time.Since(began) < hungAfter-stalledAfter; time.Sleep(time.Second) {

@@ -65,6 +65,7 @@ type Spool struct {
 	writes, reads failure
 	writeSeenAt   time.Time // when the write under way was last looked at; zero if there is none
 	writeHeld     time.Duration
+	durableSeen   wal.Pos
 	// The worker's present incarnation, and the position before which the results of its earlier ones are.
 	incarnation uint32
 	earlierEnd  wal.Pos
@@ -103,7 +104,8 @@ func Open(fs wal.FS, dir string) (*Spool, error) {
 		appended: make(chan struct{}, 1), syncWanted: make(chan struct{}, 1), recorded: make(chan struct{}, 1),
 		shippedMoved: make(chan struct{}), inLine: make(chan struct{}, 1), backlogs: map[string]backlog{},
 	}
-	first, _, end := log.Bounds()
+	first, durable, end := log.Bounds()
+	s.durableSeen = durable
 	s.inherited = inherited{next: first, end: end}
 	s.shipped.Store(int64(first))
 	s.checkFree()
