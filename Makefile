@@ -49,6 +49,9 @@ TIMED_PACKAGES := %/internal/lab/bench %/test/e2e %/test/planted
 TIMED_RUNTIME_TESTS := 'PeaksDoNotFitTogetherTakeTurns|ASandboxThatFillsTheDiskIsEvicted'
 # These take minutes, so they come first.
 LONG_PACKAGES := %/runtime/linux %/raftlog/core %/test/images %/test/operator %/internal/wal
+# By default the race detector maps its shadow memory anew for each buffer over 64 KiB. Each page then interrupts every CPU, which
+# under a hypervisor stalls all tests at once. With this it writes over that memory, and finds the same races.
+export GORACE := clear_shadow_mmap_threshold=67108864
 go_test = $(if $(2),go test -race -count=1 -timeout 60m -p $(1) $(2) $(3))
 
 go-test: go-test-shared go-test-timed

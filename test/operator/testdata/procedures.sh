@@ -7,7 +7,7 @@ cp "$binary" bin/swarmbox
 cp -r "$root/deploy" "$root/docs/operations.md" .
 . "$root/test/operator/testdata/machines.sh"
 export SWARMBOX_RETRY_FOR=2m # the tests share a busy machine
-export GORACE=atexit_sleep_ms=0
+export GORACE="${GORACE:-} atexit_sleep_ms=0"
 control="c1 c2 c3 c4 c5"
 for host in $control c6 c7 c8 c9 m1 m2 m3 m4; do new_machine $host; done
 
