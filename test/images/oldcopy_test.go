@@ -42,6 +42,8 @@ func TestAMomentOnAnOldCopyOfTheStoreLosesNoSnapshot(t *testing.T) {
 	parent.sh("echo saved >/note")
 	name := parent.storedSnapshot("one").Image
 	require.Equal(t, "saved\n", l.output(t, shell(name, "cat /note")))
+	// A snapshot can read stored just before its stamp is committed, but a deletion waits for one.
+	require.NoError(t, l.RemoveImage(t.Context(), parent.storedSnapshot("two").Image, nil))
 
 	l.restartOn(t, old)
 	refusedAsOld(t, func() (any, error) { return l.WithPatience(-1, -1).GetSnapshot(t.Context(), name) })
