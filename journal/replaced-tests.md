@@ -890,6 +890,11 @@ It removed `tar` to make a download fail, and required that this spoil the trial
 Two tests lost a cell's only worker, and then required counts that were not `stale`. That is [a bug](bugs/list-lacks-a-lost-sandbox.md): no witness can have reported.
 `TestListsAreStaleUntilWitnessesCanHaveReported...` now has a second worker, and the worker of `TestARebuiltCellGivesEachAnswer...` leaves cleanly. Their assertions stay.
 
+## `TestAFullStoreFreesDeadLayersAndNoneThatItCouldNotHold`
+
+It required the deletion of a snapshot that expired an hour after the store filled, which is [a bug](bugs/sweep-deletes-live-layers.md): a fork may have started in that hour.
+Its snapshot now expires two hours before, and must still be there when the store fills. Its other assertions stay.
+
 ## Verdicts on the changes since 687ab01f
 
 Models that had not written them read these.

@@ -44,8 +44,8 @@ type sweeper struct {
 	garbageSince map[string]time.Time
 	markedAt     time.Time // when that was last brought up to date
 	triedAt      time.Time
-	// fullFor is how long the store has taken no write. No hold can be renewed meanwhile, so none lapses.
-	fullFor time.Duration
+	// isFull says that the store may be refusing holds. A layer that loses its last record may then be in use, so its grace does not begin.
+	isFull bool
 }
 
 // isLive takes a record that may be nil.
@@ -56,17 +56,17 @@ func isLive(record *nodev1.ImageRecord) bool {
 	return age(record.GetUsedS()) <= keepFor
 }
 
-// readRenewed is readRecord, but gives a step's root the time of its last use, and a hold the renewals that the store has refused.
+// readRenewed is readRecord, but gives a step's root the time of its last use. If that is unknown, the root is live.
 func (w *sweeper) readRenewed(ctx context.Context, name string) (*nodev1.ImageRecord, error) {
 	record, err := w.readRecord(ctx, name)
-	if len(record.GetHeld()) > 0 {
-		record.UntilS += int64(w.fullFor.Seconds())
-	}
 	root, isRoot := strings.CutPrefix(withoutCopy(name), rootPrefix)
 	if record == nil || isLive(record) || !isRoot || !sandbox.IsBuiltRoot(root) {
 		return record, err
 	}
 	until, err := w.keptUntil(ctx, root, record)
+	if store.MayBeDamage(err) {
+		until, err = time.Now().Add(keepFor), nil
+	}
 	record.UntilS = until.Unix()
 	return record, err
 }
@@ -123,7 +123,7 @@ func (w *sweeper) sweep(ctx context.Context) error {
 	w.markedAt = time.Now()
 	var due []string
 	for key := range layers {
-		if !marked[key] && isDue(key) {
+		if _, wasGarbage := before[key]; !marked[key] && (wasGarbage || !w.isFull) && isDue(key) {
 			due = append(due, key)
 		}
 	}
@@ -173,7 +173,7 @@ func (w *sweeper) mark(ctx context.Context, records []string, stored map[string]
 		return err
 	})
 	for name, why := range unreadable {
-		if err == nil && !sound[withoutCopy(name)] && !w.canDoWithout(name) {
+		if err == nil && !sound[withoutCopy(name)] && !canDoWithout(name) {
 			err = fmt.Errorf("put back or delete the object %s, which may keep any layer: %w", name, why)
 		}
 	}
@@ -183,10 +183,10 @@ func (w *sweeper) mark(ctx context.Context, records []string, stored map[string]
 func withoutCopy(name string) string { return strings.TrimSuffix(name, path.Ext(name)) }
 
 // canDoWithout reports whether a record that cannot be read keeps no layer that a registry lacks. Several records keep each pulled image.
-func (w *sweeper) canDoWithout(name string) bool {
+func canDoWithout(name string) bool {
 	var untilS int64
 	if _, err := fmt.Sscanf(name, recordPrefix+holdPrefix+"%d-", &untilS); err == nil {
-		return age(untilS) > w.fullFor
+		return age(untilS) > 0
 	}
 	return !strings.HasPrefix(name, recordPrefix+holdPrefix) && !strings.HasPrefix(name, recordPrefix+rootPrefix)
 }

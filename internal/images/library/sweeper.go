@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
-	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/store"
 )
 
@@ -44,15 +43,13 @@ func (w *sweeper) sweepIfDue(ctx context.Context, self string) error {
 	if min(age(claimedS).Abs(), time.Since(w.triedAt)) < sweepEvery {
 		return nil
 	}
-	w.triedAt, w.fullFor = time.Now(), 0
+	w.triedAt = time.Now()
 	if err := w.recallGarbage(ctx); err != nil {
 		return err
 	}
-	if w.claim(ctx, self) != nil {
-		w.fullFor = min(age(claimedS).Abs(), sandbox.MaxTimeout)
-	}
+	w.isFull = w.claim(ctx, self) != nil
 	err = w.sweep(ctx)
-	if w.fullFor > 0 {
+	if w.isFull {
 		_ = w.putBallast(ctx) // before others take what has been freed
 	}
 	w.noteGarbage(ctx)

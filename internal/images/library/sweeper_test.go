@@ -142,8 +142,9 @@ func TestAFullStoreFreesDeadLayersAndNoneThatItCouldNotHold(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSweptStore(t, sound)
 		running, expiring := s.newLayer(), s.newLayer()
-		keepRoot(t, s.shelf, "snapshot", imageOf(expiring), 10*time.Hour)
+		keepRoot(t, s.shelf, "snapshot", imageOf(expiring), 7*time.Hour)
 		s.use(running, 9*time.Hour)
+		require.True(t, s.has(expiring))
 		for range 24 * 12 {
 			synctest.Wait()
 			s.limit.Store(s.usedBytes()) // results take any room that comes free
@@ -209,4 +210,51 @@ func TestASnapshotWhoseRecordCannotBeReadKeepsItsLayers(t *testing.T) {
 		time.Sleep(2 * freedWithin)
 		require.True(t, s.has(kept))
 	})
+}
+
+func TestABuiltImageWhoseLastUseCannotBeReadKeepsItsLayers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var broken atomic.Bool
+		s := newSweptStore(t, func(call, name string) error {
+			if broken.Load() && call == "get" && name == recordPrefix+usePrefix+tagRoot+rootCopies[0] {
+				return syscall.EIO
+			}
+			return nil
+		})
+		built := s.newLayer()
+		setTag(t, s.shelf, imageOf(built), "key")
+		for range 2 {
+			time.Sleep(keepFor - touchEvery)
+			require.NotNil(t, findTag(t, s.shelf))
+		}
+		broken.Store(true)
+		dead := s.newLayer()
+		time.Sleep(2 * freedWithin)
+		require.True(t, s.has(built))
+		require.False(t, s.has(dead))
+	})
+}
+
+func TestASandboxThatStartsWhileTheStoreIsFullKeepsItsLayers(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSweptStore(t, sound)
+			layer := s.newLayer()
+			keepRoot(t, s.shelf, "image", imageOf(layer), 24*time.Hour)
+			time.Sleep(23 * time.Hour)
+			if isRemoved {
+				require.NoError(t, (&Library{shelf: s.shelf}).DropRoots(t.Context(), "image"))
+			}
+			for range 12 * 12 {
+				synctest.Wait()
+				s.limit.Store(s.usedBytes())
+				s.use(layer, 5*time.Minute)
+			}
+			s.limit.Store(0)
+			time.Sleep(2 * sweepEvery) // its worker is slow to get through
+			require.True(t, s.has(layer), "removed: %v", isRemoved)
+			time.Sleep(freedWithin)
+			require.False(t, s.has(layer))
+		})
+	}
 }
