@@ -13,3 +13,4 @@ The map keeps the last 256 removed names, so that a removal which failed half wa
 
 **Cost.** Adding a tenant again no longer undoes its removal. A removal by an earlier release left no record, so in a cluster that had tenants then, every new tenant gets a version.
 A scheduler of an earlier release takes `NAME.VERSION` for the name, so no tenant should be added in the middle of an upgrade.
+If a repair finds the map in no cell, scheduler or note of the store, adding a tenant again no longer reaches its old results, if it had a version.

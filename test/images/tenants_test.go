@@ -24,6 +24,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
@@ -114,6 +115,22 @@ func (m team) invoke(t *testing.T, call protoreflect.MethodDescriptor, fields st
 		return code != apiv1.Error_unavailable
 	})
 	return code
+}
+
+// storedResult reads the store itself, for a result that no token reaches.
+func (l lab) storedResult(t *testing.T, id string) (found *apiv1.Result) {
+	within(t, "its result to be stored", func() bool {
+		for _, path := range files(t, l.cluster.DefaultStore(), "*.segment") {
+			data, _ := os.ReadFile(path) // it may be on its way
+			for _, entry := range segment.Index(data) {
+				if results, err := segment.Results(data[entry.Offset:][:entry.Length]); err == nil && results[0].Id == id {
+					found = results[0]
+				}
+			}
+		}
+		return found != nil
+	})
+	return found
 }
 
 func TestTenants(t *testing.T) {
@@ -277,6 +294,7 @@ func TestTenants(t *testing.T) {
 			return err == nil && fleet.Cells[0].Counts.GetRunning() == 3 && fleet.Cells[0].Counts.GetLost() == 0
 		}
 		within(t, "its sandboxes to be killed", onlyOthersRun)
+		require.Equal(t, apiv1.Reason_killed, operator.storedResult(t, first.id).Reason)
 
 		namesake := operator.withToken(t, operator.command(t, "tenant", "add", "theirs"))
 		_, err = namesake.Wait(t.Context(), first.id)
