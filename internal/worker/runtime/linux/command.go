@@ -88,7 +88,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 	}
 	c.pid, c.visitorPid, c.startErr = uint32(started.number()), uint32(started.numberAt(1)), err
 	c.startedAwake = p.runningTime()
-	p.stalls.watch(c.timeout, c.channel, started.value)
+	p.stalls.watch(c.timeout, c.channel, started)
 	c.cpuBudget = newCPUBudget(req.CpuTimeS)
 	c.stopBudget = c.limitCPUTime()
 	p.raiseOOMScore()

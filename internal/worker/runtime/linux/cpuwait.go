@@ -239,17 +239,19 @@ func (c *cgroups) threadsSince(earlier map[int]threadTimes) (all map[int]threadT
 // hasRunnableThread sees a wait that is not over, which the kernel has yet to count.
 func (c *cgroups) hasRunnableThread() bool { return c.hasThreadIn("R") }
 
-func (c *cgroups) hasThreadIn(state string) bool {
-	return slices.ContainsFunc(c.threads(), func(tid int) bool { return isInState(tid, state) })
+func (c *cgroups) hasThreadIn(states string) bool {
+	return slices.ContainsFunc(c.threads(), func(tid int) bool { return isInState(tid, states) })
 }
 
 func (c *cgroups) countRunnableThreads() int {
 	return len(slices.DeleteFunc(c.threads(), func(tid int) bool { return !isInState(tid, "R") }))
 }
 
-func isInState(tid int, state string) bool {
+// isInState takes one or more of the letters that ps shows.
+func isInState(tid int, states string) bool {
 	status, _ := readStart(fmt.Sprint("/proc/", tid, "/status")) // it may have ended
-	return strings.Contains(status, "\nState:\t"+state)
+	_, state, _ := strings.Cut(status, "\nState:\t")
+	return strings.IndexAny(state, states) == 0
 }
 
 func (c *cgroups) threads() []int {

@@ -30,6 +30,7 @@ func readQueueTimes(statistics *os.File) queueTimes {
 type diskWait struct {
 	ownDevice, hostDevice *os.File // their statistics
 	own, host             queueTimes
+	busy                  time.Duration // its own disk, between the last two calls
 }
 
 func (c *container) newDiskWait() *diskWait {
@@ -49,10 +50,17 @@ func (w *diskWait) stall() time.Duration {
 	return w.advance(readQueueTimes(w.ownDevice), readQueueTimes(w.hostDevice))
 }
 
+func (w *diskWait) lastBusy() time.Duration {
+	if w == nil {
+		return 0
+	}
+	return max(w.busy, 0)
+}
+
 func (w *diskWait) advance(own, host queueTimes) time.Duration {
 	busy, ownQueued := own.busy-w.own.busy, own.queued-w.own.queued
 	hostBusy, hostQueued := host.busy-w.host.busy, host.queued-w.host.queued
-	w.own, w.host = own, host
+	w.own, w.host, w.busy = own, host, busy
 	if busy <= 0 || hostBusy <= 0 || hostQueued <= 0 {
 		return 0
 	}

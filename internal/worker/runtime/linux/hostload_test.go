@@ -96,3 +96,13 @@ func TestThreadsThatWakeTogetherOnAFullHostDoNotStarveTheirProgram(t *testing.T)
 	m.doubt(m.stalled, 30*time.Second)
 	require.False(t, m.starved(limit))
 }
+
+func TestASlowStartUsesUpNoTimeout(t *testing.T) {
+	now := time.Now()
+	m, limit := &stallMeter{lookedAt: now}, &timeout{length: 4 * time.Second, began: now.Add(-5 * time.Second)}
+	m.noteSlowStart(limit, now.Add(-2*time.Second))
+	require.False(t, m.settleDeadline(limit, now))
+	m.stalled = time.Second
+	require.True(t, m.wasOwed(limit, now.Add(2500*time.Millisecond)))
+	require.True(t, m.settleDeadline(limit, now.Add(3*time.Second)))
+}

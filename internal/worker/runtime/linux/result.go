@@ -123,6 +123,8 @@ func (p *process) readResult() (*apiv1.Result, error) {
 			p.enclosure.users.Go(func() { p.provideBroker(f.value) })
 		case f.kind == frameOK && f.value == 0: // that of a start has its time
 			p.probe.noteAnswer(f.number())
+		case f.kind == frameExecuted:
+			p.stalls.noteSlowStart(p.timeout, time.UnixMicro(f.value))
 		case f.kind == frameAsksOfImage:
 			p.container.tellImageWaited(f.file)
 		case f.kind == frameSlowToDie:

@@ -69,6 +69,7 @@ type stallMeter struct {
 	threads               map[int]threadTimes
 	sample                *cpuSample
 	unwatched             unwatched // the latest
+	unexplained           unexplainedTime
 	check                 waitCheck
 	quota                 quotaBalance
 }
@@ -78,6 +79,7 @@ type timeout struct {
 	helper        channel
 	length        time.Duration
 	began         time.Time
+	startTook     time.Duration // from then until its helper began to count
 	stalledBefore time.Duration
 	leastStall    time.Duration // by its helper's reading, if its program ended unwatched
 	extended      time.Duration
@@ -89,6 +91,11 @@ type timeout struct {
 	swappedIn   bool      // its program has waited for swap, for a time that is not known
 	usedUpAt    time.Time // when a look found that its program has had all of it, or zero
 	isFinal     bool      // as its helper was last told
+}
+
+// overrun is how far a time is past the deadline as it was before any extension.
+func (t *timeout) overrun(at time.Time) time.Duration {
+	return at.Sub(t.began) - t.startTook - t.length
 }
 
 func (t *timeout) usedUpBy(at time.Time) bool { return !t.usedUpAt.IsZero() && t.usedUpAt.Before(at) }
@@ -181,17 +188,26 @@ func (m *stallMeter) newTimeout(length time.Duration) *timeout {
 	return t
 }
 
-// watch extends the timeout that a helper has kept since startedUs, until forget is called.
-func (m *stallMeter) watch(t *timeout, helper channel, startedUs int64) {
+// watch extends the timeout that a helper has kept since it sent the frame of a start, until forget is called.
+func (m *stallMeter) watch(t *timeout, helper channel, started frame) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	t.helper = helper
-	t.began = t.began.Add(min(max(time.UnixMicro(startedUs).Sub(t.began), 0), time.Since(t.began))) // the wall clock can be set
+	t.helper, t.startTook = helper, time.Duration(started.numberAt(2))*time.Millisecond
+	t.began = t.began.Add(min(max(time.UnixMicro(started.value).Sub(t.began), 0), time.Since(t.began))) // the wall clock can be set
 	m.timeouts = append(m.timeouts, t)
 	if m.cgroups == nil { // so no stall is measured
 		_ = helper.order(orderFinal, 1) // its program may have ended
 	}
 	m.lookSoonAfter(t.began)
+}
+
+// noteSlowStart takes the time of a program's exec, from which its helper counts its timeout.
+func (m *stallMeter) noteSlowStart(t *timeout, executed time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if t != nil {
+		t.startTook = min(max(executed.Sub(t.began), 0), time.Since(t.began)) // the wall clock can be set
+	}
 }
 
 // restart is for a timeout that its helper is to count from now.
@@ -212,8 +228,9 @@ func (m *stallMeter) beginLocked(t *timeout, length time.Duration) {
 		m.check = check
 	}
 	t.length, t.began, t.stalledBefore, t.extended, t.leastExcess = length, now, m.stalled, 0, 0
-	t.usedUpAt = time.Time{}
-	if m.holds > 0 { // all of which is certain to be a stall
+	t.usedUpAt, t.startTook = time.Time{}, 0
+	m.unexplained.slept = false // a program begins awake
+	if m.holds > 0 {            // all of which is certain to be a stall
 		t.stalledBefore = m.total(now)
 	}
 }
@@ -279,7 +296,8 @@ func (m *stallMeter) cutShort(t *timeout, at time.Time) bool {
 	if t == nil || t.usedUpBy(at) {
 		return false
 	}
-	return t.extended >= t.stallAllowed() || m.owed(t, at) > max(negligibleStall, t.length/10)
+	// A stall of its start has taken nothing from it.
+	return t.extended >= t.stallAllowed() || m.owed(t, at)-t.startTook > max(negligibleStall, t.length/10)
 }
 
 // wasOwed is for a program that has ended in its grace. It reports whether that time only made up for stalls.
@@ -291,18 +309,18 @@ func (m *stallMeter) wasOwed(t *timeout, at time.Time) bool {
 
 // owed is the stall that has not been made up for. An extension that reached the helper too late has made up for nothing.
 func (m *stallMeter) owed(t *timeout, at time.Time) time.Duration {
-	return m.during(t, at) - max(at.Sub(t.began)-t.length, 0)
+	return m.during(t, at) - max(t.overrun(at), 0)
 }
 
 func (m *stallMeter) nextGap(now time.Time) time.Duration {
 	gap := m.image.longestGap()
 	for _, t := range m.timeouts {
 		age := now.Sub(t.began)
-		left := t.length + t.extended - age
+		left := t.extended - t.overrun(now)
 		if left <= 0 { // its clock has stood still, as in a pause
 			left = 2 * usualLookGap
 		}
-		own := t.length + m.during(t, now) - age
+		own := m.during(t, now) - t.overrun(now)
 		if own > 0 {
 			left = min(left, 2*own)
 		}
@@ -364,7 +382,7 @@ func (m *stallMeter) settleDeadline(t *timeout, now time.Time) (isFinal bool) {
 }
 
 func (m *stallMeter) hasTimeLeft(t *timeout, now time.Time) bool {
-	return now.Sub(t.began)-m.during(t, now)-m.uncounted < t.length
+	return t.overrun(now) < m.during(t, now)+m.uncounted
 }
 
 // extension is what a timeout should have been extended by in all, if the next look is to come after gap.
@@ -384,7 +402,7 @@ func (m *stallMeter) measure(now time.Time) {
 	}
 	m.noteIfLate(now, used)
 	diskStall := m.disk.stall() + m.root.stall(m.cgroups) + m.imageStall(used != m.used)
-	if used == m.used && diskStall == 0 && m.rate == 0 && m.uncounted == 0 && m.nextGap(now) >= usualLookGap {
+	if used == m.used && diskStall == 0 && m.rate == 0 && m.uncounted == 0 && m.unexplained.slept && m.nextGap(now) >= usualLookGap {
 		m.lookedAt, m.sample, m.wasAsleep = now, m.host.sample(staleSample), true
 		return
 	}
@@ -408,6 +426,7 @@ func (m *stallMeter) measure(now time.Time) {
 	interval.host, m.sample = sample.loadSince(m.sample, interval.length), sample
 	idle := interval.length - time.Duration(float64(interval.used)/m.limitCores) // a program that computes meanwhile loses nothing to its disk
 	stall, rest := interval.stall()
+	estimate := stall
 	if most := interval.takenByOthers(); stall > most && !m.host.sharedQuotaRanOut(m.cgroups, now, length) {
 		stall = most
 	}
@@ -429,6 +448,13 @@ func (m *stallMeter) measure(now time.Time) {
 	rest = min(rest, idle-stall)
 	if m.wasAsleep = rest > 0 && !isRunnable(); rest > 0 && !m.wasAsleep {
 		m.uncounted = min(rest, length)
+	}
+	if !throttled {
+		// The host's load says nothing of the part that was carried over, though it may have cut the estimate of that.
+		lost := rest - m.uncounted + min(max(estimate-stall, 0), interval.carried) - m.disk.lastBusy()
+		stolen, _ := interval.host.stolen()
+		excused := m.unexplained.excuse(lost, m.uncounted, stolen, func() bool { return isRunnable() || m.cgroups.hasThreadIn("RD") })
+		m.addExcused(excused, length)
 	}
 	m.lookedAt, m.used = now, used
 }

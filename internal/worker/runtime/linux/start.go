@@ -202,7 +202,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	p.startedUs, p.deadlineUs = started.value, started.value+sandbox.Seconds(spec.TimeoutS).Microseconds()
 	if err == nil {
 		p.timeout = timeout
-		p.stalls.watch(timeout, p.init, started.value)
+		p.stalls.watch(timeout, p.init, started)
 	}
 	return err
 }

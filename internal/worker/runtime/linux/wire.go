@@ -101,6 +101,7 @@ const (
 	frameListener
 	frameSlowToDie     // every process has been killed, and some have yet to die
 	frameAsksOfImage   // an eventfd, for how long reads of its image have waited
+	frameExecuted      // a sandbox's program, after the frameOK of its start; the value is the time
 	frameRejected      // as frameFailed, at a step that the request or the sandbox decides
 	frameOverlay       // a container's root
 	frameLastOutput    // a file that gets the rest of a command's stdout if the value is 0, and of its stderr if 1

@@ -86,6 +86,7 @@ enum frame_kind {
     FRAME_LISTENER,
     FRAME_SLOW_TO_DIE,
     FRAME_ASKS_OF_IMAGE,
+    FRAME_EXECUTED,
     FRAME_REJECTED,
     FRAME_OVERLAY,
     FRAME_LAST_OUTPUT,
@@ -420,6 +421,7 @@ struct program {
     int64_t timeout_us, deadline_us, ended_us; // the deadline is in program_time_us
     int64_t began_us, frozen_us;               // on CLOCK_MONOTONIC; and the longest freeze from then until its end
     int64_t executed_us;                       // on CLOCK_MONOTONIC too
+    bool is_slow_to_start;                     // so its worker heard of it before its exec
     bool deadline_is_final;                    // by the worker's word
     int64_t overdue_since_us;                  // in running_us; 0 unless it runs on past its deadline, for want of that word
     int64_t grace_us;                          // how long it may

@@ -98,6 +98,7 @@ static bool is_starting(struct program *program, int wait_ms) {
     sandbox.starting[0] = 0;
     program->executed_us = now_us(CLOCK_MONOTONIC);
     program->deadline_us = program_time_us() + program->timeout_us;
+    if (program->is_slow_to_start) send_frame(FRAME_EXECUTED, now_us(CLOCK_REALTIME), NULL, 0);
     return false;
 }
 
@@ -150,16 +151,18 @@ void start_program(struct program *program, enum birth birth, int input, struct 
     variables = name_saved_python(take_strings(request));
     launch = (typeof(launch)){birth, {input, program->output->write_ends[0], program->output->write_ends[1]}, request, false};
     int64_t started_us = now_us(CLOCK_REALTIME);
-    program->began_us = program->executed_us = now_us(CLOCK_MONOTONIC);
+    program->began_us = now_us(CLOCK_MONOTONIC);
     newest_child = 0;
     spawn_program();
     await_join(program->stop);
-    int32_t pids[] = {program->children.first = newest_child, getpid()};
+    program->children.first = newest_child;
+    program->executed_us = now_us(CLOCK_MONOTONIC);
     program->deadline_us = program_time_us() + (sandbox.starting[0] ? start_limit_us(program) : program->timeout_us);
     if (sandbox.starting[1]) close(sandbox.starting[1]);
     sandbox.starting[1] = 0;
-    is_starting(program, START_WAIT_MS);
-    send_frame(FRAME_OK, started_us, pids, sizeof pids);
+    program->is_slow_to_start = is_starting(program, START_WAIT_MS);
+    int32_t start[] = {program->children.first, getpid(), (program->executed_us - program->began_us) / 1000};
+    send_frame(FRAME_OK, started_us, start, sizeof start);
 }
 
 // A program that has only just been born has no process group yet, and one may have left its own.
