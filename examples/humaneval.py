@@ -14,6 +14,7 @@ import os
 import signal
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 from urllib.request import urlopen
@@ -23,25 +24,26 @@ from human_eval.data import read_problems
 import swarmbox
 
 PASSED = "every test passed"
-# Only this one is delayed for the kill to catch, since a sleeping job still reserves a core.
-SLOW_JOB = "HumanEval/82/reference"
+# By default only this one is delayed for the kill to catch, since a sleeping job still reserves a core.
+SLOW_JOB = "HumanEval/81/stub"
 
 
-def rollouts(delay_s: float = 0) -> list[swarmbox.Job]:
+def rollouts(delay_s: float = 0, delay_all: bool = False) -> list[swarmbox.Job]:
     """Make two jobs for each problem. A trainer would take completions from its model here."""
     jobs = []
     for name, problem in read_problems().items():
         for kind, completion in ("reference", problem["canonical_solution"]), ("stub", "    pass"):
             key = f"{name}/{kind}"
+            delayed = delay_all or key == SLOW_JOB
             program = [
-                f"import time; time.sleep({delay_s if key == SLOW_JOB else 0})",
+                f"import time; time.sleep({delay_s if delayed else 0})",
                 problem["prompt"] + completion,
                 problem["test"],
                 f"check({problem['entry_point']})",
                 f"print({PASSED!r})",  # so that a bare exit(0) earns nothing
             ]
             files = {"main.py": "\n".join(program)}
-            command, labels = ["python3", "main.py"], {"job": key}
+            command, labels = ["python3", "main.py"], {"delayed": "yes"} if delayed else {}
             jobs.append(swarmbox.Job(command, key=key, files=files, labels=labels, timeout_s=30))
     return jobs
 
@@ -52,9 +54,11 @@ def score(
     rewards = {}
     with client.run() as run:
         slow = [job.key for job in jobs].index(SLOW_JOB)
-        for some in jobs[:slow], [jobs[slow]]:
-            run.submit(some)
+        run.submit(jobs[:slow])
+        if not jobs[0].labels:  # or else the delayed job could end while these wait for room
             run.flush()
+        run.submit([jobs[slow]])
+        run.flush()
         if partway:
             partway(run.name)
         run.submit(jobs[slow + 1 :])
@@ -76,12 +80,13 @@ def score(
     return rewards
 
 
-def worker_of_slow_job(url: str, run: str) -> str:
-    for _ in range(300):  # a list may be some seconds behind
-        with urlopen(f"{url}/v1/runs/{run}/sandboxes?state=running") as reply:
-            for sandbox in json.load(reply)["sandboxes"]:
-                if sandbox["labels"]["job"] == SLOW_JOB:
-                    return str(sandbox["worker"])
+def busiest_worker(url: str, run: str) -> str:
+    """Name the worker that runs the most of a run's delayed jobs."""
+    for _ in range(50):  # a list may be 5 s behind
+        with urlopen(f"{url}/v1/runs/{run}/sandboxes?state=running&label=delayed") as reply:
+            running = Counter[str](sandbox["worker"] for sandbox in json.load(reply)["sandboxes"])
+        if running:
+            return running.most_common(1)[0][0]
         time.sleep(0.1)
     raise SystemExit("nothing is running, so a kill would show nothing")
 
@@ -90,12 +95,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("cluster", type=Path, help="the cluster.json that `swarmbox up` wrote")
     parser.add_argument("--kill-a-worker", action="store_true")
+    parser.add_argument("--delay-all", action="store_true", help="so that the kill catches many")
     args = parser.parse_args()
     nodes = json.loads(args.cluster.read_text())["nodes"]
     urls = [node["url"] for node in nodes if node["role"] == "scheduler"]
 
     def kill(run: str) -> None:
-        victim = worker_of_slow_job(urls[0], run)
+        victim = busiest_worker(urls[0], run)
         print(f"killing {victim}")
         os.kill(next(node["pid"] for node in nodes if node["name"] == victim), signal.SIGKILL)
 
@@ -103,7 +109,8 @@ def main() -> None:
         rewards = score(client, rollouts())
         if args.kill_a_worker:
             # These programs take milliseconds. With a delay, the kill is sure to catch one.
-            if score(client, rollouts(delay_s=15), partway=kill) != rewards:
+            delayed = rollouts(delay_s=8, delay_all=args.delay_all)
+            if score(client, delayed, partway=kill) != rewards:
                 raise SystemExit("the rewards changed")
             print("the rewards are the same")
 

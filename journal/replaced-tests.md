@@ -877,6 +877,10 @@ The debtor now reads for ever. The assertions are the same.
 It required that a command which exits with 3 after a long wait for its reader be scorable, which is [the bug](bugs/held-up-output-fires-a-timer.md). It now requires the opposite, and that the same exit after a short wait is scorable.
 `TestAnExitAndItsRecordAgreeOnWhetherItMayBeScored` requires that a success after a long wait is.
 
+## HumanEval's test
+
+A change to its example [lightened its load](bugs/reruns-starve-each-other.md) for a time. It has its 328 delayed jobs again, with the same assertions.
+
 ## `test_no_limit_that_nobody_set_is_scored`
 
 It required `SandboxError` for right code that needs 2,100 MiB. That code [now gets its memory](bugs/run-code-calls-a-memory-leak-its-own-error.md), so the test requires `Success`.

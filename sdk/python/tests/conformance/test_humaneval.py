@@ -10,8 +10,9 @@ from ..cluster import REPOSITORY, up
 def test_rewards_are_right_and_the_same_when_a_worker_is_killed(
     request: pytest.FixtureRequest,
 ) -> None:
+    # The first half of the jobs must all fit, so that they are still live at the kill.
     with up("--workers=4", "--slots=64") as cluster:
-        example = [sys.executable, str(REPOSITORY / "examples/humaneval.py")]
+        example = [sys.executable, str(REPOSITORY / "examples/humaneval.py"), "--delay-all"]
         printed = subprocess.check_output([*example, cluster.file, "--kill-a-worker"], text=True)
 
     healthy, _, faulty, verdict = printed.splitlines()
