@@ -7,6 +7,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/topology"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // A Directory has a client for each cell of a node's newest map. It is safe for concurrent use.
@@ -32,8 +33,10 @@ func (d *Directory) Cell(number uint32) *Cell { return d.first(int(number) + 1)[
 // Members returns where a cell's replicas are now.
 func (d *Directory) Members(cell int) []string { return d.Cell(uint32(cell)).Addresses() }
 
-func (d *Directory) locate(listed string) string {
-	return cmp.Or(topology.MovedIn(d.Map())[listed], topology.Moved(d.network.MovedLedgers).Of(listed))
+func (d *Directory) locate(listed string) string { return d.locateIn(d.Map(), listed) }
+
+func (d *Directory) locateIn(m *nodev1.ClusterMap, listed string) string {
+	return cmp.Or(topology.MovedIn(m)[listed], topology.Moved(d.network.MovedLedgers).Of(listed))
 }
 
 func (d *Directory) first(count int) Cells {

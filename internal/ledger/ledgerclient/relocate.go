@@ -2,7 +2,6 @@ package ledgerclient
 
 import (
 	"context"
-	"slices"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/topology"
@@ -19,8 +18,8 @@ func (o Operator) MoveReplica(ctx context.Context, from, to string) (cell int, e
 	change := o.changer(ctx)
 	err = o.persist(ctx, func(m *nodev1.ClusterMap) error {
 		var replica int
-		cell, replica = o.find(from)
-		switch arrived, _ := o.find(to); {
+		cell, replica = o.find(m, from)
+		switch arrived, _ := o.find(m, to); {
 		case cell < 0 && arrived < 0:
 			return sandbox.BadRequest("no ledger replica is at %s", from)
 		case cell < 0:
@@ -47,10 +46,12 @@ func (o Operator) MoveReplica(ctx context.Context, from, to string) (cell int, e
 }
 
 // find returns a cell of -1 if no replica is at an address.
-func (o Operator) find(address string) (cell, replica int) {
-	for cell := range o.CellCount() {
-		if replica := slices.Index(o.Members(cell), address); replica >= 0 {
-			return cell, replica
+func (o Operator) find(m *nodev1.ClusterMap, address string) (cell, replica int) {
+	for cell := range m.Cells {
+		for replica, listed := range o.Listed(cell) {
+			if o.locateIn(m, listed) == address {
+				return cell, replica
+			}
 		}
 	}
 	return -1, 0

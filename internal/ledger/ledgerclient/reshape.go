@@ -139,7 +139,7 @@ func (o Operator) changer(ctx context.Context) func(m *nodev1.ClusterMap, edit f
 // persist gives a step the present map, again and again until it succeeds or fails for good. If ctx ends first, it returns what it was waiting for.
 func (o Operator) persist(ctx context.Context, step func(*nodev1.ClusterMap) error) (why error) {
 	try := func() error {
-		news, err := o.Cell(topology.MapCell).ReadMap(ctx, 0)
+		news, err := o.Cell(topology.MapCell).ReadCurrentMap(ctx, 0)
 		if err != nil {
 			return err
 		}
@@ -149,7 +149,7 @@ func (o Operator) persist(ctx context.Context, step func(*nodev1.ClusterMap) err
 		if err := o.Hear(news.Map); err != nil {
 			return sandbox.BadRequest("%v", err)
 		}
-		return step(o.Map())
+		return step(news.Map) // a repair may have lost a later one that was heard
 	}
 	for {
 		err := try()
