@@ -108,9 +108,7 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 func TestScenarios(t *testing.T) {
 	require.Zero(t, os.Geteuid(), "cuts and disk faults need root")
 	require.NoError(t, os.RemoveAll(evidenceDir))
-	host := measureHost(t)
-	sideBySide := min(*atOnce, host.sideBySide())
-	t.Logf("this host starts %.0f processes a second, and runs %d steady scenarios side by side", host, sideBySide)
+	host := newHost(t)
 	waves := map[string][]scenario{}
 	for suite := range strings.SplitSeq(*suites, ",") {
 		paths, _ := filepath.Glob(suite + "/*.json")
@@ -118,12 +116,12 @@ func TestScenarios(t *testing.T) {
 		for _, path := range paths {
 			w, err := workload.Read(path)
 			require.NoError(t, err)
-			waves[waveOf(w)] = append(waves[waveOf(w)], host.runsOf(scenario{path: path, Workload: w})...)
+			waves[waveOf(w)] = append(waves[waveOf(w)], scenario{path: path, Workload: w})
 		}
 	}
 	// make test runs the simulation beside the first of these.
 	runWave(t, "outage", waves["outage"], min(*atOnce, outagesAtOnce), host)
-	runWave(t, "steady", waves["steady"], sideBySide, host)
+	runWave(t, "steady", waves["steady"], *atOnce, host)
 	runWave(t, "heavy", waves["heavy"], 1, host)
 }
 

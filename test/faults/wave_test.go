@@ -19,16 +19,20 @@ const scenariosInARound = 16
 
 // runWave starts the longest scenarios first, so that none is left to run alone at the end. If they run singly each has
 // a round of its own, and the busiest comes last, since it leaves thousands of cgroups to remove.
-func runWave(t *testing.T, name string, wave []scenario, sideBySide int, host host) {
+func runWave(t *testing.T, name string, wave []scenario, sideBySide int, host *host) {
 	slices.SortStableFunc(wave, func(a, b scenario) int { return cmp.Compare(b.Length(), a.Length()) })
-	inARound := max(min(scenariosInARound, host.sideBySide()), sideBySide)
+	inARound := max(scenariosInARound, sideBySide)
 	if sideBySide == 1 {
 		inARound = 1
 		slices.SortStableFunc(wave, func(a, b scenario) int { return cmp.Compare(a.peakCreatesPerS(), b.peakCreatesPerS()) })
 	}
 	t.Run(name, func(t *testing.T) {
-		for round := range slices.Chunk(wave, inARound) {
-			runRound(t, round, sideBySide)
+		for len(wave) > 0 {
+			host.measure(t)
+			wave = append(host.runsOf(wave[0]), wave[1:]...)
+			size := min(inARound, host.sideBySide(), len(wave))
+			runRound(t, wave[:size], sideBySide)
+			wave = wave[size:]
 		}
 	})
 }
