@@ -162,13 +162,15 @@ func run(t *testing.T, s scenario, turn *turn) {
 		command = append([]string{"taskset", "--cpu-list", twoCPUs(t)}, command...)
 	}
 	text, err := turn.runBench(command)
+	require.NoError(t, err, "%s", text)
+
 	var r report.Report
-	require.NoError(t, report.ReadJSON(out+"/report.json", &r), "%v: %s", err, text)
-	if s.variant != overloaded || !onlyRefused(&r) {
-		require.NoError(t, err, "%s", text)
-		require.True(t, r.Passed)
-	}
-	scarcest := slices.MinFunc(slices.Concat(everyScenarioExercises, w.Expect.Exercises), func(a, b string) int {
+	require.NoError(t, report.ReadJSON(out+"/report.json", &r))
+	require.True(t, r.Passed)
+	rules := slices.DeleteFunc(slices.Concat(everyScenarioExercises, w.Expect.Exercises), func(rule string) bool {
+		return rule == "P12.isolated" && s.variant == simulated // its twin has the real sandboxes
+	})
+	scarcest := slices.MinFunc(rules, func(a, b string) int {
 		return cmp.Compare(r.Cases[a], r.Cases[b])
 	})
 	require.Positive(t, r.Cases[scarcest], "nothing put %s to the test", scarcest)

@@ -5,8 +5,6 @@ import (
 	"math"
 	"os/exec"
 	"runtime"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -16,9 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/swarmbox/swarmbox/internal/lab/bench/report"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
-	"github.com/swarmbox/swarmbox/internal/lab/history/check"
 )
 
 // A scenario requires that every create is accepted, and that each starts in time. No worker can do both on a kernel that
@@ -97,8 +93,7 @@ func (h *host) sideBySide() int {
 }
 
 // runsOf returns the scenario as it is, unless it is a heavy one whose slow links end in more processes than the kernel can start.
-// Then each of its demands is made where it can be met. Every rule holds at the whole rate with simulated sandboxes, and at
-// the host's rate with real ones. With real ones at the whole rate, creates may be refused, and every other rule holds.
+// Then it runs twice under the same rules: at its whole rate with simulated sandboxes, and at the host's rate with real ones.
 func (h *host) runsOf(s scenario) []scenario {
 	var burst float64
 	for _, f := range s.Faults {
@@ -110,14 +105,7 @@ func (h *host) runsOf(s scenario) []scenario {
 		return []scenario{s}
 	}
 	scale := max(h.processesPerS/processesPerScaledCreate, leastScaledRate) / s.peakCreatesPerS()
-	return []scenario{s.with("-simulated", "--runtime=simulated"), s.with("-scaled", fmt.Sprint("--scale-rate=", scale)), s.with(overloaded)}
+	return []scenario{s.with(simulated, "--runtime=simulated"), s.with("-scaled", fmt.Sprint("--scale-rate=", scale))}
 }
 
-const overloaded = "-overloaded"
-
-// onlyRefused reports whether a run's only fault was to refuse creates.
-func onlyRefused(r *report.Report) bool {
-	return len(r.Violations) > 0 && len(r.FaultsNotInjected) == 0 && !slices.ContainsFunc(r.Violations, func(v check.Violation) bool {
-		return v.Rule != "P5.room" && (v.Count != 1 || !strings.HasPrefix(v.Summary, "the accepted fraction"))
-	})
-}
+const simulated = "-simulated"
