@@ -125,9 +125,9 @@ func tryDock(hostDir string, number int, owner string, patience time.Duration) (
 	return &dock{number: number, cgroupName: name, file: file, owner: owner}, nil
 }
 
-// clearUp removes the stale cgroups of a worker's own dock, and then those of docks that nobody has taken. A host's workers take
-// turns, since each one's rests would be filled by the others' removals, and every start would wait for the kernel's lock.
-func clearUp(hostDir string, stale []string, opened time.Time) {
+// clearUp removes the stale cgroups of a worker's own dock. A host's workers take turns, and remove only a few a second
+// while it has starts, or every start would wait for the kernel's lock.
+func clearUp(hostDir string, stale []string, host admission.Host) {
 	turn, err := os.OpenFile(filepath.Join(hostDir, "clearing"), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return // the worker does all this as it stops
@@ -137,9 +137,13 @@ func clearUp(hostDir string, stale []string, opened time.Time) {
 		return
 	}
 	for _, dir := range stale {
-		_ = cmp.Or(eachSlot(dir, removeAndRest), removeCgroups(dir))
+		_ = cmp.Or(eachSlot(dir, func(slot string) error {
+			if !host.Idle(time.Now()) {
+				time.Sleep(restockDelay)
+			}
+			return removeAndRest(slot)
+		}), removeCgroups(dir))
 	}
-	sweepUnlessSwept(hostDir, opened)
 }
 
 // sweepUnlessSwept leaves the sweep to any worker of the host that has begun one since then. Each sweep

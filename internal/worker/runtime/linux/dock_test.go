@@ -421,7 +421,7 @@ func TestWorkersTakeTurnsToRemoveStaleCgroups(t *testing.T) {
 	for number := range workers {
 		dir := h.staleCgroup(fmt.Sprint("worker-", number), slots)
 		dirs = append(dirs, dir)
-		clearing.Go(func() { clearUp(h.dir, []string{dir}, time.Now()) })
+		clearing.Go(func() { clearUp(h.dir, []string{dir}, admission.Host{Starts: &admission.Starts{}, Boot: time.Now()}) })
 	}
 	require.Never(t, func() bool { return !exists(dirs[0] + "/0") }, 200*time.Millisecond, 10*time.Millisecond)
 	began := time.Now()
@@ -429,4 +429,17 @@ func TestWorkersTakeTurnsToRemoveStaleCgroups(t *testing.T) {
 	clearing.Wait()
 	require.GreaterOrEqual(t, time.Since(began), workers*slots*leastRest)
 	require.False(t, slices.ContainsFunc(dirs, exists))
+}
+
+func TestStaleCgroupsAreRemovedSlowlyBesideStarts(t *testing.T) {
+	const slots = 5
+	h := newTestHost(t)
+	stale := h.staleCgroup("a", slots)
+	synctest.Test(t, func(t *testing.T) {
+		host := admission.Host{Starts: &admission.Starts{}, Boot: time.Now()}
+		host.Wait(time.Now(), 1)
+		clearUp(h.dir, []string{stale}, host)
+		require.GreaterOrEqual(t, time.Since(host.Boot), slots*restockDelay)
+	})
+	require.NoDirExists(t, stale)
 }

@@ -210,7 +210,10 @@ func (r *linuxRuntime) open(config Config) (err error) {
 		return err
 	}
 	opened, stale := time.Now(), r.dock.stale
-	sweep := time.AfterFunc(sweepAfter, func() { clearUp(hostDir, stale, opened) })
+	sweep := time.AfterFunc(sweepAfter, func() {
+		sweepUnlessSwept(hostDir, opened)
+		clearUp(hostDir, stale, r.host)
+	})
 	r.undo = append(r.undo, func() error {
 		sweep.Stop()
 		sweepDocks(hostDir, &r.host)
