@@ -14,3 +14,17 @@ once to warm up and then three times each.
 
 No cost shows at this load. Peak rates, commands and the adapters were not timed. Each file in [bugs](bugs/README.md) has its own fix's cost.
 
+## A whole round, and stolen CPU
+
+**Method.** On the same kind of machine, 687ab01f and d200239f ran in turn, three times each. Each ran the second round of 16 steady scenarios,
+then that round while a program took a third of each core, and then *slow-not-busy*.
+
+| | 687ab01f | d200239f |
+|---|---|---|
+| passed, with a third of the CPU taken | 13, 10, 15 | 16, 16, 16 |
+| the machine's CPU time then, s | 1,614, 1,650, 1,619 | 1,688, 1,676, 1,672 |
+| passed, in the first round | 0, 16, 16 | **11, 1, 0** |
+| the machine's CPU time then, s | 956, 828, 830 | 1,083, 960, 990 |
+
+The first rounds are not like for like. Each of d200239f's followed 687ab01f's *slow-not-busy*, which leaves about 10,000 cgroups. Two of 687ab01f's followed a
+lighter form of it. [Those cgroups](bugs/new-workers-remove-stale-cgroups-together.md) are the likely cause, but that was not shown. Nor was 687ab01f's failure on the fresh machine traced.

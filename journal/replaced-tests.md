@@ -909,9 +909,50 @@ Models that had not written them read these.
 | `TestATimeoutAfterALongWaitForAReader...` | The inversion is sound. |
 | `TestNothingWrongIsCached` | It has the same assertions, but its builds no longer share a step, so it no longer reaches `isOthers`. |
 | The known test of an abandoned partial kill | A narrower trigger, and the same verdict. |
-| `TestADebtOfCPUIsNotLeftToTheNextSandbox` | **Not yet checked.** |
+
 ## `TestTenants`
 
 It showed that a removal kills by adding the tenant again and reading the old sandbox, which is [the bug](bugs/new-tenant-gets-a-removed-ones-work.md). It now requires 404 for that,
 that the cell's counts show the idle sandboxes ended with none lost, and that the result in the store says `killed`.
 Its plain HTTP requests also [connect again after a handshake of 10 s](bugs/stalled-handshake-fails-a-test.md). A non-author found that slightly looser: it would hide a scheduler that stalls one.
+
+## The changes up to d200239f
+
+A model that wrote none of these read them, with the authors' logs. It ran nothing.
+
+| change | verdict |
+|---|---|
+| `1e1d4bae` delays one of HumanEval's jobs, and not all 328 | **Looser.** The assertions stay, but the load changed after a failure. The kill need catch only one sandbox, and jobs no longer wake together. That triggered [an open bug](bugs/program-starves-itself.md), which has no known test and is not in the known issues. |
+| `3ac8affa` `TestTenants` connects again | **Slightly looser.** It is a retry, for a cause that was inferred. It applies only to a failed request whose connection took 10 s, so it hides no wrong answer, but would hide a scheduler that stalls a handshake. |
+| `986c39fb` `TestTenants` and a removal | The old test relied on the bug, and the new one is stricter about a namesake. **It no longer checks the reason `killed`**, only that the sandboxes ended and none was lost. |
+| `TestADebtOfCPUIsNotLeftToTheNextSandbox` | As strict. The first read, the limits and the assertions are the same, and the next sandbox still takes the debtor's slot. It was not run without `forgiveDebt`. |
+| `scripts/test` prints stolen CPU | As strict. The steps and the test for a pass are the same. |
+| Lists of a cell with no witness | Sound. `TestListsStayStaleWhileNoWitnessCanReport` has the old setting, and the known test now shows what is left. |
+| `TestARebuiltCellGivesEachAnswer...` | Stricter. Its six answers stay in their order, and every method must be classed. |
+| `TestASandboxThatItsWorkerSawExit...`, and its known test | The same assertions. The exits are now an earlier incarnation's. |
+| `test_no_limit_that_nobody_set_is_scored` | Sound for the new rule. Code that needs over 4 GiB is now scored as `Failed`, so the name claims too much. No test covers `SandboxError` where no worker has 4 GiB. |
+| `test_only_a_file_that_is_missing_may_fail_to_come_out` | Sound. The old trigger has its own test, which requires success. |
+| `with_verifiers.py`, `TestNothingWrongIsCached`, and the independent rule `TN2` | Stricter. The second shares a step again, and the third asks for 90%. |
+| `3faa5635` large transfers, and the tests of floods, slots, tracing, tokens, feeds, collectors, sweeps and the simulation | As strict. Helpers or signatures changed, and no size, limit or seed. |
+| `TestDockerfiles` sets `BuildNetwork` | As strict. A new test has the default. |
+| 12 known tests were deleted | Each has a successor in CI, judged mostly by name. Two are narrower: that of status reads checks the charge and not the process's memory, and that of a torn file also accepts an error with no result. |
+
+## The fault suite on a starved host
+
+The same model read the first form of [that change](slow-hosts.md).
+
+| change | verdict |
+|---|---|
+| `3245a6e6` fits the fault suite to its host. Was the old test wrong? | **In part.** Yes for *slow-not-busy*, which offered 1,700 starts a second to a kernel that made 460 to 850 processes. Probably for 16 scenarios side by side: 16 copies of one all failed, while the logs that were read of 4 real and of 16 simulated copies show no refusal. Not shown for *workers-late-and-load-rises*, whose one failure was beside another cluster, nor for *long-labels-short-cuts*, which is split below 480 processes a second. |
+| The same. Is the new one as strict? | **Looser.** The old runs also broke `P5.not-queued`: 80 cases in *slow-not-busy*, with a p99 of 8.4 s to running, and all 16 copies. A worker must refuse what it cannot start on any host, and the suite now avoids that load. Simulated sandboxes skip the real start, where *slow-not-busy* found [two regressions](cost-of-right-answers.md). Its real form ran at 76 starts a second. It is split on any host under 13,600 processes a second, which probably includes those that passed it. The scale has no floor, and the probe runs beside the simulation and after earlier steps' leftovers. |
+| The same. Does the new one fail on the old bugs? | **Very likely for simulated *slow-not-busy*, and not shown for the other three forms.** At `b2fdad4b` it refused 2,681 creates as its last faults ended, or 4.7%, where [overload.md](overload.md) has 4.6%. That run's 152 unrelated errors cannot explain those. It passed at `946efdba`. No bug was put back by itself. |
+
+The change was then narrowed to hosts whose hypervisor steals, and to two scenarios. Its scale got a floor, and the late starts a known test. The reader had written
+a stand-in for each old bug, and the author ran them once each:
+
+| | with the bug | without |
+|---|---|---|
+| *slow-not-busy*, simulated | accepted 88%, and failed | passed |
+| *slow-not-busy*, scaled | passed | |
+| *workers-late-and-load-rises*, simulated | accepted 68%, and failed | passed |
+| *workers-late-and-load-rises*, scaled | accepted 79%, and failed | passed |

@@ -1,0 +1,48 @@
+# The tests on a host whose hypervisor steals
+
+**The problem.** `make test` passed on a quiet virtual machine of 32 cores. When its hypervisor stole about a third of the CPU, up to 52 of the 69 fault
+scenarios failed, on 687ab01f too, and so did some Go tests.
+
+## What the host could do
+
+| measured while it stole | |
+|---|---|
+| A loop on each core | the work of 23 cores |
+| Waking a thread on another core | 78 µs, and 146,000 a second in all |
+| A C program that starts empty processes in new pid and mount namespaces | 460 to 850 a second |
+| The same with no namespaces | 1,100 to 2,200 a second |
+| One steady scenario | 10,000 wakings and 40 starts a second |
+
+So the host had cores, but each wake-up and each interrupt between CPUs was costly. A steady machine of the same size starts 5,500 such processes a second.
+Sixteen scenarios need 160,000 wakings and 640 sandboxes a second, and *slow-not-busy* needs 1,700 sandboxes. Each requires that no create is refused
+and none starts late. No worker can do both there, so on that host the suite demanded the impossible.
+
+## What was tried
+
+| | outcome |
+|---|---|
+| Pace spares, and read the table of mounts once | It mends the milder case: with a program taking a third of each core, 16 scenarios [now pass](cost-of-the-fixes-to-687ab01f.md). It does not mend this one. |
+| Pin each of 16 scenarios to two cores | About 9 cores were used and 16 stolen, as before. A third of the creates were accepted. |
+| 16 scenarios with simulated sandboxes, or 4 with real ones | No refusal in the one cluster that was watched, for half a minute. |
+| *slow-not-busy* alone | 270 starts a second. It passed with simulated sandboxes. |
+| Measure the host once, and fit the suite to that | The host started 1,649 processes a second, so 13 ran side by side, and at least 20 failed. Its rate moves fourfold within minutes. It also lightened *slow-not-busy* on a steady machine. |
+| Let a late worker accept more | Not built. It would trade refusals for late starts. |
+
+## What the suite does
+
+Before each round it times empty processes, which runs none of Swarmbox. Until the hypervisor has withheld a fifth of the CPU that the host wanted, nothing changes.
+From then on the lowest such rate decides two things:
+
+- Fewer steady scenarios run side by side, and at least two. Each keeps its load, timing, seed and limits.
+- A heavy scenario whose slow links end in more processes than the kernel can start runs twice: at its whole rate with simulated sandboxes, and at a lower one with real ones.
+  That is *slow-not-busy* below 3,400 processes a second, and *workers-late-and-load-rises* below 912.
+
+No rule of the checker is waived, and nothing is run again. [replaced-tests.md](replaced-tests.md#the-fault-suite-on-a-starved-host) has a non-author's check.
+
+**What that hides.** Overloaded as before, such a host also accepts some sandboxes that it starts late. That is a bug on any host.
+[One cause is fixed](bugs/slow-host-starts-late.md), and the rest has [a known test](../test/known/stalls/slow_host_starts_accepted_sandboxes_late.py).
+
+## The race detector
+
+It maps its shadow memory anew for each buffer over 64 KiB, and each page of that then interrupts every CPU. At its worst, a ledger's test appended 94 entries in 158 s.
+The Makefile raises that threshold. `TestOneReplica` then took 5.8 s in place of 10.4, and the machine had 52,000 such interrupts in place of 433,000, in one run each.
