@@ -24,7 +24,7 @@ from human_eval.data import read_problems
 import swarmbox
 
 PASSED = "every test passed"
-# By default only this one is delayed for the kill to catch, since a sleeping job still reserves a core.
+# By default only this one waits for the kill, since a sleeping job still reserves a core.
 SLOW_JOB = "HumanEval/81/stub"
 
 

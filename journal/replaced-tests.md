@@ -953,6 +953,10 @@ a stand-in for each old bug, and the author ran them once each:
 | | with the bug | without |
 |---|---|---|
 | *slow-not-busy*, simulated | accepted 88%, and failed | passed |
-| *slow-not-busy*, scaled | passed | |
+| *slow-not-busy*, scaled | passed | passed |
 | *workers-late-and-load-rises*, simulated | accepted 68%, and failed | passed |
 | *workers-late-and-load-rises*, scaled | accepted 79%, and failed | passed |
+
+A second reader still found it looser: one reading of stolen time dropped, for good, the real load that had exposed late starts and lost sandboxes. It asked for that load back,
+with only refusals allowed, and for a split only on the latest measure. Both are done, and nobody has read that form. It doubted the threshold of *workers-late-and-load-rises*,
+which rests on one failure at 364 processes a second. It found the race detector's setting as strict.

@@ -1,7 +1,7 @@
 # The tests on a host whose hypervisor steals
 
-**The problem.** `make test` passed on a quiet virtual machine of 32 cores. When its hypervisor stole about a third of the CPU, up to 52 of the 69 fault
-scenarios failed, on 687ab01f too, and so did some Go tests.
+**The problem.** `make test` passed on a quiet virtual machine of 32 cores. When its hypervisor stole about a third of the CPU, 50 of the 69 fault
+scenarios failed, and so did some Go tests. 687ab01f failed 30 in such a run.
 
 ## What the host could do
 
@@ -21,26 +21,32 @@ and none starts late. No worker can do both there, so on that host the suite dem
 
 | | outcome |
 |---|---|
-| Pace spares, and read the table of mounts once | It mends the milder case: with a program taking a third of each core, 16 scenarios [now pass](cost-of-the-fixes-to-687ab01f.md). It does not mend this one. |
+| Pace spares, and read the table of mounts once | It mends the milder case: with a program taking a third of each core, 16 scenarios [passed three times](cost-of-the-fixes-to-687ab01f.md), though the rounds before those failed. It does not mend this one. |
 | Pin each of 16 scenarios to two cores | About 9 cores were used and 16 stolen, as before. A third of the creates were accepted. |
 | 16 scenarios with simulated sandboxes, or 4 with real ones | No refusal in the one cluster that was watched, for half a minute. |
 | *slow-not-busy* alone | 270 starts a second. It passed with simulated sandboxes. |
 | Measure the host once, and fit the suite to that | The host started 1,649 processes a second, so 13 ran side by side, and at least 20 failed. Its rate moves fourfold within minutes. It also lightened *slow-not-busy* on a steady machine. |
+| Leave the overloaded run out, and never count a host as recovered | Undone. A non-author found that it hid late starts and losses. It ran for eight steady scenarios, of which *trainers-keys-expire* failed for want of a case. |
 | Let a late worker accept more | Not built. It would trade refusals for late starts. |
 
 ## What the suite does
 
-Before each round it times empty processes, which runs none of Swarmbox. Until the hypervisor has withheld a fifth of the CPU that the host wanted, nothing changes.
-From then on the lowest such rate decides two things:
+Before each round it times empty processes, which runs none of Swarmbox. Unless the hypervisor has withheld a fifth of the CPU that the host wanted since the last round, nothing changes.
+If it has:
 
 - Fewer steady scenarios run side by side, and at least two. Each keeps its load, timing, seed and limits.
-- A heavy scenario whose slow links end in more processes than the kernel can start runs twice: at its whole rate with simulated sandboxes, and at a lower one with real ones.
-  That is *slow-not-busy* below 3,400 processes a second, and *workers-late-and-load-rises* below 912.
+- A heavy scenario whose slow links end in more processes than the kernel has just started in a second runs three times. That is *slow-not-busy* below 3,400, and *workers-late-and-load-rises* below 912.
 
-No rule of the checker is waived, and nothing is run again. [replaced-tests.md](replaced-tests.md#the-fault-suite-on-a-starved-host) has a non-author's check.
+| form | sandboxes | rate | what it does not check |
+|---|---|---|---|
+| simulated | simulated | whole | Isolation, and starts and deaths as seen from outside the worker |
+| scaled | real | the host's | |
+| overloaded | real | whole | That no create is refused |
 
-**What that hides.** Overloaded as before, such a host also accepts some sandboxes that it starts late. That is a bug on any host.
-[One cause is fixed](bugs/slow-host-starts-late.md), and the rest has [a known test](../test/known/stalls/slow_host_starts_accepted_sandboxes_late.py).
+Nothing is run again after a failure. [replaced-tests.md](replaced-tests.md#the-fault-suite-on-a-starved-host) has the non-authors' checks.
+
+**The whole suite has not passed on a starved host.** Overloaded, such a host accepts some sandboxes that it starts late or loses, which fails the third form.
+[One cause is fixed](bugs/slow-host-starts-late.md), and the other has [a known test](../test/known/stalls/slow_host_starts_accepted_sandboxes_late.py).
 
 ## The race detector
 

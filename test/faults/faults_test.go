@@ -162,11 +162,12 @@ func run(t *testing.T, s scenario, turn *turn) {
 		command = append([]string{"taskset", "--cpu-list", twoCPUs(t)}, command...)
 	}
 	text, err := turn.runBench(command)
-	require.NoError(t, err, "%s", text)
-
 	var r report.Report
-	require.NoError(t, report.ReadJSON(out+"/report.json", &r))
-	require.True(t, r.Passed)
+	require.NoError(t, report.ReadJSON(out+"/report.json", &r), "%v: %s", err, text)
+	if s.variant != overloaded || !onlyRefused(&r) {
+		require.NoError(t, err, "%s", text)
+		require.True(t, r.Passed)
+	}
 	rules := slices.DeleteFunc(slices.Concat(everyScenarioExercises, w.Expect.Exercises), func(rule string) bool {
 		return rule == "P12.isolated" && s.variant == simulated // its twin has the real sandboxes
 	})

@@ -5,6 +5,8 @@ import (
 	"math"
 	"os/exec"
 	"runtime"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -14,7 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/swarmbox/swarmbox/internal/lab/bench/report"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/lab/history/check"
 )
 
 // A scenario requires that every create is accepted, and that each starts in time. No worker can do both on a kernel that
@@ -36,12 +40,13 @@ const (
 
 // A host is this machine. A hypervisor can make it several times slower from one minute to the next.
 type host struct {
-	// processesPerS is the fewest that it has started while it was starved. It is infinite until then, which leaves the suite as it is.
-	processesPerS float64
-	cpu           procfs.CPUStat // at the last measure
+	// These are processes a second: at the last measure, and the fewest since it was last not starved. While it is not starved
+	// both are infinite, which leaves the suite as it is.
+	latest, fewest float64
+	cpu            procfs.CPUStat // at the last measure
 }
 
-func newHost(t *testing.T) *host { return &host{math.Inf(1), readCPU(t)} }
+func newHost(t *testing.T) *host { return &host{math.Inf(1), math.Inf(1), readCPU(t)} }
 
 func readCPU(t *testing.T) procfs.CPUStat {
 	proc, err := procfs.NewDefaultFS()
@@ -57,7 +62,9 @@ func (h *host) measure(t *testing.T) {
 	wanted := func(c procfs.CPUStat) float64 { return c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal }
 	withheld := (now.Steal - h.cpu.Steal) / (wanted(now) - wanted(h.cpu))
 	if h.cpu = now; withheld > starvedFraction {
-		h.processesPerS = min(h.processesPerS, rate)
+		h.latest, h.fewest = rate, min(h.fewest, rate)
+	} else {
+		h.latest, h.fewest = math.Inf(1), math.Inf(1)
 	}
 	t.Logf("this host starts %.0f processes a second, and was denied %.0f%% of the CPU that it wanted", rate, 100*withheld)
 }
@@ -89,11 +96,12 @@ func processesPerS(t *testing.T) (best float64) {
 
 // sideBySide is how many steady scenarios the host can take.
 func (h *host) sideBySide() int {
-	return max(outagesAtOnce, int(min(h.processesPerS/processesPerScenario, math.MaxInt32)))
+	return max(outagesAtOnce, int(min(h.fewest/processesPerScenario, math.MaxInt32)))
 }
 
 // runsOf returns the scenario as it is, unless it is a heavy one whose slow links end in more processes than the kernel can start.
-// Then it runs twice under the same rules: at its whole rate with simulated sandboxes, and at the host's rate with real ones.
+// Then each of its demands is made where it can be met. Every rule holds at the whole rate with simulated sandboxes, and at
+// the host's rate with real ones. With real ones at the whole rate, creates may be refused, and every other rule holds.
 func (h *host) runsOf(s scenario) []scenario {
 	var burst float64
 	for _, f := range s.Faults {
@@ -101,11 +109,18 @@ func (h *host) runsOf(s scenario) []scenario {
 			burst = max(burst, s.peakCreatesPerS()*max(1, crossings*f.Amount/1000))
 		}
 	}
-	if s.variant != "" || waveOf(s.Workload) != "heavy" || burst*processesPerSandbox <= h.processesPerS {
+	if s.variant != "" || waveOf(s.Workload) != "heavy" || burst*processesPerSandbox <= h.latest {
 		return []scenario{s}
 	}
-	scale := max(h.processesPerS/processesPerScaledCreate, leastScaledRate) / s.peakCreatesPerS()
-	return []scenario{s.with(simulated, "--runtime=simulated"), s.with("-scaled", fmt.Sprint("--scale-rate=", scale))}
+	scale := max(h.latest/processesPerScaledCreate, leastScaledRate) / s.peakCreatesPerS()
+	return []scenario{s.with(simulated, "--runtime=simulated"), s.with("-scaled", fmt.Sprint("--scale-rate=", scale)), s.with(overloaded)}
 }
 
-const simulated = "-simulated"
+const simulated, overloaded = "-simulated", "-overloaded"
+
+// onlyRefused reports whether a run's only fault was to refuse creates.
+func onlyRefused(r *report.Report) bool {
+	return len(r.Violations) > 0 && len(r.FaultsNotInjected) == 0 && !slices.ContainsFunc(r.Violations, func(v check.Violation) bool {
+		return v.Rule != "P5.room" && (v.Count != 1 || !strings.HasPrefix(v.Summary, "the accepted fraction"))
+	})
+}
