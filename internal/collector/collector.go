@@ -78,6 +78,8 @@ type collector struct {
 	sweptEarlier atomic.Bool
 	// notesDue says that the ledger may have notes to store.
 	notesDue atomic.Bool
+	// owners has each replica's last *nodev1.Owners, so that snapshots are stored while the ledger is down.
+	owners sync.Map
 	// stamping is held while a stamp is written. It is taken before mu.
 	stamping sync.Mutex
 
@@ -162,17 +164,18 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 func (c *collector) announceLoop(replica int, maps *ledgerclient.MapFollower) {
 	warnedAt := time.Now()
 	var failedAt time.Time
+	var ownersVersion uint32
 	for pause := announceSooner; c.ctx.Err() == nil; {
 		next := time.Now().Add(pause)
 		ctx, cancel := progress.Watch(c.ctx, env.Env{}, announceTimeout)
-		req := &nodev1.AnnounceRequest{Address: c.Advertise, Zone: c.Zone, OtherCellId: c.otherCellID()}
+		req := &nodev1.AnnounceRequest{Address: c.Advertise, Zone: c.Zone, OtherCellId: c.otherCellID(), OwnersVersion: ownersVersion}
 		c.reportSearch(req)
 		req.Receipts, req.StoreReceiptRead = c.receipts(failedAt)
 		req.StoredFoundings, req.ListedUnder = c.storedFoundings()
 		resp, err := c.ledger.Replica(replica).Announce(ctx, req)
 		cancel()
 		if err != nil {
-			failedAt = time.Now()
+			failedAt, ownersVersion = time.Now(), 0 // it may come back from another disk
 		} else if !req.StoreReceiptRead {
 			env.Wake(c.receiptKeeper.readAgain)
 		}
@@ -180,6 +183,10 @@ func (c *collector) announceLoop(replica int, maps *ledgerclient.MapFollower) {
 			c.refuse(unfit)
 		} else if err == nil {
 			c.heard(resp)
+			if resp.Owners != nil {
+				c.owners.Store(replica, resp.Owners)
+				ownersVersion = resp.Owners.Version
+			}
 			maps.HearVersion(resp.MapVersion)
 			pause = announceEvery
 			if resp.CellId == "" {

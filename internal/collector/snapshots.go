@@ -52,6 +52,11 @@ func (c *collector) KeepImage(ctx context.Context, req *nodev1.KeepImageRequest)
 }
 
 func (c *collector) ownerOf(ctx context.Context, id sandbox.ID) (string, error) {
+	for _, owners := range c.owners.Range {
+		if name, ok := owners.(*nodev1.Owners).Names[id.Incarnation]; ok {
+			return name, nil
+		}
+	}
 	owner, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Owner, id.Proto())
 	if err != nil {
 		return "", c.unavailable(err)

@@ -165,7 +165,7 @@ func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*node
 		resp := &nodev1.AnnounceResponse{ClockMs: s.ClockMs(l.env.Now()), Folder: s.Folder(), Life: s.Life(), CellId: s.CellID(), StoreMark: s.StoreMark()}
 		resp.DrawCellId, resp.FeatureLevel = s.Life() == 0 && l.mayFound(), s.Map().GetFeatureLevel()
 		resp.MapVersion = s.Map().GetVersion()
-		resp.StoreProof = s.StoreProof()
+		resp.StoreProof, resp.Owners = s.StoreProof(), s.OwnersUnless(req.OwnersVersion)
 		resp.FileAfter, resp.FileThrough = s.DueForFiling()
 		resp.Reindex, resp.RecentMs, resp.NotesDue = s.NeedsReindex(), s.Recent().Milliseconds(), s.NotesDue()
 		return resp

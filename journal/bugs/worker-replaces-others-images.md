@@ -10,4 +10,4 @@
 
 **Test.** `TestCredentials`, in "a worker cannot speak for another".
 
-**Cost.** With credentials, one read of the ledger for each snapshot, which stays pending while the ledger is down.
+**Cost.** With credentials, collectors must [know the workers](ledger-outage-loses-a-snapshot.md), so they need ledgers of this version.

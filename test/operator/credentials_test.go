@@ -72,6 +72,7 @@ func TestCredentials(t *testing.T) {
 		ledgers[1].Kill()
 		runJob(t, c.trainer, 1, 20)
 	})
+	t.Run("a snapshot needs no ledger to be taken from its own worker alone", c.testSnapshotWithoutLedger)
 }
 
 func connect(t *testing.T, c *cluster.Cluster) *client.Client {
@@ -235,6 +236,26 @@ func (c secured) testRoles(t *testing.T) {
 	require.Equal(t, apiv1.Error_forbidden, probe(t, dialNode(t, scheduler, c.Ledgers[0][0]), nodev1.Ledger_Publish_FullMethodName).GetCode())
 }
 
+func (c secured) keepImage(t *testing.T, worker rpc.Network, root string) error {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	collector := nodev1.NewCollectorClient(dialNode(t, worker, c.Role(cluster.Collector)[0].Address))
+	image := &nodev1.Image{File: images.FileOf(&nodev1.ImageManifest{})}
+	_, err := collector.KeepImage(ctx, &nodev1.KeepImageRequest{Root: root, Image: image, UntilS: time.Now().Add(time.Hour).Unix()})
+	return err
+}
+
+func (c secured) testSnapshotWithoutLedger(t *testing.T) {
+	created, err := c.trainer.Create(t.Context(), &apiv1.CreateRequest{Command: []string{"true"}})
+	require.NoError(t, err)
+	id, err := sandbox.ParseID(created.Id)
+	require.NoError(t, err)
+	cluster.Each(c.Role(cluster.Ledger), (*cluster.Node).Kill)
+	root := sandbox.SnapshotRoot(sandbox.ExitSnapshotName(id))
+	require.Equal(t, apiv1.Error_forbidden, apiv1.ErrorOf(c.keepImage(t, c.intruder, root)).GetCode())
+	require.NoError(t, c.keepImage(t, c.nodeNetwork(t, c.set.WorkerDir(created.Worker), credentials.Worker), root))
+}
+
 func (c secured) testImpersonation(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
@@ -280,12 +301,8 @@ func (c secured) testImpersonation(t *testing.T) {
 	// For a sandbox of its own, with the victim's ID inside the result.
 	forbidden(ship("intruder", own.Incarnation))
 	// With an image, in place of the victim's snapshot or a built one.
-	keep := func(root string) (*nodev1.KeepImageResponse, error) {
-		image := &nodev1.Image{File: images.FileOf(&nodev1.ImageManifest{})}
-		return collector.KeepImage(ctx, &nodev1.KeepImageRequest{Root: root, Image: image, UntilS: time.Now().Add(time.Hour).Unix()})
-	}
-	forbidden(keep(sandbox.SnapshotRoot(sandbox.ExitSnapshotName(id))))
-	_, err = keep(sandbox.BuiltRoot("", sandbox.TaggedName("grader")))
+	forbidden(nil, c.keepImage(t, c.intruder, sandbox.SnapshotRoot(sandbox.ExitSnapshotName(id))))
+	err = c.keepImage(t, c.intruder, sandbox.BuiltRoot("", sandbox.TaggedName("grader")))
 	require.ErrorContains(t, err, "not the root of a snapshot")
 
 	_, err = c.trainer.Kill(ctx, victim.Id)

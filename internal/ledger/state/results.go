@@ -85,6 +85,18 @@ func (s *State) OwnerOf(number uint32) string {
 	return ""
 }
 
+// OwnersUnless returns nil if no worker has joined since a version.
+func (s *State) OwnersUnless(version uint32) *nodev1.Owners {
+	if version == s.head.NextIncarnation {
+		return nil
+	}
+	owners := &nodev1.Owners{Version: s.head.NextIncarnation, Names: map[uint32]string{}}
+	for _, inc := range s.live {
+		owners.Names[inc.number()] = inc.Worker.Name
+	}
+	return owners
+}
+
 // shipper returns the incarnation that recorded an entry, or nil if the ledger does not know it as its worker's.
 func (s *State) shipper(e *nodev1.CommitRequest_Entry) *incarnation {
 	inc := s.incarnations[e.Incarnation]

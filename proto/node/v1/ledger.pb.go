@@ -3596,8 +3596,10 @@ type AnnounceRequest struct {
 	StoreSearched  bool   `protobuf:"varint,440,opt,name=store_searched,json=storeSearched,proto3" json:"store_searched,omitempty"`
 	StoreHasServed bool   `protobuf:"varint,441,opt,name=store_has_served,json=storeHasServed,proto3" json:"store_has_served,omitempty"`
 	FormerCellId   string `protobuf:"bytes,442,opt,name=former_cell_id,json=formerCellId,proto3" json:"former_cell_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the Owners which the collector has from this replica.
+	OwnersVersion uint32 `protobuf:"varint,1061,opt,name=owners_version,json=ownersVersion,proto3" json:"owners_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnnounceRequest) Reset() {
@@ -3707,9 +3709,71 @@ func (x *AnnounceRequest) GetFormerCellId() string {
 	return ""
 }
 
+func (x *AnnounceRequest) GetOwnersVersion() uint32 {
+	if x != nil {
+		return x.OwnersVersion
+	}
+	return 0
+}
+
+// Owners has the name of each live incarnation's worker. Its version changes with each join.
+type Owners struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Names         map[uint32]string      `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Owners) Reset() {
+	*x = Owners{}
+	mi := &file_node_v1_ledger_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Owners) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Owners) ProtoMessage() {}
+
+func (x *Owners) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_ledger_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Owners.ProtoReflect.Descriptor instead.
+func (*Owners) Descriptor() ([]byte, []int) {
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Owners) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Owners) GetNames() map[uint32]string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type AnnounceResponse struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	StoreProof *StoreProof            `protobuf:"bytes,1060,opt,name=store_proof,json=storeProof,proto3" json:"store_proof,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset if the collector has this version.
+	Owners     *Owners     `protobuf:"bytes,1061,opt,name=owners,proto3" json:"owners,omitempty"`
+	StoreProof *StoreProof `protobuf:"bytes,1060,opt,name=store_proof,json=storeProof,proto3" json:"store_proof,omitempty"`
 	// The cell is being founded, so the collector is to draw a cell ID if its store has none.
 	DrawCellId bool `protobuf:"varint,440,opt,name=draw_cell_id,json=drawCellId,proto3" json:"draw_cell_id,omitempty"`
 	// As in the map.
@@ -3743,7 +3807,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[41]
+	mi := &file_node_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3755,7 +3819,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[41]
+	mi := &file_node_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3768,7 +3832,14 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *AnnounceResponse) GetOwners() *Owners {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
 }
 
 func (x *AnnounceResponse) GetStoreProof() *StoreProof {
@@ -3903,7 +3974,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[42]
+	mi := &file_node_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +3986,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[42]
+	mi := &file_node_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +3999,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CommitRequest) GetSegment() *Segment {
@@ -3999,7 +4070,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[43]
+	mi := &file_node_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4011,7 +4082,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[43]
+	mi := &file_node_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4024,7 +4095,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CommitResponse) GetTooOld() bool {
@@ -4092,7 +4163,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[44]
+	mi := &file_node_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4104,7 +4175,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[44]
+	mi := &file_node_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4117,7 +4188,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FeedRequest) GetRun() string {
@@ -4193,7 +4264,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_node_v1_ledger_proto_msgTypes[45]
+	mi := &file_node_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4205,7 +4276,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[45]
+	mi := &file_node_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4218,7 +4289,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TailRequest) GetAfter() uint64 {
@@ -4271,7 +4342,7 @@ type FeedEntry struct {
 
 func (x *FeedEntry) Reset() {
 	*x = FeedEntry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[46]
+	mi := &file_node_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4283,7 +4354,7 @@ func (x *FeedEntry) String() string {
 func (*FeedEntry) ProtoMessage() {}
 
 func (x *FeedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[46]
+	mi := &file_node_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4296,7 +4367,7 @@ func (x *FeedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEntry.ProtoReflect.Descriptor instead.
 func (*FeedEntry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FeedEntry) GetPosition() uint64 {
@@ -4362,7 +4433,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_node_v1_ledger_proto_msgTypes[47]
+	mi := &file_node_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4374,7 +4445,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[47]
+	mi := &file_node_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4387,7 +4458,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FeedResponse) GetEnds() []uint64 {
@@ -4478,7 +4549,7 @@ type IndexFile struct {
 
 func (x *IndexFile) Reset() {
 	*x = IndexFile{}
-	mi := &file_node_v1_ledger_proto_msgTypes[48]
+	mi := &file_node_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4490,7 +4561,7 @@ func (x *IndexFile) String() string {
 func (*IndexFile) ProtoMessage() {}
 
 func (x *IndexFile) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[48]
+	mi := &file_node_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4503,7 +4574,7 @@ func (x *IndexFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexFile.ProtoReflect.Descriptor instead.
 func (*IndexFile) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *IndexFile) GetAfter() uint64 {
@@ -4569,7 +4640,7 @@ type StoreProof struct {
 
 func (x *StoreProof) Reset() {
 	*x = StoreProof{}
-	mi := &file_node_v1_ledger_proto_msgTypes[49]
+	mi := &file_node_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4581,7 +4652,7 @@ func (x *StoreProof) String() string {
 func (*StoreProof) ProtoMessage() {}
 
 func (x *StoreProof) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[49]
+	mi := &file_node_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4594,7 +4665,7 @@ func (x *StoreProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreProof.ProtoReflect.Descriptor instead.
 func (*StoreProof) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StoreProof) GetSegment() *Segment {
@@ -4628,7 +4699,7 @@ type Exits_Incarnation struct {
 
 func (x *Exits_Incarnation) Reset() {
 	*x = Exits_Incarnation{}
-	mi := &file_node_v1_ledger_proto_msgTypes[50]
+	mi := &file_node_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4640,7 +4711,7 @@ func (x *Exits_Incarnation) String() string {
 func (*Exits_Incarnation) ProtoMessage() {}
 
 func (x *Exits_Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[50]
+	mi := &file_node_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4681,7 +4752,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_ledger_proto_msgTypes[51]
+	mi := &file_node_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4693,7 +4764,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[51]
+	mi := &file_node_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4734,7 +4805,7 @@ type Digest_Want struct {
 
 func (x *Digest_Want) Reset() {
 	*x = Digest_Want{}
-	mi := &file_node_v1_ledger_proto_msgTypes[52]
+	mi := &file_node_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4746,7 +4817,7 @@ func (x *Digest_Want) String() string {
 func (*Digest_Want) ProtoMessage() {}
 
 func (x *Digest_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[52]
+	mi := &file_node_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4794,7 +4865,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_ledger_proto_msgTypes[54]
+	mi := &file_node_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4806,7 +4877,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[54]
+	mi := &file_node_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4819,7 +4890,7 @@ func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Entry.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{42, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *CommitRequest_Entry) GetIncarnation() uint32 {
@@ -4883,7 +4954,7 @@ type FeedResponse_Chunk struct {
 
 func (x *FeedResponse_Chunk) Reset() {
 	*x = FeedResponse_Chunk{}
-	mi := &file_node_v1_ledger_proto_msgTypes[55]
+	mi := &file_node_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4895,7 +4966,7 @@ func (x *FeedResponse_Chunk) String() string {
 func (*FeedResponse_Chunk) ProtoMessage() {}
 
 func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_ledger_proto_msgTypes[55]
+	mi := &file_node_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4908,7 +4979,7 @@ func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse_Chunk.ProtoReflect.Descriptor instead.
 func (*FeedResponse_Chunk) Descriptor() ([]byte, []int) {
-	return file_node_v1_ledger_proto_rawDescGZIP(), []int{47, 0}
+	return file_node_v1_ledger_proto_rawDescGZIP(), []int{48, 0}
 }
 
 func (x *FeedResponse_Chunk) GetCopies() []*Extent {
@@ -5265,7 +5336,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"doneInPart\"\\\n" +
 	"\x06Damage\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\x12*\n" +
-	"\x05sound\x18F \x03(\v2\x14.swarmbox.node.v1.IDR\x05sound\"\xac\x03\n" +
+	"\x05sound\x18F \x03(\v2\x14.swarmbox.node.v1.IDR\x05sound\"\xd4\x03\n" +
 	"\x0fAnnounceRequest\x12\x13\n" +
 	"\x04zone\x18\x80\x05 \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12&\n" +
@@ -5277,8 +5348,17 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\rother_cell_id\x18\x8d\x01 \x01(\tR\votherCellId\x12&\n" +
 	"\x0estore_searched\x18\xb8\x03 \x01(\bR\rstoreSearched\x12)\n" +
 	"\x10store_has_served\x18\xb9\x03 \x01(\bR\x0estoreHasServed\x12%\n" +
-	"\x0eformer_cell_id\x18\xba\x03 \x01(\tR\fformerCellIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x90\x04\n" +
-	"\x10AnnounceResponse\x12>\n" +
+	"\x0eformer_cell_id\x18\xba\x03 \x01(\tR\fformerCellId\x12&\n" +
+	"\x0eowners_version\x18\xa5\b \x01(\rR\rownersVersionJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x97\x01\n" +
+	"\x06Owners\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x129\n" +
+	"\x05names\x18\x02 \x03(\v2#.swarmbox.node.v1.Owners.NamesEntryR\x05names\x1a8\n" +
+	"\n" +
+	"NamesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc3\x04\n" +
+	"\x10AnnounceResponse\x121\n" +
+	"\x06owners\x18\xa5\b \x01(\v2\x18.swarmbox.node.v1.OwnersR\x06owners\x12>\n" +
 	"\vstore_proof\x18\xa4\b \x01(\v2\x1c.swarmbox.node.v1.StoreProofR\n" +
 	"storeProof\x12!\n" +
 	"\fdraw_cell_id\x18\xb8\x03 \x01(\bR\n" +
@@ -5435,7 +5515,7 @@ func file_node_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_node_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_node_v1_ledger_proto_goTypes = []any{
 	(AuditResponse_Fate)(0),         // 0: swarmbox.node.v1.AuditResponse.Fate
 	(*WorkerInfo)(nil),              // 1: swarmbox.node.v1.WorkerInfo
@@ -5479,86 +5559,88 @@ var file_node_v1_ledger_proto_goTypes = []any{
 	(*ReindexRequest)(nil),          // 39: swarmbox.node.v1.ReindexRequest
 	(*Damage)(nil),                  // 40: swarmbox.node.v1.Damage
 	(*AnnounceRequest)(nil),         // 41: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),        // 42: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),           // 43: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),          // 44: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),             // 45: swarmbox.node.v1.FeedRequest
-	(*TailRequest)(nil),             // 46: swarmbox.node.v1.TailRequest
-	(*FeedEntry)(nil),               // 47: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),            // 48: swarmbox.node.v1.FeedResponse
-	(*IndexFile)(nil),               // 49: swarmbox.node.v1.IndexFile
-	(*StoreProof)(nil),              // 50: swarmbox.node.v1.StoreProof
-	(*Exits_Incarnation)(nil),       // 51: swarmbox.node.v1.Exits.Incarnation
-	(*Digest_Column)(nil),           // 52: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),             // 53: swarmbox.node.v1.Digest.Want
-	nil,                             // 54: swarmbox.node.v1.Digest.ShortOfEntry
-	(*CommitRequest_Entry)(nil),     // 55: swarmbox.node.v1.CommitRequest.Entry
-	(*FeedResponse_Chunk)(nil),      // 56: swarmbox.node.v1.FeedResponse.Chunk
-	(*v1.Resources)(nil),            // 57: swarmbox.v1.Resources
-	(*Panel)(nil),                   // 58: swarmbox.node.v1.Panel
-	(*ClusterMap)(nil),              // 59: swarmbox.node.v1.ClusterMap
-	(*Change)(nil),                  // 60: swarmbox.node.v1.Change
-	(*SeqSet)(nil),                  // 61: swarmbox.node.v1.SeqSet
-	(v1.Supply)(0),                  // 62: swarmbox.v1.Supply
-	(*v1.Counts)(nil),               // 63: swarmbox.v1.Counts
-	(*ID)(nil),                      // 64: swarmbox.node.v1.ID
-	(*v1.Sandbox)(nil),              // 65: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),                // 66: swarmbox.v1.Error
-	(*Extent)(nil),                  // 67: swarmbox.node.v1.Extent
-	(v1.State)(0),                   // 68: swarmbox.v1.State
-	(*Binding)(nil),                 // 69: swarmbox.node.v1.Binding
-	(*Segment)(nil),                 // 70: swarmbox.node.v1.Segment
-	(*Notes)(nil),                   // 71: swarmbox.node.v1.Notes
-	(*v1.Empty)(nil),                // 72: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),      // 73: swarmbox.v1.ListRunsRequest
-	(*v1.AcceptKeyLossRequest)(nil), // 74: swarmbox.v1.AcceptKeyLossRequest
-	(*FoundRequest)(nil),            // 75: swarmbox.node.v1.FoundRequest
-	(*MapNews)(nil),                 // 76: swarmbox.node.v1.MapNews
-	(*ClusterMap_Move)(nil),         // 77: swarmbox.node.v1.ClusterMap.Move
-	(*Segments)(nil),                // 78: swarmbox.node.v1.Segments
-	(*v1.ListRunsResponse)(nil),     // 79: swarmbox.v1.ListRunsResponse
-	(*CopyChunk)(nil),               // 80: swarmbox.node.v1.CopyChunk
-	(*CellDescription)(nil),         // 81: swarmbox.node.v1.CellDescription
-	(*ReplicaDescription)(nil),      // 82: swarmbox.node.v1.ReplicaDescription
+	(*Owners)(nil),                  // 42: swarmbox.node.v1.Owners
+	(*AnnounceResponse)(nil),        // 43: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),           // 44: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),          // 45: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),             // 46: swarmbox.node.v1.FeedRequest
+	(*TailRequest)(nil),             // 47: swarmbox.node.v1.TailRequest
+	(*FeedEntry)(nil),               // 48: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),            // 49: swarmbox.node.v1.FeedResponse
+	(*IndexFile)(nil),               // 50: swarmbox.node.v1.IndexFile
+	(*StoreProof)(nil),              // 51: swarmbox.node.v1.StoreProof
+	(*Exits_Incarnation)(nil),       // 52: swarmbox.node.v1.Exits.Incarnation
+	(*Digest_Column)(nil),           // 53: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),             // 54: swarmbox.node.v1.Digest.Want
+	nil,                             // 55: swarmbox.node.v1.Digest.ShortOfEntry
+	nil,                             // 56: swarmbox.node.v1.Owners.NamesEntry
+	(*CommitRequest_Entry)(nil),     // 57: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),      // 58: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.Resources)(nil),            // 59: swarmbox.v1.Resources
+	(*Panel)(nil),                   // 60: swarmbox.node.v1.Panel
+	(*ClusterMap)(nil),              // 61: swarmbox.node.v1.ClusterMap
+	(*Change)(nil),                  // 62: swarmbox.node.v1.Change
+	(*SeqSet)(nil),                  // 63: swarmbox.node.v1.SeqSet
+	(v1.Supply)(0),                  // 64: swarmbox.v1.Supply
+	(*v1.Counts)(nil),               // 65: swarmbox.v1.Counts
+	(*ID)(nil),                      // 66: swarmbox.node.v1.ID
+	(*v1.Sandbox)(nil),              // 67: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),                // 68: swarmbox.v1.Error
+	(*Extent)(nil),                  // 69: swarmbox.node.v1.Extent
+	(v1.State)(0),                   // 70: swarmbox.v1.State
+	(*Binding)(nil),                 // 71: swarmbox.node.v1.Binding
+	(*Segment)(nil),                 // 72: swarmbox.node.v1.Segment
+	(*Notes)(nil),                   // 73: swarmbox.node.v1.Notes
+	(*v1.Empty)(nil),                // 74: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),      // 75: swarmbox.v1.ListRunsRequest
+	(*v1.AcceptKeyLossRequest)(nil), // 76: swarmbox.v1.AcceptKeyLossRequest
+	(*FoundRequest)(nil),            // 77: swarmbox.node.v1.FoundRequest
+	(*MapNews)(nil),                 // 78: swarmbox.node.v1.MapNews
+	(*ClusterMap_Move)(nil),         // 79: swarmbox.node.v1.ClusterMap.Move
+	(*Segments)(nil),                // 80: swarmbox.node.v1.Segments
+	(*v1.ListRunsResponse)(nil),     // 81: swarmbox.v1.ListRunsResponse
+	(*CopyChunk)(nil),               // 82: swarmbox.node.v1.CopyChunk
+	(*CellDescription)(nil),         // 83: swarmbox.node.v1.CellDescription
+	(*ReplicaDescription)(nil),      // 84: swarmbox.node.v1.ReplicaDescription
 }
 var file_node_v1_ledger_proto_depIdxs = []int32{
-	57,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	59,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	1,   // 1: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	58,  // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
+	60,  // 2: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
 	3,   // 3: swarmbox.node.v1.JoinRequest.previous_exits:type_name -> swarmbox.node.v1.Exits
-	51,  // 4: swarmbox.node.v1.Exits.incarnations:type_name -> swarmbox.node.v1.Exits.Incarnation
-	59,  // 5: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
-	58,  // 6: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
-	60,  // 7: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	61,  // 8: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
-	57,  // 9: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	57,  // 10: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	62,  // 11: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
+	52,  // 4: swarmbox.node.v1.Exits.incarnations:type_name -> swarmbox.node.v1.Exits.Incarnation
+	61,  // 5: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
+	60,  // 6: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
+	62,  // 7: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	63,  // 8: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
+	59,  // 9: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	59,  // 10: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	64,  // 11: swarmbox.node.v1.PublishRequest.short_of:type_name -> swarmbox.v1.Supply
 	32,  // 12: swarmbox.node.v1.PublishRequest.pauses:type_name -> swarmbox.node.v1.PauseProgress
 	7,   // 13: swarmbox.node.v1.PublishRequest.uses:type_name -> swarmbox.node.v1.Use
-	58,  // 14: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	60,  // 14: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
 	31,  // 15: swarmbox.node.v1.PublishResponse.paused_runs:type_name -> swarmbox.node.v1.PausedRuns
-	57,  // 16: swarmbox.node.v1.Use.held:type_name -> swarmbox.v1.Resources
-	57,  // 17: swarmbox.node.v1.Use.freed_per_ks:type_name -> swarmbox.v1.Resources
-	57,  // 18: swarmbox.node.v1.Use.asked_per_ks:type_name -> swarmbox.v1.Resources
+	59,  // 16: swarmbox.node.v1.Use.held:type_name -> swarmbox.v1.Resources
+	59,  // 17: swarmbox.node.v1.Use.freed_per_ks:type_name -> swarmbox.v1.Resources
+	59,  // 18: swarmbox.node.v1.Use.asked_per_ks:type_name -> swarmbox.v1.Resources
 	7,   // 19: swarmbox.node.v1.DemandRequest.uses:type_name -> swarmbox.node.v1.Use
 	7,   // 20: swarmbox.node.v1.DemandResponse.uses:type_name -> swarmbox.node.v1.Use
 	7,   // 21: swarmbox.node.v1.DemandResponse.own:type_name -> swarmbox.node.v1.Use
 	1,   // 22: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	52,  // 23: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	52,  // 24: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	52,  // 25: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	58,  // 26: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	59,  // 27: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
-	63,  // 28: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	53,  // 29: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	53,  // 23: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	53,  // 24: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	53,  // 25: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	60,  // 26: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	61,  // 27: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
+	65,  // 28: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	54,  // 29: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
 	7,   // 30: swarmbox.node.v1.Digest.uses:type_name -> swarmbox.node.v1.Use
-	54,  // 31: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
+	55,  // 31: swarmbox.node.v1.Digest.short_of:type_name -> swarmbox.node.v1.Digest.ShortOfEntry
 	1,   // 32: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	64,  // 33: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	65,  // 34: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	66,  // 35: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	67,  // 36: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	66,  // 33: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	67,  // 34: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	68,  // 35: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	69,  // 36: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
 	15,  // 37: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
 	26,  // 38: swarmbox.node.v1.KeptKill.resume:type_name -> swarmbox.node.v1.SetRunPausedRequest
 	17,  // 39: swarmbox.node.v1.FoundKills.kills:type_name -> swarmbox.node.v1.KeptKill
@@ -5566,131 +5648,133 @@ var file_node_v1_ledger_proto_depIdxs = []int32{
 	29,  // 41: swarmbox.node.v1.FoundKills.date:type_name -> swarmbox.node.v1.PauseDate
 	17,  // 42: swarmbox.node.v1.KeptKills.kills:type_name -> swarmbox.node.v1.KeptKill
 	17,  // 43: swarmbox.node.v1.ListRequest.for_kill:type_name -> swarmbox.node.v1.KeptKill
-	68,  // 44: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	64,  // 45: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	65,  // 46: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	70,  // 44: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	66,  // 45: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	67,  // 46: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
 	24,  // 47: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
 	26,  // 48: swarmbox.node.v1.CancelRunRequest.resume:type_name -> swarmbox.node.v1.SetRunPausedRequest
 	26,  // 49: swarmbox.node.v1.ReadPausesRequest.paused:type_name -> swarmbox.node.v1.SetRunPausedRequest
 	26,  // 50: swarmbox.node.v1.PauseCalls.calls:type_name -> swarmbox.node.v1.SetRunPausedRequest
 	17,  // 51: swarmbox.node.v1.PauseCalls.left_out:type_name -> swarmbox.node.v1.KeptKill
-	69,  // 52: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	69,  // 53: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	58,  // 54: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	64,  // 55: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	71,  // 52: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	71,  // 53: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	60,  // 54: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	66,  // 55: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
 	0,   // 56: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	69,  // 57: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	70,  // 58: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	64,  // 59: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	64,  // 60: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	50,  // 61: swarmbox.node.v1.AnnounceResponse.store_proof:type_name -> swarmbox.node.v1.StoreProof
-	70,  // 62: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	55,  // 63: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	71,  // 64: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	50,  // 65: swarmbox.node.v1.CommitResponse.store_proof:type_name -> swarmbox.node.v1.StoreProof
-	67,  // 66: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	64,  // 67: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	64,  // 68: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	47,  // 69: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	56,  // 70: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	70,  // 71: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	70,  // 72: swarmbox.node.v1.StoreProof.segment:type_name -> swarmbox.node.v1.Segment
-	61,  // 73: swarmbox.node.v1.Exits.Incarnation.seqs:type_name -> swarmbox.node.v1.SeqSet
-	57,  // 74: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	62,  // 75: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
-	60,  // 76: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	67,  // 77: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	2,   // 78: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	5,   // 79: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	5,   // 80: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
-	72,  // 81: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	12,  // 82: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	10,  // 83: swarmbox.node.v1.Ledger.Meet:input_type -> swarmbox.node.v1.MeetRequest
-	8,   // 84: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
-	14,  // 85: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	14,  // 86: swarmbox.node.v1.Ledger.FindWorkers:input_type -> swarmbox.node.v1.StatusRequest
-	22,  // 87: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	73,  // 88: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	72,  // 89: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	25,  // 90: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	26,  // 91: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	26,  // 92: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	27,  // 93: swarmbox.node.v1.Ledger.ReadPauses:input_type -> swarmbox.node.v1.ReadPausesRequest
-	19,  // 94: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
-	20,  // 95: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
-	19,  // 96: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
-	19,  // 97: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
-	72,  // 98: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
-	33,  // 99: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	35,  // 100: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	36,  // 101: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	38,  // 102: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	74,  // 103: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	72,  // 104: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	72,  // 105: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
-	75,  // 106: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	76,  // 107: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
-	59,  // 108: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
-	59,  // 109: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
-	77,  // 110: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
-	41,  // 111: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	43,  // 112: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	45,  // 113: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	46,  // 114: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	49,  // 115: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	40,  // 116: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	64,  // 117: swarmbox.node.v1.Ledger.Owner:input_type -> swarmbox.node.v1.ID
-	78,  // 118: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	39,  // 119: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	72,  // 120: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	4,   // 121: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	6,   // 122: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	24,  // 123: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.node.v1.Moment
-	24,  // 124: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	13,  // 125: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	11,  // 126: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
-	9,   // 127: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
-	16,  // 128: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	16,  // 129: swarmbox.node.v1.Ledger.FindWorkers:output_type -> swarmbox.node.v1.StatusResponse
-	23,  // 130: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	79,  // 131: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	24,  // 132: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	72,  // 133: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	29,  // 134: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
-	30,  // 135: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
-	28,  // 136: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
-	72,  // 137: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
-	19,  // 138: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
-	72,  // 139: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
-	18,  // 140: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
-	21,  // 141: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
-	34,  // 142: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	80,  // 143: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	37,  // 144: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	72,  // 145: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	72,  // 146: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	81,  // 147: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	82,  // 148: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
-	72,  // 149: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	76,  // 150: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
-	72,  // 151: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
-	72,  // 152: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
-	72,  // 153: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
-	42,  // 154: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	44,  // 155: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	48,  // 156: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	48,  // 157: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	72,  // 158: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	72,  // 159: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	1,   // 160: swarmbox.node.v1.Ledger.Owner:output_type -> swarmbox.node.v1.WorkerInfo
-	78,  // 161: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	78,  // 162: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	71,  // 163: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	121, // [121:164] is the sub-list for method output_type
-	78,  // [78:121] is the sub-list for method input_type
-	78,  // [78:78] is the sub-list for extension type_name
-	78,  // [78:78] is the sub-list for extension extendee
-	0,   // [0:78] is the sub-list for field type_name
+	71,  // 57: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	72,  // 58: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	66,  // 59: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	66,  // 60: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	56,  // 61: swarmbox.node.v1.Owners.names:type_name -> swarmbox.node.v1.Owners.NamesEntry
+	42,  // 62: swarmbox.node.v1.AnnounceResponse.owners:type_name -> swarmbox.node.v1.Owners
+	51,  // 63: swarmbox.node.v1.AnnounceResponse.store_proof:type_name -> swarmbox.node.v1.StoreProof
+	72,  // 64: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	57,  // 65: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	73,  // 66: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	51,  // 67: swarmbox.node.v1.CommitResponse.store_proof:type_name -> swarmbox.node.v1.StoreProof
+	69,  // 68: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	66,  // 69: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	66,  // 70: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	48,  // 71: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	58,  // 72: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	72,  // 73: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	72,  // 74: swarmbox.node.v1.StoreProof.segment:type_name -> swarmbox.node.v1.Segment
+	63,  // 75: swarmbox.node.v1.Exits.Incarnation.seqs:type_name -> swarmbox.node.v1.SeqSet
+	59,  // 76: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	64,  // 77: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
+	62,  // 78: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	69,  // 79: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	2,   // 80: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	5,   // 81: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	5,   // 82: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
+	74,  // 83: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	12,  // 84: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	10,  // 85: swarmbox.node.v1.Ledger.Meet:input_type -> swarmbox.node.v1.MeetRequest
+	8,   // 86: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
+	14,  // 87: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	14,  // 88: swarmbox.node.v1.Ledger.FindWorkers:input_type -> swarmbox.node.v1.StatusRequest
+	22,  // 89: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	75,  // 90: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	74,  // 91: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	25,  // 92: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	26,  // 93: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	26,  // 94: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	27,  // 95: swarmbox.node.v1.Ledger.ReadPauses:input_type -> swarmbox.node.v1.ReadPausesRequest
+	19,  // 96: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
+	20,  // 97: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
+	19,  // 98: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
+	19,  // 99: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
+	74,  // 100: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
+	33,  // 101: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	35,  // 102: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	36,  // 103: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	38,  // 104: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	76,  // 105: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	74,  // 106: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	74,  // 107: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
+	77,  // 108: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	78,  // 109: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
+	61,  // 110: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
+	61,  // 111: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
+	79,  // 112: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
+	41,  // 113: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	44,  // 114: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	46,  // 115: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	47,  // 116: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	50,  // 117: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	40,  // 118: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	66,  // 119: swarmbox.node.v1.Ledger.Owner:input_type -> swarmbox.node.v1.ID
+	80,  // 120: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	39,  // 121: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	74,  // 122: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	4,   // 123: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	6,   // 124: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	24,  // 125: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.node.v1.Moment
+	24,  // 126: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	13,  // 127: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	11,  // 128: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
+	9,   // 129: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
+	16,  // 130: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	16,  // 131: swarmbox.node.v1.Ledger.FindWorkers:output_type -> swarmbox.node.v1.StatusResponse
+	23,  // 132: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	81,  // 133: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	24,  // 134: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	74,  // 135: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	29,  // 136: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
+	30,  // 137: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
+	28,  // 138: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
+	74,  // 139: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	19,  // 140: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	74,  // 141: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	18,  // 142: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
+	21,  // 143: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	34,  // 144: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	82,  // 145: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	37,  // 146: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	74,  // 147: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	74,  // 148: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	83,  // 149: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	84,  // 150: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
+	74,  // 151: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	78,  // 152: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	74,  // 153: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
+	74,  // 154: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
+	74,  // 155: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
+	43,  // 156: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	45,  // 157: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	49,  // 158: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	49,  // 159: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	74,  // 160: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	74,  // 161: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	1,   // 162: swarmbox.node.v1.Ledger.Owner:output_type -> swarmbox.node.v1.WorkerInfo
+	80,  // 163: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	80,  // 164: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	73,  // 165: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	123, // [123:166] is the sub-list for method output_type
+	80,  // [80:123] is the sub-list for method input_type
+	80,  // [80:80] is the sub-list for extension type_name
+	80,  // [80:80] is the sub-list for extension extendee
+	0,   // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_ledger_proto_init() }
@@ -5711,7 +5795,7 @@ func file_node_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_ledger_proto_rawDesc), len(file_node_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   56,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
