@@ -156,15 +156,26 @@ func (d directory) skipTemporary(folder, name string) bool {
 	return true
 }
 
-func (d directory) Find(ctx context.Context, folder, prefix string) (found []string, err error) {
-	err = d.List(ctx, folder, func(names []string) error {
-		found = append(found, slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })...)
-		return nil
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+func (d directory) Find(ctx context.Context, folder, prefix string) ([]string, error) {
+	return findByListing(ctx, d, folder, prefix)
+}
+
+// findByListing lists twice, since on btrfs a listing can miss an object that is replaced meanwhile.
+func findByListing(ctx context.Context, s Store, folder, prefix string) (found []string, _ error) {
+	for range 2 {
+		err := s.List(ctx, folder, func(names []string) error {
+			found = append(found, slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })...)
+			return nil
+		})
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, nil
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	return found, err
+	slices.Sort(found)
+	return slices.Compact(found), nil
 }
 
 func (d directory) Delete(_ context.Context, folder, name string) error {

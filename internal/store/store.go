@@ -30,7 +30,7 @@ type Store interface {
 	// Get fills into with the object's bytes from an offset on. If the object is missing or
 	// ends too soon, the error is a Short.
 	Get(ctx context.Context, folder, name string, offset int64, into []byte) error
-	// List passes a folder's names to visit, a page at a time, in any order.
+	// List passes a folder's names to visit, a page at a time, in any order. It may miss one that is written meanwhile.
 	List(ctx context.Context, folder string, visit func(names []string) error) error
 	// Find returns the names in a folder that have a prefix. A missing folder has none.
 	Find(ctx context.Context, folder, prefix string) ([]string, error)

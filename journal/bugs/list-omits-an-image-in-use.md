@@ -1,0 +1,13 @@
+# A list of images left out one that was in use
+
+**Found by** a model that tested the fixes to the store. Its script is `list_omits_an_image_in_use`. It was never released.
+
+**How it would show.** With a directory store on btrfs, `GET /v1/images` lacks names whose records are being rewritten. On tmpfs, no listing missed one.
+
+**Cause.** An object is now replaced by a rename, which moves its entry on btrfs. POSIX lets a listing miss such an entry.
+
+**Fix.** `Find` lists the folder twice. A lock on the folder would let a paused collector stop all the others.
+
+**Test.** `TestFindMissesNoObjectThatIsReplacedMeanwhile`.
+
+**Cost.** Listings of a directory take twice as long. A name can still be missed if it is rewritten during both of them. Creates rewrite one every 10 s.
