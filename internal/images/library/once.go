@@ -1,7 +1,6 @@
 package library
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -32,5 +31,6 @@ func (s *shelf) once(ctx context.Context, record, key string, change func() erro
 		return err
 	}
 	done := &nodev1.ImageRecord{Error: apiv1.ErrorOf(err), UntilS: time.Now().Add(doneLasts).Unix()}
-	return cmp.Or(unavailable(s.writeRecord(ctx, name, done)), err)
+	_ = insist(ctx, func() error { return s.writeRecord(ctx, name, done) }) // a full store takes removals, and this one has been made
+	return err
 }

@@ -2,6 +2,7 @@ package library
 
 import (
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -85,4 +86,19 @@ func TestALookUpThatRenewsATagUndoesNoChangeToIt(t *testing.T) {
 			require.Equal(t, next.GetConfig().GetUser(), findTag(t, other).GetConfig().GetUser())
 		})
 	}
+}
+
+func TestARemovalFromAFullStoreSucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects := &sync.Map{}
+		setTag(t, shelfOn(objects, sound), imageFor("any"), "build")
+		full := shelfOn(objects, func(call, _ string) error {
+			if call == "put" {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		setTag(t, full, nil, "removal")
+		require.Nil(t, findTag(t, full))
+	})
 }
