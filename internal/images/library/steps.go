@@ -148,8 +148,10 @@ func (s *shelf) noteUse(ctx context.Context, root string, image *nodev1.Image) {
 
 func (l *Library) makeStep(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev1.BuildStepResponse, error) {
 	// A tag is written even if it seems to have moved already, since the last try may have written only one of its copies.
-	if found, err := l.findStep(ctx, req); err != nil || found.Image != nil && !req.Replace {
-		return found, err
+	if !req.Replace {
+		if found, err := l.findStep(ctx, req); err != nil || found.Image != nil {
+			return found, err
+		}
 	}
 	if missing, err := l.shelf.missingPieces(ctx, req); err != nil || len(missing) > 0 {
 		return &nodev1.BuildStepResponse{Missing: missing}, unavailable(err)

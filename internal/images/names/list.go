@@ -12,8 +12,8 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// storeTimeout is how long one collector has to list or remove.
-const storeTimeout = 15 * time.Second
+// A collector has storeTimeout for a call. The last that is asked has longer, since it may be the store that is slow.
+const storeTimeout, lastStoreTimeout = 15 * time.Second, 45 * time.Second
 
 // readPatience is how long a read waits for one collector before it also asks another.
 const readPatience = 250 * time.Millisecond
@@ -42,8 +42,12 @@ func (c *Cache) Remove(ctx context.Context, req *apiv1.RemoveImageRequest) error
 // CallAny tries the collectors that a name picks, in turn.
 func (c *Cache) CallAny(ctx context.Context, image string, call func(context.Context, nodev1.CollectorClient) error) (err error) {
 	err = sandbox.Unavailable("no collector is known")
-	for _, peer := range c.choose(c.collectors(), image) {
-		callCtx, cancel := context.WithTimeout(ctx, storeTimeout)
+	peers, timeout := c.choose(c.collectors(), image), storeTimeout
+	for i, peer := range peers {
+		if i == len(peers)-1 {
+			timeout = lastStoreTimeout
+		}
+		callCtx, cancel := context.WithTimeout(ctx, timeout)
 		err = call(callCtx, c.fleet.Dial(peer.Cell, peer.Address))
 		cancel()
 		if err == nil || !apiv1.ErrorOf(err).Retryable || ctx.Err() != nil {

@@ -60,3 +60,16 @@ func TestASilentCollectorDoesNotHoldUpATag(t *testing.T) {
 		require.Equal(t, readPatience, time.Since(began))
 	})
 }
+
+func TestACallThatASlowStoreProlongsGetsThrough(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := New(Fleet{
+			Cells: func() int { return 1 }, Collectors: func(uint32) []string { return []string{"a", "b"} },
+			Dial: func(uint32, string) nodev1.CollectorClient { return nil },
+		})
+		require.NoError(t, cache.CallAny(t.Context(), "tag", func(ctx context.Context, _ nodev1.CollectorClient) error {
+			time.Sleep(2 * storeTimeout)
+			return ctx.Err()
+		}))
+	})
+}
