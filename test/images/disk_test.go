@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/stretchr/testify/require"
@@ -87,6 +88,9 @@ func (l lab) finalState(t *testing.T, name string) (state apiv1.Snapshot_State) 
 func TestASmallDiskUnderChurnLosesNothingWhileTheStoreIsDownAndRecovers(t *testing.T) {
 	l := startOnSmallDisk(t, 256)
 	image := l.busybox(t, "busybox", "note")
+	pulled, err := l.PrepareImage(t.Context(), image, nil)
+	require.NoError(t, err)
+	image += "@" + pulled.Digest // without collectors, a tag is refused once it has gone unused for 30 s
 	plain := shell(image, "cat /note")
 	plain.DiskMib = 16
 	l.output(t, plain.CloneVT())
@@ -105,16 +109,22 @@ func TestASmallDiskUnderChurnLosesNothingWhileTheStoreIsDownAndRecovers(t *testi
 		return func() { cluster.Each(collectors, (*cluster.Node).Resume) }
 	}
 	// The later rounds need the room of the earlier ones' layers.
-	for _, fault := range []func(*testing.T) func(){l.takeStoreAway, stallCollectors, l.takeStoreAway} {
+	for round, fault := range []func(*testing.T) func(){l.takeStoreAway, stallCollectors, l.takeStoreAway} {
 		bringBack := fault(t)
 		var accepted []string
+		var lastRefusal string
 		within(t, "a refusal for the backlog", func() bool {
 			sb, err := l.WithPatience(patience, -1).Create(t.Context(), writer(image, 24, 32))
 			if err != nil {
 				require.ErrorIs(t, err, client.ErrRefused)
-				return strings.Contains(err.Error(), "pending snapshot")
+				if err.Error() != lastRefusal {
+					lastRefusal = err.Error()
+					t.Logf("%s, round %d: %d accepted, %d MiB free: %v", time.Now().Format(time.TimeOnly), round, len(accepted), l.freeMiB(), err)
+				}
+				return strings.Contains(lastRefusal, "pending snapshot")
 			}
-			accepted = append(accepted, finish(sb, nil))
+			accepted, lastRefusal = append(accepted, finish(sb, nil)), ""
+			t.Logf("%s, round %d: %s has exited", time.Now().Format(time.TimeOnly), round, sb.Id)
 			return false
 		})
 		require.NotEmpty(t, accepted)
