@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -41,12 +42,20 @@ type knownSnapshot struct {
 // entry is called with mu held.
 func (c *snapshotCache) entry(name string) *knownSnapshot {
 	if c.known[name] == nil {
-		if c.known == nil || len(c.known) >= maxKnownSnapshots {
+		if c.known == nil {
 			c.known = map[string]*knownSnapshot{}
+		} else if len(c.known) >= maxKnownSnapshots {
+			c.makeRoom()
 		}
 		c.known[name] = &knownSnapshot{firstAt: time.Now()}
 	}
 	return c.known[name]
+}
+
+// makeRoom forgets stored snapshots last, since their forks go on from memory while the store is down.
+func (c *snapshotCache) makeRoom() {
+	maps.DeleteFunc(c.known, func(_ string, k *knownSnapshot) bool { return !k.isStored() })
+	maps.DeleteFunc(c.known, func(string, *knownSnapshot) bool { return len(c.known) > maxKnownSnapshots*3/4 })
 }
 
 func (k *knownSnapshot) goodFor() time.Duration {

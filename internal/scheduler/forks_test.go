@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -24,4 +25,14 @@ func TestACreateDoesNotGoByWhatATagOnceStoodFor(t *testing.T) {
 
 	known.isTag = true
 	require.Equal(t, apiv1.Error_refused, s.pinSnapshot(t.Context(), known, spec, began.Add(sandbox.TagMovesWithin+1)).GetCode())
+}
+
+func TestMadeUpNamesDisplaceNoStoredSnapshot(t *testing.T) {
+	var c snapshotCache
+	c.note("stored", time.Now(), &nodev1.FoundSnapshot{State: apiv1.Snapshot_stored, Image: &nodev1.Image{File: &nodev1.ImageFile{}}}, nil)
+	for i := range 2 * maxKnownSnapshots {
+		c.entry(fmt.Sprint(i))
+	}
+	require.True(t, c.entry("stored").isStored())
+	require.LessOrEqual(t, len(c.known), maxKnownSnapshots)
 }
