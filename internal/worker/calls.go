@@ -20,11 +20,11 @@ func (w *worker) find(text string) (*box, error) {
 	if err != nil {
 		return nil, err
 	}
-	if w.current == nil || w.current.number != id.Incarnation || id.Cell != uint32(w.cfg.Cell) {
+	if !w.isCurrent(id) {
 		if slices.ContainsFunc(w.losses, func(l loss) bool { return sandbox.IDOf(l.binding.Id) == id && l.lease.Overdue(time.Now()) }) {
 			return nil, sandbox.Lost("sandbox %s was lost", id) // as Fenced says
 		}
-		return nil, sandbox.Unavailable("the worker of sandbox %s has lost its lease or restarted", id)
+		return nil, errOtherIncarnation(id)
 	}
 	if b := w.current.boxes[id.Seq]; b != nil {
 		return b, nil
@@ -33,6 +33,15 @@ func (w *worker) find(text string) (*box, error) {
 		return nil, sandbox.Lost("sandbox %s was lost", id)
 	}
 	return nil, sandbox.Conflict("sandbox %s has ended", id)
+}
+
+// isCurrent is called with mu held.
+func (w *worker) isCurrent(id sandbox.ID) bool {
+	return w.current != nil && w.current.number == id.Incarnation && id.Cell == uint32(w.cfg.Cell)
+}
+
+func errOtherIncarnation(id sandbox.ID) error {
+	return sandbox.Unavailable("the worker of sandbox %s has lost its lease or restarted", id)
 }
 
 // started waits for a sandbox to start, since a client can call as soon as it is accepted.

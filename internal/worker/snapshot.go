@@ -24,8 +24,8 @@ func (w *worker) snapshotsOf(id sandbox.ID) (*snapshots.Table, *snapshots.Source
 	switch {
 	case err == nil:
 		return w.current.snapshots, b.snapshots, nil
-	case apiv1.ErrorOf(err).Retryable:
-		return nil, nil, err
+	case !w.isCurrent(id): // its sandbox may be lost, but the store may have its snapshots
+		return nil, nil, errOtherIncarnation(id)
 	}
 	return w.current.snapshots, nil, nil
 }
