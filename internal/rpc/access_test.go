@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -118,4 +119,9 @@ type willingWorker struct {
 
 func (willingWorker) Kill(context.Context, *apiv1.SandboxRequest) (*apiv1.Empty, error) {
 	return &apiv1.Empty{}, nil
+}
+
+func TestAWorkerMayPublishTheLongestRunOfAnyTenant(t *testing.T) {
+	tenant := sandbox.TenantAddedIn(strings.Repeat("t", sandbox.MaxTenantBytes), 1<<64-1)
+	require.NoError(t, checkRun(sandbox.Scoped(tenant, strings.Repeat("r", maxNameBytes))))
 }

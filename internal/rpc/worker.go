@@ -22,8 +22,8 @@ const (
 	// A change has labels, which take about five times their own bytes if they are short.
 	maxChangeBytes  = 10 << 10
 	maxBindingBytes = 512
-	// maxRunBytes has room for a tenant's name before the run's.
-	maxRunBytes = 33 + maxNameBytes
+	// maxRunBytes has room for a tenant's name and version before the run's.
+	maxRunBytes = 47 + maxNameBytes
 )
 
 // checkWorkerRequest surrounds every unary call that comes with a certificate.
