@@ -960,3 +960,7 @@ a stand-in for each old bug, and the author ran them once each:
 A second reader still found it looser: one reading of stolen time dropped, for good, the real load that had exposed late starts and lost sandboxes. It asked for that load back,
 with only refusals allowed, and for a split only on the latest measure. Both are done, and nobody has read that form. It doubted the threshold of *workers-late-and-load-rises*,
 which rests on one failure at 364 processes a second. It found the race detector's setting as strict.
+
+## The trainers
+
+*trainers-keys-expire* failed once because no rerun had finished: the only one was lost too. A seventh trainer now has reruns enough for every fault. The others, and the judge, are as they were. **No non-author has checked this.**

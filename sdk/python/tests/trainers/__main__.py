@@ -19,7 +19,9 @@ from typing import Any
 
 from .judge import Event, Feed, judge
 
-TRAINERS = "resuming-a", "resuming-b", "impatient-a", "impatient-b", "lasting-0", "lasting-1"
+# A lasting trainer's number bounds its reruns. The last outlasts every fault, so its reruns finish.
+LASTING = "lasting-0", "lasting-1", "lasting-9"
+TRAINERS = "resuming-a", "resuming-b", "impatient-a", "impatient-b", *LASTING
 EXITS_WITHIN_S = 60  # of the last fault's end, or of Ctrl-C
 SETTLES_WITHIN_S = 6  # a status may lag by 5 s
 PLANNED_CRASH = 3  # an exit code
