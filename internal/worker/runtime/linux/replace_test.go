@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -111,8 +112,10 @@ os._exit(0)`)
 	s, file := enclose(t, linux.Config{}).Begin(spec), fileOfMiB(t, "f", 4)
 	file.Content[0] = 'n'
 	awaitFile(t, s, "ready")
+	began := time.Now()
 	err := s.WriteFile(t.Context(), file)
-	if result := s.Wait(); result == nil { // its host was too slow to finish the write
+	if took, result := time.Since(began), s.Wait(); result == nil {
+		require.Greater(t, took, 5*time.Second, "only a write that outlasts the end's wait loses the sandbox")
 		require.ErrorContains(t, err, "partly overwritten")
 	} else {
 		require.True(t, bytes.Equal(file.Content, result.Files[0].Content))
