@@ -260,7 +260,7 @@ func (c *command) parseExit(ending frame) (*apiv1.ExecEvent_Exit, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.process.hostFaults.forgetInterruption(c.pid)
+	c.process.hostFaults.forgetDeaths(c.visitorPid)
 	c.process.noteWaitsForWorker(result.Usage, c.delaysBefore, last.waitedForWorker)
 	if kills > c.killsBefore && blameMemory(result.Reason, result.ExitCode) != result.Reason {
 		result.Reason = apiv1.Reason_out_of_memory

@@ -23,8 +23,8 @@ const survivalGap, survivalLooks = time.Second, 10
 // An interruption is of one thread. The mutex of hostFaults guards it.
 type interruption struct {
 	tid, pid int
-	innerPid string
-	alarms   int64 // the sandbox's until then
+	branch   string // see branchOf
+	alarms   int64  // the sandbox's until then
 	wasFatal bool
 }
 
@@ -34,12 +34,13 @@ func (p *process) noteInterruptedCalls() {
 		return
 	}
 	found := map[int]*interruption{} // one for each process
+	branches := map[int]string{}
 	for _, tid := range p.slot.cgroups.threads() {
 		if !isInterrupted(tid) {
 			continue
 		}
 		if pid, err := readNumber(fmt.Sprint("/proc/", tid, "/status"), "\nTgid:\t"); err == nil {
-			found[int(pid)] = &interruption{tid: tid, pid: int(pid), innerPid: innermostPid(int(pid))}
+			found[int(pid)] = &interruption{tid: tid, pid: int(pid), branch: branchOf(int(pid), branches)}
 		}
 	}
 	if len(found) == 0 {
@@ -63,9 +64,20 @@ func (p *process) noteInterruptedCalls() {
 	}()
 }
 
+// branchOf returns the pid, in the sandbox, of the init's child that a process descends from. For a command's, that is its visitor.
+func branchOf(pid int, known map[int]string) string {
+	if _, found := known[pid]; !found {
+		known[pid] = innermostPid(pid)
+		if parent, _ := readNumber(fmt.Sprint("/proc/", pid, "/status"), "\nPPid:\t"); parent > 0 && innermostPid(int(parent)) != "1" {
+			known[pid] = branchOf(int(parent), known)
+		}
+	}
+	return known[pid]
+}
+
 // settleInterruption reports whether it is now known to have been fatal, or not.
 func (s *hostFaults) settleInterruption(i *interruption, isLastLook bool) bool {
-	mayYetDie := !isLastLook && (isInState(i.tid, "R") || isInState(i.tid, "D"))
+	mayYetDie := !isLastLook && isInState(i.tid, "RD")
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.wasFatalLocked(i) && !mayYetDie && s.interruptions[i.pid] == i {
@@ -85,11 +97,11 @@ func (s *hostFaults) hasLostAProcessLocked() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(s.interruptions)), s.wasFatalLocked)
 }
 
-// forgetInterruption is for a command that has ended. Its own exit has told its caller what befell it.
-func (s *hostFaults) forgetInterruption(innerPid uint32) {
+// forgetDeaths is for a command that has ended. Its own exit has told its caller of those among its processes.
+func (s *hostFaults) forgetDeaths(visitorPid uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.interruptions, func(_ int, i *interruption) bool { return i.innerPid == fmt.Sprint(innerPid) })
+	maps.DeleteFunc(s.interruptions, func(_ int, i *interruption) bool { return i.branch == fmt.Sprint(visitorPid) && s.wasFatalLocked(i) })
 }
 
 // isInterrupted reports whether a frozen thread is in a system call that the kernel will not restart.

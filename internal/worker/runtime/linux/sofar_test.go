@@ -117,27 +117,45 @@ func TestAPauseEndsThoughAnotherWorkerTidiedUpMeanwhile(t *testing.T) {
 	runtimetest.RequireEnding(t, s.Do(late), apiv1.Reason_timeout, runtime.KilledExitCode)
 }
 
-func TestNoCommandIsScoredAfterAFreezeHasKilledAServer(t *testing.T) {
-	needTracing(t)
-	_, s, _ := beginFreezable(t)
-	for _, dies := range []bool{false, true} {
-		mark := marker()
-		s.Output(fmt.Sprintf(`setsid python3 -c '
+// awaitsInterruption takes whether it is then to fail, and a marker.
+const awaitsInterruption = `
 import ctypes, socket, struct, sys
 ours, theirs = socket.socketpair()
 ours.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 1000, 0))
 open(sys.argv[2], "w")
 ctypes.CDLL(None).recv(ours.fileno(), b" ", 1, 0)
-exit(sys.argv[1] == "true")' %v %s >/dev/null 2>&1 & until [ -e %[2]s ]; do sleep 0.05; done`, dies, mark))
-		servers := func() []int {
-			return processesWhere("cmdline", func(cmdline string) bool { return strings.HasSuffix(cmdline, "\x00"+mark+"\x00") })
-		}
-		require.Eventually(t, func() bool {
-			pids := servers()
-			return len(pids) == 1 && strings.HasPrefix(procFile(pids[0], "syscall"), fmt.Sprint(unix.SYS_RECVFROM, " "))
-		}, runtimetest.Patience, pollInterval)
-		require.NoError(t, linux.WhileFrozen(s.Process, func() {}))
-		require.Eventually(t, func() bool { return len(servers()) == 0 }, runtimetest.Patience, pollInterval)
+exit(sys.argv[1] == "true")`
+
+// interrupt returns once that program has ended.
+func interrupt(t *testing.T, s *runtimetest.Sandbox, mark string) {
+	servers := func() []int {
+		return processesWhere("cmdline", func(cmdline string) bool { return strings.HasSuffix(cmdline, "\x00"+mark+"\x00") })
+	}
+	require.Eventually(t, func() bool {
+		pids := servers()
+		return len(pids) == 1 && strings.HasPrefix(procFile(pids[0], "syscall"), fmt.Sprint(unix.SYS_RECVFROM, " "))
+	}, runtimetest.Patience, pollInterval)
+	require.NoError(t, linux.WhileFrozen(s.Process, func() {}))
+	require.Eventually(t, func() bool { return len(servers()) == 0 }, runtimetest.Patience, pollInterval)
+}
+
+func TestNoCommandIsScoredAfterAFreezeHasKilledAServer(t *testing.T) {
+	needTracing(t)
+	_, s, _ := beginFreezable(t)
+	for _, dies := range []bool{false, true} {
+		mark := marker()
+		s.Output(fmt.Sprintf(`setsid python3 -c '%s' %v %s >/dev/null 2>&1 & until [ -e %[3]s ]; do sleep 0.05; done`, awaitsInterruption, dies, mark))
+		interrupt(t, s, mark)
 		require.Equal(t, dies, exitOf(t, execute(t, s, "false; echo FAILED")).Unscorable != "")
 	}
+}
+
+func TestAChildThatFailsAfterAFreezeSpoilsOnlyItsOwnCommand(t *testing.T) {
+	needTracing(t)
+	_, s, _ := beginFreezable(t)
+	mark := marker()
+	command := execute(t, s, fmt.Sprintf("python3 -c '%s' true %s | cat", awaitsInterruption, mark))
+	interrupt(t, s, mark)
+	require.NotEmpty(t, exitOf(t, command).Unscorable)
+	require.Empty(t, exitOf(t, execute(t, s, "true")).Unscorable)
 }
