@@ -11,3 +11,5 @@
 **Test.** `TestASandboxThatEndsDuringAWriteHasAWholeFile`.
 
 **Cost.** A kill or a timeout during such a write comes up to 5 s later.
+
+**What the fix broke.** Background processes ran on during that wait. They changed output files after the kill, and if they used up the writer's quota the sandbox was `lost`. A model that read the fix found it, with `killed_sandbox_runs_on_during_an_upload`. The writer's visitor now stops them first. `TestNothingRunsOnWhileASandboxsEndWaitsForAWrite` shows it.

@@ -1,9 +1,11 @@
 package linux
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -41,6 +43,10 @@ func (p *process) ReadFile(ctx context.Context, req *apiv1.ReadFileRequest, emit
 
 // WriteFile writes what serve_write reads, in helper/src/visitor.c.
 func (p *process) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) error {
+	return p.writeFileFrom(ctx, req, bytes.NewReader(req.File.GetContent()))
+}
+
+func (p *process) writeFileFrom(ctx context.Context, req *apiv1.WriteFileRequest, source io.Reader) error {
 	if err := p.container.checkUser(req.User); err != nil {
 		return err
 	}
@@ -64,7 +70,7 @@ func (p *process) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) er
 	q.flag(req.File.GetExecutable())
 	q.number(int64(len(req.File.GetContent())))
 	go func() {
-		_, _ = content.Write(req.File.GetContent()) // the visitor says why, if this fails
+		_, _ = io.Copy(content, source) // the visitor says why, if this fails
 		content.hangUp()
 	}()
 	p.writes.Add(1)

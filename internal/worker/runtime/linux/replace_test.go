@@ -3,6 +3,8 @@ package linux_test
 import (
 	"bytes"
 	"crypto/rand"
+	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,4 +122,23 @@ os._exit(0)`)
 	} else {
 		require.True(t, bytes.Equal(file.Content, result.Files[0].Content))
 	}
+}
+
+func TestNothingRunsOnWhileASandboxsEndWaitsForAWrite(t *testing.T) {
+	t.Parallel()
+	s, mark := enclose(t, linux.Config{}).Begin(&sandbox.Spec{Idle: true}), marker()
+	s.Output("head -c 1M /dev/zero >f; setsid sleep " + mark + " >/dev/null 2>&1 &")
+	leftover := awaitSleepers(t, mark, 1)[0]
+	file := &apiv1.File{Path: "f", Content: bytes.Repeat([]byte("n"), 1<<20)}
+	rest, sender := io.Pipe()
+	written := make(chan error, 1)
+	go func() {
+		written <- linux.WriteFileFrom(t.Context(), s.Process, file, io.MultiReader(bytes.NewReader(file.Content[:1<<19]), rest))
+	}()
+	s.Output("until grep -q n f; do sleep 0.05; done")
+	s.Kill()
+	require.Eventually(t, func() bool { return strings.Contains(procFile(leftover, "status"), "State:\tT") }, runtimetest.Patience, pollInterval)
+	require.NoError(t, sender.Close())
+	require.Error(t, <-written)
+	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_killed, 137)
 }

@@ -1,9 +1,12 @@
 package linux
 
 import (
+	"context"
+	"io"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
 // PretendLastLookSawAStall leaves a meter like that of an old sandbox, whose looks are far apart.
@@ -44,4 +47,9 @@ func Starve(p runtime.Process) {
 	for _, t := range p.(*process).stalls.timeouts {
 		t.starved = true
 	}
+}
+
+// WriteFileFrom is WriteFile by a worker that sends the content only as it comes from source.
+func WriteFileFrom(ctx context.Context, p runtime.Process, file *apiv1.File, source io.Reader) error {
+	return p.(*process).writeFileFrom(ctx, &apiv1.WriteFileRequest{File: file}, source)
 }

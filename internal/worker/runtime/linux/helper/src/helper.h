@@ -401,6 +401,7 @@ int64_t watch_clerk(pid_t clerk, bool is_overdue);
 // ---- threads.c ----
 
 int open_proc(void); // the sandbox's, or -1
+void stop_programs(void);
 struct thread_times { int64_t ran_ns, waited_ns, runnable, waiting_for_io; } read_thread_times(void); // sums over the sandbox's
 
 // ---- warm.c ----

@@ -1,5 +1,5 @@
-// How long a sandbox's threads have waited for a CPU. The worker reads that itself while they live, unless it is
-// paused or late. ../../unwatched.go is the other side.
+// Walks over a sandbox's processes, mostly to see how long their threads have waited for a CPU. The worker reads that
+// itself while they live, unless it is paused or late. ../../unwatched.go is the other side.
 #include "helper.h"
 #include <dirent.h>
 
@@ -62,4 +62,15 @@ struct thread_times read_thread_times(void) {
     }
     close(proc);
     return sum;
+}
+
+// Helpers and clerks share a process group, which every program leaves.
+void stop_programs(void) {
+    int proc = open_proc();
+    DIR *processes = open_directory(proc, ".");
+    close(proc);
+    if (!processes) return;
+    for (pid_t pid; (pid = next_id(processes));)
+        if (getpgid(pid) != getpgrp()) kill(pid, SIGSTOP);
+    closedir(processes);
 }

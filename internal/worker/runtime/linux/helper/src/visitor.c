@@ -45,6 +45,20 @@ static void tidy_after(struct program *writer, struct request *request) {
     await_children();
 }
 
+// The sandbox's end waits for a write in place, or its last files would have a torn one. Its programs must not change
+// them meanwhile, nor use up the writer's quota. They are not killed, since a command would then seem to have completed.
+static bool finish_write(struct program *writer) {
+    enum { STOP_AGAIN_US = 100 * 1000 };
+    writer->stop = -1;
+    writer->deadline_is_final = true;
+    for (;;) {
+        if (is_draining()) stop_programs();
+        writer->deadline_us = program_time_us() + STOP_AGAIN_US;
+        enum reason reason = watch_program(writer);
+        if (reason != TIMEOUT) return reason == COMPLETED;
+    }
+}
+
 // The writer is under the sandbox's limits, so that the file counts against them.
 static void serve_write(struct request *request) {
     static struct program writer = {.deadline_us = INT64_MAX};
@@ -54,10 +68,7 @@ static void serve_write(struct request *request) {
     writer.children.first = spawn(FORKED, (int[]){content, -1, -1}, write_as_clerk, request);
     close(content);
     bool has_ended = watch_program(&writer) == COMPLETED;
-    if (!has_ended && !give_up_write()) { // the sandbox's end waits, or its last files would have a torn one
-        writer.stop = -1;
-        has_ended = watch_program(&writer) == COMPLETED;
-    }
+    if (!has_ended && !give_up_write()) has_ended = finish_write(&writer);
     if (has_ended && writer.children.exit_code == 0) return send_frame(FRAME_OK, 0, NULL, 0);
     tidy_after(&writer, request);
     // This is unheard if the writer has said why it failed. Otherwise it was killed, and the worker
