@@ -18,5 +18,7 @@
 So for `starved`, the waits of threads that outnumber their CPUs are divided by the number that is runnable, or by all of them if none is. Timeouts are still extended by the larger estimate, since one look is noisy and too little time is the worse error.
 `TestThreadsThatWakeTogetherOnAFullHostDoNotStarveTheirProgram` shows it. Such a look reads each thread's state too.
 
+That left a pool of threads which take turns and often rest without `starved`, as a model that read the change found (`starved_thread_pool_is_scored`). So a look that finds none runnable now goes by the mean of the earlier looks that found some, if the threads' times fit in the interval one after another. `TestAPoolThatTakesTurnsIsStalledAlsoWhenALookFindsItAsleep` shows it.
+
 **Still open.** Failing jobs can starve each other on workers that oversell. HumanEval, 256 at once on four cores, failed 2 runs of 3 before this fix, and as many after, with hundreds of `starved` reruns.
 Spreading the third tries over up to 10 s left that at 2 of 3, and was dropped.

@@ -1,7 +1,6 @@
 package linux
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -120,13 +119,31 @@ func (i cpuInterval) waitRatio() float64 {
 func (i cpuInterval) stall() (stall, rest time.Duration) { return i.stallIfAwakeTogether(1) }
 
 // surestStall is for threads that outnumber their CPUs, whose waits may be for each other. They are taken to be awake together in
-// the number that the look found runnable, or all at once if it found none.
-func (i cpuInterval) surestStall(countRunnable func() int) time.Duration {
+// the number that the look found runnable, or else that earlier looks did.
+func (i cpuInterval) surestStall(earlier *runnableCounts, countRunnable func() int) time.Duration {
 	if len(i.threads) <= usableCPUs(i.demand()) {
 		return i.length
 	}
-	stall, _ := i.stallIfAwakeTogether(cmp.Or(countRunnable(), len(i.threads)))
+	together := len(i.threads)
+	if found := countRunnable(); found > 0 {
+		together, earlier.looks, earlier.threads = found, earlier.looks+1, earlier.threads+found
+	} else if earlier.looks > 0 && i.mayHaveTakenTurns() {
+		together = earlier.threads / earlier.looks
+	}
+	stall, _ := i.stallIfAwakeTogether(together)
 	return max(stall, 0)
+}
+
+// runnableCounts are sums over the looks that found any thread of a sandbox runnable, while they outnumbered its CPUs.
+type runnableCounts struct{ looks, threads int }
+
+// mayHaveTakenTurns reports whether its threads' times fit in it one after another.
+func (i cpuInterval) mayHaveTakenTurns() bool {
+	var wanted time.Duration
+	for _, t := range i.threads {
+		wanted += t.ran + i.wait(t)
+	}
+	return wanted <= i.length
 }
 
 func (i cpuInterval) stallIfAwakeTogether(threads int) (stall, rest time.Duration) {

@@ -88,7 +88,7 @@ func TestThreadsThatWakeTogetherOnAFullHostDoNotStarveTheirProgram(t *testing.T)
 		"all waiting all along": {1000 * ms, 200, 900 * ms},
 	} {
 		interval := oneSecondOf(full, 200, threadTimes{ms / 2, test.waited, 20})
-		require.InDelta(t, test.stall, interval.surestStall(func() int { return test.runnable }), float64(ms), name)
+		require.InDelta(t, test.stall, interval.surestStall(new(runnableCounts), func() int { return test.runnable }), float64(ms), name)
 	}
 
 	limit := &timeout{began: time.Now().Add(-time.Minute)}
@@ -105,4 +105,14 @@ func TestASlowStartUsesUpNoTimeout(t *testing.T) {
 	m.stalled = time.Second
 	require.True(t, m.wasOwed(limit, now.Add(2500*time.Millisecond)))
 	require.True(t, m.settleDeadline(limit, now.Add(3*time.Second)))
+}
+
+func TestAPoolThatTakesTurnsIsStalledAlsoWhenALookFindsItAsleep(t *testing.T) {
+	const ms = time.Millisecond
+	full, none := slices.Repeat([]procfs.CPUStat{{User: 1}}, 4), func() int { return 0 }
+	pool, crowd := oneSecondOf(full, 16, threadTimes{5 * ms, 25 * ms, 2}), oneSecondOf(full, 200, threadTimes{ms / 2, 20 * ms, 20})
+	var counts runnableCounts
+	require.InDelta(t, 400*ms, pool.surestStall(&counts, func() int { return 1 }), float64(ms))
+	require.InDelta(t, 400*ms, pool.surestStall(&counts, none), float64(ms))
+	require.Zero(t, crowd.surestStall(&counts, none), "its waits overlap")
 }

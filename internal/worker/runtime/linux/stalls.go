@@ -71,6 +71,7 @@ type stallMeter struct {
 	unwatched             unwatched // the latest
 	unexplained           unexplainedTime
 	check                 waitCheck
+	runnable              runnableCounts
 	quota                 quotaBalance
 }
 
@@ -437,7 +438,7 @@ func (m *stallMeter) measure(now time.Time) {
 		stall = 0
 	}
 	if stall > 0 {
-		m.doubt(stall-interval.surestStall(m.cgroups.countRunnableThreads), length)
+		m.doubt(stall-interval.surestStall(&m.runnable, m.cgroups.countRunnableThreads), length)
 	}
 	stall = max(stall, min(stall+diskStall, idle, length))
 	m.stalled, m.rate = m.stalled+stall, min(float64(stall)/float64(length), 1)
