@@ -116,3 +116,18 @@ func TestAPoolThatTakesTurnsIsStalledAlsoWhenALookFindsItAsleep(t *testing.T) {
 	require.InDelta(t, 400*ms, pool.surestStall(&counts, none), float64(ms))
 	require.Zero(t, crowd.surestStall(&counts, none), "its waits overlap")
 }
+
+func TestAProgramThatEndsLateUnwatchedIsNotOwedWhatMayHaveBeenASleep(t *testing.T) {
+	const ms = time.Millisecond
+	began := time.Now()
+	m, end := &stallMeter{lookedAt: began}, began.Add(4200*ms)
+	for name, test := range map[string]struct {
+		waited, stolen time.Duration
+		owed           bool
+	}{"it slept": {}, "it waited": {waited: 2 * time.Second, owed: true}, "its CPU was stolen": {stolen: 2 * time.Second, owed: true}} {
+		limit, u := &timeout{length: 3 * time.Second, began: began}, unwatched{from: began, used: 1700 * ms, stolen: test.stolen}
+		limit.leastStall, limit.mostStall = u.stallUntil(end, lastThreads{ran: 500 * ms, waited: test.waited, runnable: 1}, 1)
+		require.Equal(t, test.owed, m.wasOwed(limit, end), name)
+		require.True(t, m.cutShort(limit, end), "%s, and is blamed", name)
+	}
+}

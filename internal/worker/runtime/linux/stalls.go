@@ -83,6 +83,7 @@ type timeout struct {
 	startTook     time.Duration // from then until its helper began to count
 	stalledBefore time.Duration
 	leastStall    time.Duration // by its helper's reading, if its program ended unwatched
+	mostStall     time.Duration // likewise
 	extended      time.Duration
 	forImage      time.Duration
 	doubtful      time.Duration // the part of its stall that its own threads may have caused. That extends it, but starves nothing.
@@ -261,7 +262,7 @@ func (m *stallMeter) total(now time.Time) time.Duration {
 }
 
 func (m *stallMeter) during(t *timeout, now time.Time) time.Duration {
-	return min(max(m.total(now)-t.stalledBefore, t.leastStall, 0), now.Sub(t.began))
+	return min(max(m.total(now)-t.stalledBefore, t.mostStall, 0), now.Sub(t.began))
 }
 
 // since is the stall since a timeout began, or with nil since the sandbox did.
@@ -302,10 +303,11 @@ func (m *stallMeter) cutShort(t *timeout, at time.Time) bool {
 }
 
 // wasOwed is for a program that has ended in its grace. It reports whether that time only made up for stalls.
+// If that is in doubt it was not, and cutShort then loses the sandbox.
 func (m *stallMeter) wasOwed(t *timeout, at time.Time) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return t != nil && m.owed(t, at) > 0
+	return t != nil && max(m.total(at)-t.stalledBefore, t.leastStall) > max(t.overrun(at), 0)
 }
 
 // owed is the stall that has not been made up for. An extension that reached the helper too late has made up for nothing.

@@ -22,6 +22,7 @@ type unwatched struct {
 	used             time.Duration
 	stalledBefore    time.Duration
 	waitedBefore     time.Duration // by the threads that were alive
+	stolen           time.Duration // from the CPU that lost most
 }
 
 // noteIfLate is called before a measurement moves the meter on.
@@ -30,20 +31,23 @@ func (m *stallMeter) noteIfLate(now time.Time, used time.Duration) {
 		return
 	}
 	m.unwatched = unwatched{from: m.lookedAt, due: m.due, until: now, used: used - m.used, stalledBefore: m.stalled}
+	_, m.unwatched.stolen = m.host.sample(hostTick).loadSince(m.sample, now.Sub(m.lookedAt)).stolen()
 	for _, thread := range m.threads {
 		m.unwatched.waitedBefore += thread.waited
 	}
 }
 
 // stallUntil is the part of the stretch that its CPU time does not account for, as far as the threads show that they wanted more.
-func (u unwatched) stallUntil(end time.Time, last lastThreads, limitCores float64) time.Duration {
+// Of that, counters show only the least. The rest may have been a sleep.
+func (u unwatched) stallUntil(end time.Time, last lastThreads, limitCores float64) (least, most time.Duration) {
 	cores := min(limitCores, float64(max(last.runnable, 1)))
 	shortfall := max(end.Sub(u.from)-time.Duration(float64(u.used)/cores), 0)
-	if last.runnable > 0 { // its last wait is not counted yet, and stolen time never is
-		return shortfall
-	}
 	ratio := float64(last.waited) / float64(max(last.ran, u.used/maxUnseenRatio, 1))
-	return min(shortfall, max(last.waited-u.waitedBefore, time.Duration(ratio*float64(u.used))))
+	waited := min(shortfall, max(last.waited-u.waitedBefore, time.Duration(ratio*float64(u.used))))
+	if last.runnable > 0 { // its last wait is not counted yet
+		return min(waited+u.stolen, shortfall), shortfall
+	}
+	return waited, waited
 }
 
 // noteEnding counts the stall of a program that ended unwatched.
@@ -64,5 +68,6 @@ func (m *stallMeter) noteEnding(t *timeout, ending *apiv1.Result, last lastReadi
 	if isCommand { // the rest of its sandbox has run on since
 		u.used = min(u.used, sandbox.Seconds(ending.Usage.CpuS))
 	}
-	t.leastStall = u.stalledBefore + u.stallUntil(end, last.threads, m.limitCores) - t.stalledBefore
+	least, most := u.stallUntil(end, last.threads, m.limitCores)
+	t.leastStall, t.mostStall = u.stalledBefore+least-t.stalledBefore, u.stalledBefore+most-t.stalledBefore
 }
