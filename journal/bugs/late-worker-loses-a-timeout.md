@@ -22,3 +22,5 @@ If the program ends meanwhile, the worker calls that a timeout unless it was owe
 **Rejected.** A helper that asks its worker: the question would wait behind output that nobody reads. A longer lead for every extension: it does nothing before the first look, and a slow program would pass.
 
 **What the fix broke.** With its worker paused, a program that had slept and was runnable at its deadline was owed all of its sleep, so it passed up to 2 s late. A model that read the fix found it, with `paused_worker_lets_a_late_program_pass`. It is now owed only the waits and the stolen time that counters show. If only the rest would cover it, the sandbox is `lost`. `TestAProgramThatEndsLateUnwatchedIsNotOwedWhatMayHaveBeenASleep` shows it.
+
+And a command that ended in its grace read `timeout` but kept its children, since its visitor had seen it complete (`timed_out_commands_children_run_on`, by the same model). The visitor now waits for the worker's verdict. `TestACommandThatEndsAfterItsDeadlineLeavesNoChildren` shows it.

@@ -214,9 +214,6 @@ func (c *command) forwardOutput(emit func(*apiv1.ExecEvent) error) (*apiv1.ExecE
 	if err != nil {
 		return nil, err
 	}
-	if c.cpuBudget == nil && !c.visitorTaken.Swap(true) { // a budget's kill could reach the next command
-		c.keepVisitor()
-	}
 	return c.parseExit(f)
 }
 
@@ -252,6 +249,12 @@ func (c *command) parseExit(ending frame) (*apiv1.ExecEvent_Exit, error) {
 	result, last, err := c.process.parseEnding(ending, c.timeout)
 	if err != nil {
 		return nil, err
+	}
+	switch {
+	case last.overdue > 0 && result.Reason == apiv1.Reason_timeout:
+		_ = c.order(orderTooLate, 0) // its visitor may have nothing left to kill
+	case last.overdue == 0 && c.cpuBudget == nil && !c.visitorTaken.Swap(true): // a budget's kill could reach the next command
+		c.keepVisitor()
 	}
 	c.judgeCPUTime(result)
 	c.process.loseIfCutShort(c.timeout, result)

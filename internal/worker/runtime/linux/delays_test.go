@@ -171,3 +171,21 @@ func TestAStarvedRunnerThatGivesUpOnATestIsNotScoredThoughItExitsWithZero(t *tes
 		agent.Wait()
 	}
 }
+
+func TestACommandThatEndsAfterItsDeadlineLeavesNoChildren(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	s, child, first := enclose(t, linux.Config{}).Begin(&sandbox.Spec{Idle: true}), marker(), marker()
+	command := execute(t, s, fmt.Sprintf(`sleep %s >/dev/null 2>&1 & exec python3 -S -c '
+import os, time
+while time.process_time() < 0.3: pass
+os.execlp("sleep", "sleep", "%s")'`, child, first))
+	awaitSleepers(t, child, 1)
+	awaitSleepers(t, first, 1)
+	look := linux.BeLate(s.Process)
+	linux.EndInGrace(command)
+	awaitSleepers(t, first, 0)
+	look()
+	require.Equal(t, apiv1.Reason_timeout, exitOf(t, command).Reason)
+	awaitSleepers(t, child, 0)
+}

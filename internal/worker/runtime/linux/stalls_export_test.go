@@ -5,6 +5,8 @@ import (
 	"io"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -52,4 +54,12 @@ func Starve(p runtime.Process) {
 // WriteFileFrom is WriteFile by a worker that sends the content only as it comes from source.
 func WriteFileFrom(ctx context.Context, p runtime.Process, file *apiv1.File, source io.Reader) error {
 	return p.(*process).writeFileFrom(ctx, &apiv1.WriteFileRequest{File: file}, source)
+}
+
+// EndInGrace moves a command's deadline into the past, and then has it end. Call BeLate first.
+func EndInGrace(running runtime.Command) {
+	c := running.(*command)
+	_ = c.order(orderExtend, -c.timeout.length.Microseconds())
+	_ = c.order(orderSignal, int64(unix.SIGTERM))
+	c.timeout.length = -time.Hour
 }

@@ -124,6 +124,7 @@ const (
 	orderPing
 	orderNext
 	orderFinal
+	orderTooLate
 )
 
 // maxFrameBytes has room for a whole result and its ending.

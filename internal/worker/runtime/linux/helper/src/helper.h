@@ -67,7 +67,8 @@ struct order {
         ORDER_RESIZE,
         ORDER_PING, // to the spawner or an init, which answers with FRAME_OK
         ORDER_NEXT, // to a helper that has stayed; a request of value bytes follows
-        ORDER_FINAL // the deadline needs no more extensions if value is 1, and may again if it is 0
+        ORDER_FINAL, // the deadline needs no more extensions if value is 1, and may again if it is 0
+        ORDER_TOO_LATE // to a visitor whose command has ended in its grace, and has timed out all the same
     } kind;
     int64_t value;
     int fd;

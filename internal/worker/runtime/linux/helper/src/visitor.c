@@ -189,6 +189,13 @@ static bool leaves_nothing(struct program *command) {
     return false;
 }
 
+// The worker judges a command that has ended in its grace, and hangs up if that was in time.
+static bool was_too_late(void) {
+    for (struct order order; receive_order(&order);)
+        if (order.kind == ORDER_TOO_LATE) return true;
+    return false;
+}
+
 // Returns true if we can serve another command.
 static bool serve_exec(struct request *request) {
     // Threads use these until the process ends.
@@ -218,6 +225,7 @@ static bool serve_exec(struct request *request) {
     send_ending(&command, whole ? reason : TIMEOUT, false, (struct iovec[2]){0});
     if (reason == COMPLETED && whole && !has_feeder && leaves_nothing(&command)) return true;
     leave_drain();
+    if (reason == COMPLETED && command.times.overdue_us > 0) killing = was_too_late();
     close(channel);
     while (killing) killing = kill_children(&command, PATIENT_ROUNDS * ROUND_MS);
     // From now on children leave no zombies, and those that they have left are reaped here.
