@@ -32,5 +32,5 @@ func TestBugAnUnfinishedCopyOfTheStoreLosesASnapshot(t *testing.T) {
 	for object, data := range uncopied {
 		objects.Store(object, data)
 	}
-	require.Equal(t, apiv1.Snapshot_stored.String(), state().String())
+	require.Equal(t, apiv1.Snapshot_stored.String(), state().String(), "BUG: it is lost, though the copy is now whole")
 }
