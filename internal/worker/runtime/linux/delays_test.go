@@ -176,7 +176,7 @@ func TestACommandThatEndsAfterItsDeadlineLeavesNoChildren(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	s, child, first := enclose(t, linux.Config{}).Begin(&sandbox.Spec{Idle: true}), marker(), marker()
-	command := execute(t, s, fmt.Sprintf(`sleep %s >/dev/null 2>&1 & exec python3 -S -c '
+	command := execute(t, s, fmt.Sprintf(`setsid sleep %s >/dev/null 2>&1 & exec python3 -S -c '
 import os, time
 while time.process_time() < 0.3: pass
 os.execlp("sleep", "sleep", "%s")'`, child, first))
