@@ -242,11 +242,16 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | | |
 |---|---|
 | [abandoned-candidate-answers-ended](abandoned-candidate-answers-ended.md) | Calls in a lost sandbox were not told that it was lost |
+| [agent-escapes-with-a-sparse-file](agent-escapes-with-a-sparse-file.md) | An agent escaped its verdict with a sparse file |
+| [agent-removes-tar](agent-removes-tar.md) | An agent that removed `tar` escaped its verdict |
 | [bad-download-is-cached](bad-download-is-cached.md) | One bad download failed every later build |
 | [build-gets-another-builds-secret](build-gets-another-builds-secret.md) | A build got what another build's secret gave |
 | [build-misses-a-push-while-collectors-restart](build-misses-a-push-while-collectors-restart.md) | A build missed a push while the collectors restarted |
+| [build-reaches-private-hosts](build-reaches-private-hosts.md) | A build reached private hosts by default |
+| [builds-differ-from-recorded-trees](builds-differ-from-recorded-trees.md) | Builds differed from BuildKit's in seven more ways |
 | [calls-on-a-run-had-no-one-order](calls-on-a-run-had-no-one-order.md) | A run's pauses, resumes and kills had no one order |
 | [cap-is-passed-in-a-short-cut](cap-is-passed-in-a-short-cut.md) | A cap was passed in a short cut |
+| [cell-command-follows-a-lost-map](cell-command-follows-a-lost-map.md) | A `cell` command went by a map that a repair had lost |
 | [chatty-processes-get-no-stall](chatty-processes-get-no-stall.md) | Processes that talk to each other got no time for their stalls |
 | [closed-connections-keep-their-places](closed-connections-keep-their-places.md) | Closed connections used up a sandbox's network |
 | [cluster-of-one-cell-forgets-the-others](cluster-of-one-cell-forgets-the-others.md) | A cluster that began with one cell forgot that it had more |
@@ -254,8 +259,13 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [commands-wait-on-a-deaf-scheduler](commands-wait-on-a-deaf-scheduler.md) | Commands stayed on a scheduler that reached no worker |
 | [copied-mark-stops-a-sound-cell](copied-mark-stops-a-sound-cell.md) | A store's backup stopped a sound cell |
 | [copy-gives-wrong-modes](copy-gives-wrong-modes.md) | `COPY` and `ADD` gave other modes and owners than BuildKit's |
+| [counters-pass-between-tenants](counters-pass-between-tenants.md) | A sandbox read counters that another tenant's had left |
+| [crossed-cuts-hold-commands](crossed-cuts-hold-commands.md) | Crossed cuts hold commands up |
+| [cut-off-worker-vouches-for-a-backup](cut-off-worker-vouches-for-a-backup.md) | A worker that was cut off before a backup vouched for it |
 | [cut-upload-looks-whole](cut-upload-looks-whole.md) | A connection that was cut short read as a clean end |
 | [damaged-pending-layer-is-retried-for-ever](damaged-pending-layer-is-retried-for-ever.md) | A damaged pending snapshot hung |
+| [dead-trainers-call-undoes-a-later-one](dead-trainers-call-undoes-a-later-one.md) | A dead Python trainer's call undid its successor's |
+| [directory-store-truncates-first](directory-store-truncates-first.md) | A failed write to a directory store destroyed the object that was there |
 | [drain-drops-command-output](drain-drops-command-output.md) | A drain threw commands' output away |
 | [e2b-copy-locks-its-directory](e2b-copy-locks-its-directory.md) | A template's `copy` with a mode locked its directory |
 | [e2b-copy-matches-twice](e2b-copy-matches-twice.md) | A template's `copy` matched its pattern a second time |
@@ -264,15 +274,19 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [e2b-sandbox-from-a-snapshot-shrinks](e2b-sandbox-from-a-snapshot-shrinks.md) | An E2B sandbox from a snapshot shrank |
 | [e2b-scores-an-operators-kill](e2b-scores-an-operators-kill.md) | E2B's callers scored an operator's kill |
 | [e2b-slow-start-reads-as-timeout](e2b-slow-start-reads-as-timeout.md) | A stall before an E2B command's start reads as a timeout |
+| [e2b-unread-handle-holds-up-another](e2b-unread-handle-holds-up-another.md) | An E2B handle that nobody read held up another |
 | [e2b-writes-land-in-another-file](e2b-writes-land-in-another-file.md) | E2B's writes landed in another file |
 | [earlier-stall-cancels-the-next](earlier-stall-cancels-the-next.md) | A command's stalls were cancelled by an earlier command's |
+| [eintr-death-is-missed-in-a-container](eintr-death-is-missed-in-a-container.md) | A worker in a container misses a server that dies of a freeze |
 | [empty-marks-keep-lost-results-waiting](empty-marks-keep-lost-results-waiting.md) | In S3, results that were stored while the `id-` object was empty cannot be given up as the repair table says |
 | [end-of-an-upload-is-lost](end-of-an-upload-is-lost.md) | The end of an upload was lost to a drain or a slow peer |
 | [evicted-layers-stay-open](evicted-layers-stay-open.md) | Evicted layers kept their room and their descriptors |
 | [evicted-within-its-disk-request](evicted-within-its-disk-request.md) | A sandbox within its disk request was evicted |
+| [exec-takes-its-commands-flags](exec-takes-its-commands-flags.md) | The clients took or ignored the wrong words |
 | [exited-reads-lost-after-a-restore](exited-reads-lost-after-a-restore.md) | `exited` became `lost` after a ledger and its store were restored |
 | [exits-together-cost-leases](exits-together-cost-leases.md) | Programs that ended together cost their host its leases |
 | [expiring-gap-skips-kept-results](expiring-gap-skips-kept-results.md) | A feed gives up a result that is still kept and readable, because an older one in the same unreadable stretch has expired |
+| [failed-child-after-a-pause-spoils-the-sandbox](failed-child-after-a-pause-spoils-the-sandbox.md) | A test that failed just after a pause made every later command `unscorable` |
 | [failed-disk-keeps-its-lease](failed-disk-keeps-its-lease.md) | A worker whose disk had failed kept its readers waiting for ever |
 | [failed-write-destroys-a-file](failed-write-destroys-a-file.md) | A write that failed destroyed the file that was there |
 | [feed-is-caught-up-during-a-repair](feed-is-caught-up-during-a-repair.md) | A feed said `caught_up` without its stored results |
@@ -280,9 +294,12 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [file-size-limit-loses-a-sandbox](file-size-limit-loses-a-sandbox.md) | A write past `ulimit -f` lost a sandbox that had an image |
 | [forks-of-forks-count-removed-files](forks-of-forks-count-removed-files.md) | A chain of forks could not be snapshotted |
 | [freeze-never-ends](freeze-never-ends.md) | A sandbox counted as frozen for the rest of its life |
+| [full-store-fails-a-removal-that-it-made](full-store-fails-a-removal-that-it-made.md) | A full store failed a removal that it had made |
 | [go-client-never-learns-schedulers](go-client-never-learns-schedulers.md) | A busy Go client never learned of other schedulers |
 | [held-up-output-fires-a-timer](held-up-output-fires-a-timer.md) | A command failed by its own timer while the platform held up its output |
 | [hung-disk-holds-up-killrun](hung-disk-holds-up-killrun.md) | A hung disk held up the kill of a run that it had no part in |
+| [hung-disk-keeps-its-lease](hung-disk-keeps-its-lease.md) | A worker whose disk hung kept its readers waiting for ever |
+| [hung-disks-on-slow-links-lose-a-cell](hung-disks-on-slow-links-lose-a-cell.md) | Hung ledger disks on slow links lost a cell |
 | [idle-cgroups-hold-up-starts](idle-cgroups-hold-up-starts.md) | Making and removing idle cgroups held up starts |
 | [interrupted-drain-exits-with-0](interrupted-drain-exits-with-0.md) | An interrupted drain exited with 0 |
 | [interrupted-pause-undoes-a-resume](interrupted-pause-undoes-a-resume.md) | An interrupted `swarmbox pause` undid a later resume |
@@ -290,12 +307,27 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [kept-output-dropped-early](kept-output-dropped-early.md) | Commands' output was dropped early |
 | [kill-as-a-command-ends](kill-as-a-command-ends.md) | A kill that came as its command ended broke the next command |
 | [kill-waits-for-the-store](kill-waits-for-the-store.md) | A kill, KillRun and the fence waited for the store |
+| [largest-sandbox-never-starts](largest-sandbox-never-starts.md) | The largest sandbox never started beside idle workers |
+| [late-call-accepts-a-later-key-loss](late-call-accepts-a-later-key-loss.md) | A late `AcceptKeyLoss` accepted a later loss |
 | [late-call-brings-back-a-token](late-call-brings-back-a-token.md) | A late call, or a cut, kept a revoked token working |
+| [late-kill-after-a-repair](late-kill-after-a-repair.md) | After a repair, a late attempt of a kill hit the run's later sandboxes |
+| [late-removal-undoes-a-pull](late-removal-undoes-a-pull.md) | A late copy of a removal undid a later pull or build |
+| [late-worker-loses-a-timeout](late-worker-loses-a-timeout.md) | With stolen CPU, endless and sound programs were `lost` at their deadlines |
 | [lean-kill-spares-descendants](lean-kill-spares-descendants.md) | A kill spared a lean command's descendants |
+| [ledger-outage-loses-a-snapshot](ledger-outage-loses-a-snapshot.md) | With credentials, an outage of the ledger kept snapshots from being stored |
 | [line-ends-change-a-build](line-ends-change-a-build.md) | A Dockerfile's line ends changed its build |
 | [list-lacks-a-lost-sandbox](list-lacks-a-lost-sandbox.md) | A list lacked a lost sandbox, and did not say `stale` |
+| [list-omits-an-image-in-use](list-omits-an-image-in-use.md) | A list of images left out one that was in use |
+| [long-run-fences-its-worker](long-run-fences-its-worker.md) | A long run of a later tenant fenced its worker |
+| [lost-snapshot-never-reads-lost-in-a-slow-store](lost-snapshot-never-reads-lost-in-a-slow-store.md) | In a slow store, a lost snapshot never read `lost` |
+| [made-up-names-empty-the-cache-of-snapshots](made-up-names-empty-the-cache-of-snapshots.md) | Made-up names emptied a scheduler's memory of snapshots |
+| [made-up-snapshots-fill-the-store](made-up-snapshots-fill-the-store.md) | A stranger's made-up snapshots left records in the store |
 | [mirror-takes-a-tag-back](mirror-takes-a-tag-back.md) | A mirror took a tag back |
+| [moved-store-brings-back-a-deleted-snapshot](moved-store-brings-back-a-deleted-snapshot.md) | A store that a cell had left brought back its deleted snapshots |
+| [nemo-gym-needs-bash](nemo-gym-needs-bash.md) | Every command of NeMo Gym's SWE agent gave 127 |
+| [new-tenant-gets-a-removed-ones-work](new-tenant-gets-a-removed-ones-work.md) | A new tenant got a removed one's work |
 | [new-workdir-is-roots](new-workdir-is-roots.md) | An agent could not write in its working directory |
+| [new-workers-remove-stale-cgroups-together](new-workers-remove-stale-cgroups-together.md) | New workers stalled their host by removing stale cgroups together |
 | [no-quorum-new-scheduler-never-says-lost](no-quorum-new-scheduler-never-says-lost.md) | While all of a ledger is down, a scheduler that has started meanwhile cannot ask the workers |
 | [nothing-reserved-for-promised-snapshots](nothing-reserved-for-promised-snapshots.md) | A store that fell behind cost snapshots, neighbours and all creates |
 | [old-copy-of-store-gives-old-build](old-copy-of-store-gives-old-build.md) | While collectors are on an old copy of the store, a create in build:TAG silently runs the image that the tag had before |
@@ -305,6 +337,7 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [outer-mount-wipes-inner](outer-mount-wipes-inner.md) | A `RUN`'s mount was wiped by the next |
 | [own-reserve-and-idle-room-do-not-add-up](own-reserve-and-idle-room-do-not-add-up.md) | A tenant's reserve and idle room did not add up |
 | [pause-answers-ahead-of-the-ledger](pause-answers-ahead-of-the-ledger.md) | A sandbox read `accepted` after a pause had answered `running` |
+| [pause-answers-state-unknown](pause-answers-state-unknown.md) | A pause answered with the state `unknown` |
 | [pause-counted-before-the-stop](pause-counted-before-the-stop.md) | The bench counted a pause before the node had stopped |
 | [pause-gives-no-cpu-back](pause-gives-no-cpu-back.md) | A pause gave no CPU back on a worker with the default capacity |
 | [pause-leaves-a-sandbox-starved](pause-leaves-a-sandbox-starved.md) | A sandbox's details read `starved` after a pause |
@@ -312,51 +345,89 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [program-makes-its-snapshot-lost](program-makes-its-snapshot-lost.md) | A program made its own snapshot read as lost |
 | [program-starves-itself](program-starves-itself.md) | A failing program made itself `starved` |
 | [proxy-hangs-up-on-its-caller](proxy-hangs-up-on-its-caller.md) | The end of the proxy's command killed its caller's stopped processes |
+| [race-detector-slows-large-transfers](race-detector-slows-large-transfers.md) | Two tests of large files ran out of time when CPU was stolen |
 | [readme-examples-hang-or-leak](readme-examples-hang-or-leak.md) | The README's examples hung on four cores, or left sandboxes running |
 | [rebuild-shortens-the-retention](rebuild-shortens-the-retention.md) | A rebuild shortened the retention |
+| [rebuilt-cell-cannot-be-added](rebuilt-cell-cannot-be-added.md) | A cell that was rebuilt while it was being added could not be added |
 | [removal-succeeds-with-no-store](removal-succeeds-with-no-store.md) | A removal succeeded with no store |
 | [removed-tenant-runs-on](removed-tenant-runs-on.md) | Removing a tenant succeeds, and its sandboxes run on |
 | [removing-one-tag-forgets-a-pulled-digest](removing-one-tag-forgets-a-pulled-digest.md) | Removing a tag also forgets the digest that was pulled by itself and through another tag, so that stops running when the registry is down |
+| [renewal-brings-back-an-old-build](renewal-brings-back-an-old-build.md) | Renewing a built tag could bring its old image back |
+| [repaired-cell-believes-an-old-copy](repaired-cell-believes-an-old-copy.md) | A rebuilt cell believes an old copy of its store |
+| [repaired-cell-runs-a-paused-run](repaired-cell-runs-a-paused-run.md) | A repaired cell ran a paused run's new sandboxes |
 | [replica-retires-by-mistake](replica-retires-by-mistake.md) | A replica retired itself, or its successor, by mistake |
+| [reruns-starve-each-other](reruns-starve-each-other.md) | Reruns starve each other on oversold workers |
 | [reserve-is-taken-by-a-resume](reserve-is-taken-by-a-resume.md) | A resume took another tenant's reserve |
 | [restart-gives-one-tenant-the-whole-spool](restart-gives-one-tenant-the-whole-spool.md) | A restart gave one tenant the whole spool |
 | [restore-forgets-the-last-results](restore-forgets-the-last-results.md) | A restored ledger forgot results and sandboxes, and asked for no consent |
+| [result-is-refused-a-week-after-a-repair](result-is-refused-a-week-after-a-repair.md) | A result is refused a week after a repair that had no notes (open) |
 | [results-are-confirmed-into-an-old-copy](results-are-confirmed-into-an-old-copy.md) | Collectors confirm new results into an old copy of the store, even while they give 503 because it "may be an old copy". Those results are gone once the right store is back |
 | [retry-answered-after-its-deadline](retry-answered-after-its-deadline.md) | A retried create was answered after its deadline |
 | [reused-call-number-crashes-worker](reused-call-number-crashes-worker.md) | A reused call number crashed a worker |
+| [revoked-token-is-served](revoked-token-is-served.md) | A revoked token was still served |
+| [root-loses-a-file-unseen](root-loses-a-file-unseen.md) | A program is blamed for a file that the host has removed from its root |
 | [run-after-a-push-gets-the-old-image](run-after-a-push-gets-the-old-image.md) | A run just after a push got the old image |
 | [run-code-calls-a-memory-leak-its-own-error](run-code-calls-a-memory-leak-its-own-error.md) | With no `memory_limit_MB`, code that allocates for ever gets `SandboxError` from /run_code, and not `Failed` |
 | [run-code-scores-an-unset-limit](run-code-scores-an-unset-limit.md) | `/run_code` scored a limit of memory that nobody set |
 | [run-hides-a-missing-output-file](run-hides-a-missing-output-file.md) | `swarmbox run` said nothing of a missing output file |
 | [sdk-stalls-in-a-rolling-update](sdk-stalls-in-a-rolling-update.md) | The Python SDK stalled in a rolling update of schedulers |
 | [shell-forgets-state](shell-forgets-state.md) | `shell()` forgot state in silence |
+| [shell-keeps-a-killed-commands-state](shell-keeps-a-killed-commands-state.md) | `shell()` kept the state of a command that timed out after an `exec` |
 | [shell-runs-a-scripts-error-trap](shell-runs-a-scripts-error-trap.md) | Saving a shell's state ran a script's trap on ERR |
 | [short-cut-fences-worker-with-labels](short-cut-fences-worker-with-labels.md) | A short cut fenced a worker whose sandboxes had many labels |
 | [short-freeze-interrupts-a-call](short-freeze-interrupts-a-call.md) | A snapshot made a system call fail, and the failure was scored |
+| [slow-host-starts-late](slow-host-starts-late.md) | A slow host accepted sandboxes that it started late |
 | [slow-image-holds-back-a-stream](slow-image-holds-back-a-stream.md) | A slow registry held back a whole stream |
 | [slow-ledger-gets-nine-times-the-calls](slow-ledger-gets-nine-times-the-calls.md) | A ledger that fell behind once lost its cell |
 | [slow-root-reads-timeout](slow-root-reads-timeout.md) | A wait for a root's slow disk read as a timeout |
+| [slow-store-never-tags-a-build](slow-store-never-tags-a-build.md) | In a slow store, a build with a tag never ended |
 | [small-result-waits-behind-a-backlog-after-an-outage](small-result-waits-behind-a-backlog-after-an-outage.md) | After an outage, a small result waited behind a backlog |
+| [snapshot-lookup-crashes-a-fenced-worker](snapshot-lookup-crashes-a-fenced-worker.md) | Looking up a snapshot crashed a fenced worker |
+| [snapshot-of-another-cells-image-is-never-mended](snapshot-of-another-cells-image-is-never-mended.md) | A snapshot got 503 for ever once the store lost a layer that another cell had pulled |
 | [snapshots-expire-by-the-old-retention](snapshots-expire-by-the-old-retention.md) | Snapshots expired by the old retention |
 | [snapshots-in-a-slow-store](snapshots-in-a-slow-store.md) | A slow store hid deep snapshots, and kept deleted ones running |
 | [snapshots-with-a-store-for-each-cell](snapshots-with-a-store-for-each-cell.md) | Snapshots were lost, or not listed, with a store for each cell |
 | [source-of-copy-is-dressed](source-of-copy-is-dressed.md) | `COPY --from` dropped and added files |
 | [stage-forgets-args](stage-forgets-args.md) | A stage forgot its parent's ARGs |
+| [stalled-handshake-fails-a-test](stalled-handshake-fails-a-test.md) | A stalled handshake failed `TestTenants` |
 | [start-and-file-call-give-up-on-the-store](start-and-file-call-give-up-on-the-store.md) | A start and a file call gave up on the store |
+| [starved-runner-exits-with-zero](starved-runner-exits-with-zero.md) | A starved test runner that exited with 0 was scored |
 | [status-batch-breaks-memory-budget](status-batch-breaks-memory-budget.md) | Status reads take a scheduler far beyond its --memory-budget-mib |
+| [stdin-is-kept-beyond-the-memory-limit](stdin-is-kept-beyond-the-memory-limit.md) | A sandbox keeps its stdin beyond its memory limit (open) |
 | [stolen-cpu-reads-timeout](stolen-cpu-reads-timeout.md) | Time that a hypervisor stole counted against a timeout |
+| [stopped-cpu-reads-timeout](stopped-cpu-reads-timeout.md) | A sound program read `timeout` while a hypervisor stole 40% of the CPU |
+| [store-that-does-not-fsync](store-that-does-not-fsync.md) | SeaweedFS does not fsync unless its operator says so |
 | [stored-keys-run-again-after-a-rebuild](stored-keys-run-again-after-a-rebuild.md) | Stored keys ran again after a rebuild |
 | [stranger-learns-of-a-deleted-snapshot](stranger-learns-of-a-deleted-snapshot.md) | A stranger learned that a snapshot was deleted |
+| [swe-bench-runner-scores-a-lost-sandbox](swe-bench-runner-scores-a-lost-sandbox.md) | The SWE-bench runner scored a lost sandbox |
 | [swe-rex-needs-one-loop](swe-rex-needs-one-loop.md) | SWE-ReX's deployment crashed with an event loop for each call |
+| [sweep-deletes-a-tag-that-is-built-again](sweep-deletes-a-tag-that-is-built-again.md) | A sweep can delete an expired tag that is being built again (open) |
+| [sweep-deletes-live-layers](sweep-deletes-live-layers.md) | The sweep deleted layers that were in use |
+| [sweep-frees-nothing](sweep-frees-nothing.md) | The sweep of layers freed nothing in three ordinary cases |
+| [swinging-hosts-are-shared-unfairly](swinging-hosts-are-shared-unfairly.md) | Hosts whose pace swings are shared unfairly (open) |
 | [tag-goes-back-to-its-stale-second-copy](tag-goes-back-to-its-stale-second-copy.md) | A built tag went back to its stale second copy |
 | [tag-moved-back-returns-early](tag-moved-back-returns-early.md) | A build returned before its tag had moved back |
+| [tee-loses-a-commands-output](tee-loses-a-commands-output.md) | A command that logged through `tee` lost its output |
+| [tee-through-a-fifo-loses-output](tee-through-a-fifo-loses-output.md) | A command that logs through a named pipe loses its last output |
 | [tenant-at-its-cap-keeps-others-from-idle-room](tenant-at-its-cap-keeps-others-from-idle-room.md) | A tenant at its cap kept others from idle room |
+| [timeouts-that-the-platform-caused](timeouts-that-the-platform-caused.md) | Three more ways in which the platform's delay read as a program's |
 | [trial-is-scored-though-spoiled](trial-is-scored-though-spoiled.md) | Harbor and Inspect scored a right solution as wrong |
+| [unfinished-copy-of-store-loses-snapshots](unfinished-copy-of-store-loses-snapshots.md) | An unfinished copy of the store loses snapshots |
+| [unread-output-fails-a-drain](unread-output-fails-a-drain.md) | Output that nobody read failed a drain |
+| [unreadable-segment-forgets-keys](unreadable-segment-forgets-keys.md) | After a repair, a key that only an unreadable segment knew ran again |
+| [unreaped-children-escape-cpu-time](unreaped-children-escape-cpu-time.md) | A command's `cpu_time_s` left out children that nobody reaped |
 | [unused-layers-outrank-everything](unused-layers-outrank-everything.md) | Unused layers wedged a worker, and cost it snapshots |
+| [unused-tag-fails-the-small-disks-test](unused-tag-fails-the-small-disks-test.md) | A tag that went unused failed the small disk's test |
 | [unwatched-stall-reads-timeout](unwatched-stall-reads-timeout.md) | A stall that a paused worker missed read as a timeout |
 | [up-forgets-a-change-of-retention](up-forgets-a-change-of-retention.md) | `up` forgot a change of retention |
+| [upgrade-hides-other-cells-snapshots](upgrade-hides-other-cells-snapshots.md) | During an upgrade, a list of snapshots had only the first cell's |
 | [upload-replaces-a-link](upload-replaces-a-link.md) | `upload` replaced a link to a directory |
+| [verifiers-runs-outside-app](verifiers-runs-outside-app.md) | verifiers' agents ran in `/`, and its graders looked in `/app` |
+| [verifiers-scores-a-spoiled-rollout](verifiers-scores-a-spoiled-rollout.md) | verifiers scored a spoiled rollout, or could run none |
 | [warm-job-differs](warm-job-differs.md) | A warm job ended otherwise than a cold one, in three ways |
+| [warm-job-needs-no-import](warm-job-needs-no-import.md) | A warm job reaches a preloaded submodule without importing it |
 | [worker-empties-the-stores-folder](worker-empties-the-stores-folder.md) | A worker emptied the store's folder of images |
+| [worker-replaces-others-images](worker-replaces-others-images.md) | A worker could replace any snapshot or built image |
+| [worker-reports-false-use](worker-reports-false-use.md) | A worker that has been taken over reports false use (open) |
 | [workers-promise-what-they-use](workers-promise-what-they-use.md) | Workers promised the memory and processes that they used themselves |
 | [write-as-a-sandbox-ends-tears-the-file](write-as-a-sandbox-ends-tears-the-file.md) | If a sandbox with no image ends while a file of over 256 KiB is written again, its result has half of each version |
