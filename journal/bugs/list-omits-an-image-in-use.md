@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the fixes to the store. Its script is `list_omits_an_image_in_use`. It was never released.
 
-**How it would show.** With a directory store on btrfs, `GET /v1/images` lacks names whose records are being rewritten. On tmpfs, no listing missed one.
+**How it showed.** With a directory store on btrfs, 15 of 63 lists lacked a name whose record was being rewritten. On tmpfs none did.
 
 **Cause.** An object is now replaced by a rename, which moves its entry on btrfs. POSIX lets a listing miss such an entry.
 

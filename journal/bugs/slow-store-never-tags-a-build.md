@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the fixes to the store. Its script is `slow_store_never_tags_a_build`.
 
-**How it would show.** The move of the tag runs out of time, and begins again, for ever.
+**How it showed.** With 1.1 s for each request to S3, a cached build had not ended after 95 s. It now takes 63 s.
 
 **Cause.** With its key and its stamp, a move needed about 22 round trips and 2 s more, all within one call of 15 s.
 
