@@ -15,7 +15,7 @@ scenarios failed, and so did some Go tests. 687ab01f failed 30 in such a run.
 
 So the host had cores, but each wake-up and each interrupt between CPUs was costly. A steady machine of the same size starts 5,500 such processes a second.
 Sixteen scenarios need 160,000 wakings and 640 sandboxes a second, and *slow-not-busy* needs 1,700 sandboxes. Each requires that no create is refused
-and none starts late. No worker can do both there, so on that host the suite demanded the impossible.
+and none starts late. We know of no way for a worker to do both there.
 
 ## What was tried
 
@@ -29,23 +29,14 @@ and none starts late. No worker can do both there, so on that host the suite dem
 | Leave the overloaded run out, and never count a host as recovered | Undone. A non-author found that it hid late starts and losses. It ran for eight steady scenarios, of which *trainers-keys-expire* failed for want of a case. |
 | Let a late worker accept more | Not built. It would trade refusals for late starts. |
 
-## What the suite does
+## Fitting the suite to its host was undone
 
-Before each round it times empty processes, which runs none of Swarmbox. Unless the hypervisor has withheld a fifth of the CPU that the host wanted since the last round, nothing changes.
-If it has:
+7362fcd4 has the last form. While the hypervisor withheld a fifth of the CPU, it ran fewer steady scenarios side by side. It ran *slow-not-busy* and *workers-late-and-load-rises*
+three times: simulated at the whole rate, real at a lower one, and real at the whole rate with refusals allowed.
 
-- Fewer steady scenarios run side by side, and at least two. Each keeps its load, timing, seed and limits.
-- A heavy scenario whose slow links end in more processes than the kernel has just started in a second runs three times. That is *slow-not-busy* below 3,400, and *workers-late-and-load-rises* below 912.
+Three non-authors [each found a form of it looser](replaced-tests.md#the-fault-suite-on-a-starved-host), and it never passed whole on a starved host. So the suite is as it was, and **fails on such a host**.
 
-| form | sandboxes | rate | what it does not check |
-|---|---|---|---|
-| simulated | simulated | whole | Isolation, and starts and deaths as seen from outside the worker |
-| scaled | real | the host's | |
-| overloaded | real | whole | That no create is refused |
-
-Nothing is run again after a failure. [replaced-tests.md](replaced-tests.md#the-fault-suite-on-a-starved-host) has the non-authors' checks.
-
-**The whole suite has not passed on a starved host.** Overloaded, such a host accepts some sandboxes that it starts late or loses, which fails the third form.
+Overloaded, that host also accepts some sandboxes that it starts late or loses, which is a bug on any host.
 [One cause is fixed](bugs/slow-host-starts-late.md), and the other has [a known test](../test/known/stalls/slow_host_starts_accepted_sandboxes_late.py).
 
 ## The race detector

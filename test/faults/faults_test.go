@@ -42,19 +42,12 @@ const (
 type scenario struct {
 	path string
 	*workload.Workload
-	variant string   // which ends its test's name
-	flags   []string // for the bench
-}
-
-func (s scenario) with(variant string, flags ...string) scenario {
-	s.variant, s.flags = variant, flags
-	return s
 }
 
 var (
 	suites = flag.String("suites", "scenarios", "the directories of scenarios to run, with commas between")
 	// A scenario takes under a core, and its deadlines need room to spare.
-	atOnce = flag.Int("at-once", max(1, runtime.NumCPU()/2), "the most scenarios that run side by side")
+	atOnce = flag.Int("at-once", max(1, runtime.NumCPU()/2), "how many scenarios run side by side")
 )
 
 // everyScenarioExercises these rules, besides those that its file names.
@@ -108,7 +101,6 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 func TestScenarios(t *testing.T) {
 	require.Zero(t, os.Geteuid(), "cuts and disk faults need root")
 	require.NoError(t, os.RemoveAll(evidenceDir))
-	host := newHost(t)
 	waves := map[string][]scenario{}
 	for suite := range strings.SplitSeq(*suites, ",") {
 		paths, _ := filepath.Glob(suite + "/*.json")
@@ -116,13 +108,13 @@ func TestScenarios(t *testing.T) {
 		for _, path := range paths {
 			w, err := workload.Read(path)
 			require.NoError(t, err)
-			waves[waveOf(w)] = append(waves[waveOf(w)], scenario{path: path, Workload: w})
+			waves[waveOf(w)] = append(waves[waveOf(w)], scenario{path, w})
 		}
 	}
 	// make test runs the simulation beside the first of these.
-	runWave(t, "outage", waves["outage"], min(*atOnce, outagesAtOnce), host)
-	runWave(t, "steady", waves["steady"], *atOnce, host)
-	runWave(t, "heavy", waves["heavy"], 1, host)
+	runWave(t, "outage", waves["outage"], min(*atOnce, outagesAtOnce))
+	runWave(t, "steady", waves["steady"], *atOnce)
+	runWave(t, "heavy", waves["heavy"], 1)
 }
 
 // waveOf says which scenarios may share the machine. Clusters on one kernel hold up each other's
@@ -142,8 +134,7 @@ func waveOf(w *workload.Workload) string {
 	return "steady"
 }
 
-func run(t *testing.T, s scenario, turn *turn) {
-	w := s.Workload
+func run(t *testing.T, path string, w *workload.Workload, turn *turn) {
 	if strings.HasPrefix(w.Name, "trainers-") {
 		runTrainers(t, w)
 		turn.end()
@@ -151,8 +142,8 @@ func run(t *testing.T, s scenario, turn *turn) {
 		return
 	}
 	dir, out := clustertest.Dir(t), t.TempDir()
-	t.Cleanup(func() { keepEvidence(t, w.Name+s.variant, dir+"/history", dir+"/logs", out+"/.") })
-	command := append([]string{clustertest.Binary(t), "bench", s.path, "--dir", dir, "--keep", "--report", out + "/report.json"}, s.flags...)
+	t.Cleanup(func() { keepEvidence(t, w.Name, dir+"/history", dir+"/logs", out+"/.") })
+	command := []string{clustertest.Binary(t), "bench", path, "--dir", dir, "--keep", "--report", out + "/report.json"}
 	if strings.HasPrefix(w.Name, "s3-") {
 		weed, err := seaweed.Build()
 		require.NoError(t, err)
@@ -162,16 +153,12 @@ func run(t *testing.T, s scenario, turn *turn) {
 		command = append([]string{"taskset", "--cpu-list", twoCPUs(t)}, command...)
 	}
 	text, err := turn.runBench(command)
+	require.NoError(t, err, "%s", text)
+
 	var r report.Report
-	require.NoError(t, report.ReadJSON(out+"/report.json", &r), "%v: %s", err, text)
-	if s.variant != overloaded || !onlyRefused(&r) {
-		require.NoError(t, err, "%s", text)
-		require.True(t, r.Passed)
-	}
-	rules := slices.DeleteFunc(slices.Concat(everyScenarioExercises, w.Expect.Exercises), func(rule string) bool {
-		return rule == "P12.isolated" && s.variant == simulated // its twin has the real sandboxes
-	})
-	scarcest := slices.MinFunc(rules, func(a, b string) int {
+	require.NoError(t, report.ReadJSON(out+"/report.json", &r))
+	require.True(t, r.Passed)
+	scarcest := slices.MinFunc(slices.Concat(everyScenarioExercises, w.Expect.Exercises), func(a, b string) int {
 		return cmp.Compare(r.Cases[a], r.Cases[b])
 	})
 	require.Positive(t, r.Cases[scarcest], "nothing put %s to the test", scarcest)

@@ -19,7 +19,7 @@ const scenariosInARound = 16
 
 // runWave starts the longest scenarios first, so that none is left to run alone at the end. If they run singly each has
 // a round of its own, and the busiest comes last, since it leaves thousands of cgroups to remove.
-func runWave(t *testing.T, name string, wave []scenario, sideBySide int, host *host) {
+func runWave(t *testing.T, name string, wave []scenario, sideBySide int) {
 	slices.SortStableFunc(wave, func(a, b scenario) int { return cmp.Compare(b.Length(), a.Length()) })
 	inARound := max(scenariosInARound, sideBySide)
 	if sideBySide == 1 {
@@ -27,12 +27,8 @@ func runWave(t *testing.T, name string, wave []scenario, sideBySide int, host *h
 		slices.SortStableFunc(wave, func(a, b scenario) int { return cmp.Compare(a.peakCreatesPerS(), b.peakCreatesPerS()) })
 	}
 	t.Run(name, func(t *testing.T) {
-		for len(wave) > 0 {
-			host.measure(t)
-			wave = append(host.runsOf(wave[0]), wave[1:]...)
-			size := min(inARound, host.sideBySide(), len(wave))
-			runRound(t, wave[:size], sideBySide)
-			wave = wave[size:]
+		for round := range slices.Chunk(wave, inARound) {
+			runRound(t, round, sideBySide)
 		}
 	})
 }
@@ -46,7 +42,7 @@ func runRound(t *testing.T, round []scenario, sideBySide int) {
 		turn := &turn{roundOver: over, end: sync.OnceFunc(func() { <-turns; loaded.Done() })}
 		running.Go(func() {
 			defer turn.end()
-			t.Run(s.Name+s.variant, func(t *testing.T) { run(t, s, turn) })
+			t.Run(s.Name, func(t *testing.T) { run(t, s.path, s.Workload, turn) })
 		})
 	}
 	loaded.Wait()
