@@ -958,9 +958,22 @@ a stand-in for each old bug, and the author ran them once each:
 | *workers-late-and-load-rises*, scaled | accepted 79%, and failed | passed |
 
 A second reader still found it looser: one reading of stolen time dropped, for good, the real load that had exposed late starts and lost sandboxes. It asked for that load back,
-with only refusals allowed, and for a split only on the latest measure. Both are done, and nobody has read that form. It doubted the threshold of *workers-late-and-load-rises*,
+with only refusals allowed, and for a split only on the latest measure. Both were done. It doubted the threshold of *workers-late-and-load-rises*,
 which rests on one failure at 364 processes a second. It found the race detector's setting as strict.
+
+A third found that form looser too, since it excused refusals by stolen time. **The change was undone.**
 
 ## The trainers
 
-*trainers-keys-expire* failed once because no rerun had finished: the only one was lost too. A seventh trainer now has reruns enough for every fault. The others, and the judge, are as they were. **No non-author has checked this.**
+*trainers-keys-expire* failed once because no rerun had finished: the only one was lost too. A seventh trainer now has reruns enough for every fault. The judge is as it was.
+A non-author found that the six then needed no rerun, so one of theirs must now end too, in a result or a loss.
+
+## Three tests of images
+
+The same non-author read these.
+
+| change | verdict |
+|---|---|
+| `TestWhatWasReadFirstIsFetchedBeforeALaterStart` found 25 MiB cached, very likely since a worker fetches the rest after 5 s | The old test was wrong. It now bounds what was fetched when the image was ready, and also the cache within 5 s of that, as the reader asked. `TestAnImageIsReadOnDemandAndThenFetchedWhole` still has the same race. |
+| The small disk's test names its image by digest | As strict. |
+| `TestAFullStoreFreesDeadLayersAndNoneThatItCouldNotHold` | As strict. It had required an unsafe deletion. |

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,6 +37,23 @@ func randomLayer(name string, mib int) (layer []byte, sum string) {
 }
 
 func (l lab) cachedMiB(t *testing.T) int { return int(bytesOnDisk(t, l.cluster.Dir, "*.layer") >> 20) }
+
+// restIsFetchedAfter is how soon after a launch docs/images.md lets a worker fetch all of an image.
+const restIsFetchedAfter = 5 * time.Second
+
+// lastReady returns when the only worker last called an image ready, and what it had fetched for that.
+func (l lab) lastReady(t *testing.T) (at time.Time, bytes int) {
+	log, err := os.ReadFile(l.cluster.Role(cluster.Worker)[0].LogPath)
+	require.NoError(t, err)
+	found := regexp.MustCompile(`time=(\S+) .*an image is ready.* fetched=(\d+)`).FindAllSubmatch(log, -1)
+	require.NotEmpty(t, found)
+	last := found[len(found)-1]
+	at, err = time.Parse(time.RFC3339, string(last[1]))
+	require.NoError(t, err)
+	bytes, err = strconv.Atoi(string(last[2]))
+	require.NoError(t, err)
+	return at, bytes
+}
 
 func (l lab) takeStoreAway(t *testing.T) (bringBack func()) {
 	store := l.cluster.DefaultStore()
@@ -90,7 +109,12 @@ func TestWhatWasReadFirstIsFetchedBeforeALaterStart(t *testing.T) {
 	l.restart(t, cluster.Collector)
 
 	s := l.open(t, &apiv1.CreateRequest{Image: image})
-	require.Less(t, l.cachedMiB(t), 8)
+	readyAt, fetched := l.lastReady(t)
+	if cachedMiB := l.cachedMiB(t); time.Since(readyAt) < restIsFetchedAfter {
+		require.Less(t, cachedMiB, 8)
+	}
+	require.Greater(t, fetched, 3_000_000)
+	require.Less(t, fetched, 8<<20)
 	l.takeStoreAway(t)
 	require.Equal(t, want, s.sh(script))
 }

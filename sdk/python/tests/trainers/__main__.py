@@ -102,18 +102,26 @@ def main() -> None:
 
     runs: defaultdict[str, list[Event]] = defaultdict(list)
     cases: Counter[str] = Counter()
+    sure_to_rerun = ""
     for log in args.dir.glob("*.jsonl"):
         for event in map(json.loads, log.read_text().splitlines()):
             runs[event["run"]].append(event)
             # The lasting trainers are there to be lost. The others must supply the rest.
-            cases[event["event"]] += event["event"] == "lost" or not log.name.startswith("lasting")
+            left_out = "lasting-9" if event["event"] == "lost" else "lasting"
+            cases[event["event"]] += not log.name.startswith(left_out)
+            if log.name.startswith("lasting-9"):
+                sure_to_rerun = event["run"]
+            # This one hears of a loss only once its rerun is lost too.
+            cases["others reran"] += log.name.startswith("lasting-1") and event["event"] == "lost"
     for run, events in runs.items():
         feed = read_feed(run)
         broken += [f"{run}: {problem}" for problem in judge(events, feed)]
         cases["left early"] += sum(event.get("early", False) for event in events)
         cases["resumed"] += len({event["life"] for event in events}) - 1
-        cases["run again"] += sum("~rerun" in result["key"] for result in feed.results)
-    wanted = "result", "lost", "finished", "left early", "resumed", "run again"
+        reruns = sum("~rerun" in result["key"] for result in feed.results)
+        cases["run again"] += reruns
+        cases["others reran"] += reruns if run != sure_to_rerun else 0
+    wanted = "result", "lost", "finished", "left early", "resumed", "run again", "others reran"
     print("cases:", {case: cases[case] for case in wanted})
     broken += [f"nothing put {case!r} to the test" for case in wanted if not cases[case]]
     sys.exit("\n".join(broken) or 0)
