@@ -1,6 +1,7 @@
 //go:build known
 
 // Known issue (Images): After a cell is rebuilt, it can believe an old copy of its store until it next stores a snapshot or a tag. A snapshot that the copy lacks then reads lost.
+// Once the right store is back, it gives 503 for images and snapshots.
 
 package collector
 

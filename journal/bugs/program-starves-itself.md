@@ -22,3 +22,5 @@ That left a pool of threads which take turns and often rest without `starved`, a
 
 **Still open.** Failing jobs can starve each other on workers that oversell. HumanEval, 256 at once on four cores, failed 2 runs of 3 before this fix, and as many after, with hundreds of `starved` reruns.
 Spreading the third tries over up to 10 s left that at 2 of 3, and was dropped.
+
+The mend for pools of threads is partial. One or two of eight starved failures are still scored, where 687ab01f scored none of 24. `starved_thread_pool_is_scored` is its known test.
