@@ -43,8 +43,8 @@ func (c *tenantCache) put(id sandbox.ID, tenant string) {
 
 func errNoSandbox(id string) *apiv1.Error { return sandbox.NotFound("there is no sandbox %s", id) }
 
-// ownStatuses is statuses for a caller, to whom other tenants' sandboxes do not exist. A loss is always told, but with
-// nothing about the sandbox if its owner or the caller's token is in doubt.
+// ownStatuses is statuses for a caller, to whom other tenants' sandboxes do not exist. A silent worker fails no read, so a
+// sandbox that nobody can name an owner for reads as a made-up ID of that worker does. A loss is told even to a token in doubt.
 func (s *Scheduler) ownStatuses(ctx context.Context, texts []string) []*nodev1.Status {
 	statuses, caller := s.statuses(ctx, texts, readPatience), tenants.CallerOf(ctx)
 	if caller == nil {
@@ -62,15 +62,19 @@ func statusFor(caller *tenants.Caller, table *tenants.Table, id, run string, sta
 	ownerInDoubt, tokenInDoubt := run == "" && len(table.All()) > 1, !caller.Operator && table.MayBeOutdated()
 	switch {
 	case isLost && !isOthers && (ownerInDoubt || tokenInDoubt):
-		return &nodev1.Status{Sandbox: &apiv1.Sandbox{Id: status.Sandbox.Id, State: apiv1.State_lost}}
+		return stateAlone(status.Sandbox)
 	case tokenInDoubt:
 		return &nodev1.Status{Error: errTenantsUnknown()}
 	case isOthers:
 		return &nodev1.Status{Error: errNoSandbox(id)}
 	case ownerInDoubt && isUnpublished(status.Sandbox):
-		return &nodev1.Status{Error: sandbox.Unavailable("neither the worker of sandbox %s nor its ledger has said whose it is", id)}
+		return stateAlone(status.Sandbox)
 	}
 	return status
+}
+
+func stateAlone(sb *apiv1.Sandbox) *nodev1.Status {
+	return &nodev1.Status{Sandbox: &apiv1.Sandbox{Id: sb.Id, State: sb.State, Stale: sb.Stale}}
 }
 
 func isUnpublished(sb *apiv1.Sandbox) bool {

@@ -11,16 +11,16 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-func TestOnlyALossIsToldWhereATokenOrAnOwnerIsInDoubt(t *testing.T) {
+func TestNothingOfASandboxIsToldWhereATokenOrAnOwnerIsInDoubt(t *testing.T) {
 	m, tables := &nodev1.ClusterMap{}, new(tenants.Tables)
 	require.NoError(t, tenants.Set(m, &apiv1.SetTenantRequest{Name: "a"}))
 	read := func(run string, state apiv1.State) *nodev1.Status {
-		whole := &apiv1.Sandbox{Id: "id", State: state, Run: run, Worker: "w"}
+		whole := &apiv1.Sandbox{Id: "id", State: state, Run: run, Worker: "w", Stale: state == apiv1.State_accepted}
 		return statusFor(&tenants.Caller{Tenant: "a"}, tables.Of(m), "id", run, &nodev1.Status{Sandbox: whole})
 	}
 	bareLoss := &apiv1.Sandbox{Id: "id", State: apiv1.State_lost}
 	require.Equal(t, "w", read("a~r", apiv1.State_lost).Sandbox.Worker)
-	require.Equal(t, apiv1.Error_unavailable, read("", apiv1.State_accepted).Error.GetCode())
+	require.Equal(t, &apiv1.Sandbox{Id: "id", State: apiv1.State_accepted, Stale: true}, read("", apiv1.State_accepted).Sandbox)
 	require.Equal(t, bareLoss, read("", apiv1.State_lost).Sandbox)
 
 	tables.Confirm(time.Now().Add(-tenants.TrustedFor - time.Second))

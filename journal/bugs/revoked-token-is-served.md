@@ -12,12 +12,12 @@
 **Cause.** A token was checked only as a call began, and where a scheduler could not know a token or an owner, it served the call.
 
 **Fix.** Each token has a context, which a map without it ends, and its calls and connections end with it. An operator is confined to the default tenant whenever the map is 1.2 s
-without confirmation, which is as long as the call that adds a tenant waits. An unknown owner gives 503. A token that is in doubt learns only that an ID of its tenant's is `lost`,
+without confirmation, which is as long as the call that adds a tenant waits. With an unknown owner a status has its state alone. A token that is in doubt learns only that an ID of its tenant's is `lost`,
 and not even that if the worker has a newer map.
 
 Refusing that last answer too was tried first. Tenants then never learned of their losses while a ledger was down, which promise 6 forbids.
 A scheduler and a worker that are cut off together cannot tell that case from a revocation.
 
-**Tests.** `TestTenants`, `TestOnlyALossIsToldWhereATokenOrAnOwnerIsInDoubt`, `TestASchedulerThatMayHaveMissedTheFirstTenantConfinesOperators`.
+**Tests.** `TestTenants`, `TestNothingOfASandboxIsToldWhereATokenOrAnOwnerIsInDoubt`, `TestASchedulerThatMayHaveMissedTheFirstTenantConfinesOperators`.
 
-**Cost.** In a cluster with tenants, the owner of an unpublished sandbox on a silent worker gets 503, where it read `accepted`. A cut-off scheduler still serves a revoked token for 15 s.
+**Cost.** In a cluster with tenants, the owner of an unpublished sandbox on a silent worker is not told the worker's name. [503 was tried first](dead-worker-fails-tenants-reads.md). A cut-off scheduler still serves a revoked token for 15 s.
