@@ -974,6 +974,6 @@ The same non-author read these.
 
 | change | verdict |
 |---|---|
-| `TestWhatWasReadFirstIsFetchedBeforeALaterStart` found 25 MiB cached, very likely since a worker fetches the rest after 5 s | The old test was wrong. It now bounds what was fetched when the image was ready, and also the cache within 5 s of that, as the reader asked. `TestAnImageIsReadOnDemandAndThenFetchedWhole` still has the same race. |
+| `TestWhatWasReadFirstIsFetchedBeforeALaterStart` found 25 MiB cached, very likely since a worker fetches the rest after 5 s | The old test was wrong. It now bounds what was fetched when the image was ready, and also the cache within 5 s of that, as the reader asked. `TestAnImageIsReadOnDemandAndThenFetchedWhole` had [the same race](bugs/image-tests-race-the-background-fill.md). |
 | The small disk's test names its image by digest | As strict. |
 | `TestAFullStoreFreesDeadLayersAndNoneThatItCouldNotHold` | As strict. It had required an unsafe deletion. |

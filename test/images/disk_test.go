@@ -24,13 +24,22 @@ func startOnSmallDisk(t *testing.T, sizeMiB int, flags ...string) lab {
 	config := workers(1, 4)
 	config.Schedulers = 1 // a refusal after a failover is not final
 	config.Flags = map[cluster.Role][]string{cluster.Worker: append(flags, "--scratch-mib=0")}
+	return start(t, withWorkerDisks(t, config, sizeMiB))
+}
+
+// startOnDemand starts one worker that never fetches the rest of an image, since that needs 8 GiB of free disk.
+func startOnDemand(t *testing.T, slots int) lab {
+	return start(t, withWorkerDisks(t, workers(1, slots), 6<<10))
+}
+
+func withWorkerDisks(t *testing.T, config cluster.Config, sizeMiB int) cluster.Config {
 	config.Prepare = func(node *cluster.Node, _ *exec.Cmd) error {
 		if node.Role != cluster.Worker {
 			return nil
 		}
 		return mountSmallDisk(t, node.Dir, sizeMiB)
 	}
-	return start(t, config)
+	return config
 }
 
 func mountSmallDisk(t *testing.T, dir string, sizeMiB int) error {

@@ -55,6 +55,17 @@ func (l lab) lastReady(t *testing.T) (at time.Time, bytes int) {
 	return at, bytes
 }
 
+// requireReadyWithLessThan bounds what was fetched for the latest start, and returns that. The cache shows it only until the rest may come.
+func (l lab) requireReadyWithLessThan(t *testing.T, mib int) (fetchedBytes int) {
+	t.Helper()
+	readyAt, fetchedBytes := l.lastReady(t)
+	require.Less(t, fetchedBytes, mib<<20)
+	if cachedMiB := l.cachedMiB(t); time.Since(readyAt) < restIsFetchedAfter {
+		require.Less(t, cachedMiB, mib)
+	}
+	return fetchedBytes
+}
+
 func (l lab) takeStoreAway(t *testing.T) (bringBack func()) {
 	store := l.cluster.DefaultStore()
 	require.NoError(t, os.Rename(store, store+".away"))
@@ -82,13 +93,27 @@ func TestALayerIsDownloadedStoredAndCachedOnce(t *testing.T) {
 	l.takeStoreAway(t) // which sandboxes that asked for all of their images do without
 }
 
-func TestAnImageIsReadOnDemandAndThenFetchedWhole(t *testing.T) {
-	l := start(t, workers(1, 2))
+// pushTwoFiles pushes an image of 31 MiB, and returns the sums of its /first and /rest.
+func (l lab) pushTwoFiles(t *testing.T) (image, firstSum, restSum string) {
 	first, firstSum := randomLayer("first", 6)
 	rest, restSum := randomLayer("rest", 24)
-	image := l.push(t, "lazy:v1", v1.Config{}, busybox(t), first, rest)
+	return l.push(t, "lazy:v1", v1.Config{}, busybox(t), first, rest), firstSum, restSum
+}
+
+func TestAnImageIsReadOnDemand(t *testing.T) {
+	l := startOnDemand(t, 1)
+	image, firstSum, _ := l.pushTwoFiles(t)
 	s := l.open(t, &apiv1.CreateRequest{Image: image})
 	require.Less(t, l.cachedMiB(t), 3)
+	require.Equal(t, firstSum, s.sh("sha256sum < /first"))
+	require.Less(t, l.cachedMiB(t), 3+6)
+}
+
+func TestAnImageIsReadOnDemandAndThenFetchedWhole(t *testing.T) {
+	l := start(t, workers(1, 2))
+	image, firstSum, restSum := l.pushTwoFiles(t)
+	s := l.open(t, &apiv1.CreateRequest{Image: image})
+	l.requireReadyWithLessThan(t, 3)
 	require.Equal(t, firstSum, s.sh("sha256sum < /first"))
 
 	within(t, "the rest", func() bool { return l.cachedMiB(t) >= 31 })
@@ -109,18 +134,13 @@ func TestWhatWasReadFirstIsFetchedBeforeALaterStart(t *testing.T) {
 	l.restart(t, cluster.Collector)
 
 	s := l.open(t, &apiv1.CreateRequest{Image: image})
-	readyAt, fetched := l.lastReady(t)
-	if cachedMiB := l.cachedMiB(t); time.Since(readyAt) < restIsFetchedAfter {
-		require.Less(t, cachedMiB, 8)
-	}
-	require.Greater(t, fetched, 3_000_000)
-	require.Less(t, fetched, 8<<20)
+	require.Greater(t, l.requireReadyWithLessThan(t, 8), 3_000_000)
 	l.takeStoreAway(t)
 	require.Equal(t, want, s.sh(script))
 }
 
 func TestAnOutageOfTheStoreIsAStallAndNoTimeout(t *testing.T) {
-	l := start(t, workers(1, 3))
+	l := startOnDemand(t, 3)
 	large, sum := randomLayer("large", 8)
 	padding := make([]byte, 5<<20)
 	rand.Read(padding)
@@ -152,7 +172,7 @@ func TestAnOutageOfTheStoreIsAStallAndNoTimeout(t *testing.T) {
 
 // A loop device takes 128 reads at once. A start that had to read a directory would wait behind those, past its deadline.
 func TestNoCreateIsAcceptedBehindADeviceFullOfHungReads(t *testing.T) {
-	l := start(t, workers(1, 3))
+	l := startOnDemand(t, 3)
 	entries := []imagetest.Entry{imagetest.File("unread/until/now", 0o644, "")}
 	for i := range 200 {
 		content := make([]byte, 256<<10)
@@ -198,7 +218,7 @@ func TestAReadThatWaitsForAPausedWorkerIsNoTimeout(t *testing.T) {
 }
 
 func TestTheFenceKillsASandboxWhoseReadHangs(t *testing.T) {
-	l := start(t, workers(1, 1))
+	l := startOnDemand(t, 1)
 	name := rand.Text()
 	large, _ := randomLayer(name, 8)
 	s := l.open(t, &apiv1.CreateRequest{Image: l.push(t, "hung:v1", v1.Config{}, busybox(t), large)})
