@@ -239,6 +239,8 @@ func (r NetworkRule) covers(asked NetworkRule) bool {
 		return !slices.ContainsFunc(NotPublic, asked.Addresses.Overlaps)
 	case asked.Name != "":
 		return r.Names(asked.Name)
+	case first.IsLoopback() && !r.reaches(first):
+		return false
 	default:
 		return r.Addresses.Contains(first) && r.Addresses.Bits() <= asked.Addresses.Bits() && (!asked.Addresses.IsSingleIP() || asked.reaches(first))
 	}

@@ -12,15 +12,16 @@ import (
 func TestNetworkPolicy(t *testing.T) {
 	var policy NetworkPolicy
 	require.NoError(t, policy.Set("model.lab:8000,*.Mirror.org:443,10.1.0.0/16:80"))
-	require.NoError(t, policy.Set("192.0.2.7:22,0.0.0.0/0:81"))
+	require.NoError(t, policy.Set("192.0.2.7:22,0.0.0.0/0:81,127.0.0.0/8:82"))
 	for _, bad := range []string{"", "model.lab", "model.lab:*", "*:80", "*.10.0.0.1:80", "10.0.0.0/33:80", "[::1]:80"} {
 		require.Error(t, new(NetworkPolicy).Set(bad), bad)
 	}
 	for code, destinations := range map[apiv1.Error_Code][]string{
-		0: {"*.mirror.org:443", "*.a.mirror.org:443", "10.1.2.0/24:80", "MODEL.lab:8000", "files.mirror.org:443", "a.b.mirror.org:443", "10.1.2.3:80", "192.0.2.7:22", "198.51.100.1:81"},
+		0: {"*.mirror.org:443", "*.a.mirror.org:443", "10.1.2.0/24:80", "MODEL.lab:8000", "files.mirror.org:443", "a.b.mirror.org:443", "10.1.2.3:80", "192.0.2.7:22", "198.51.100.1:81", "127.0.0.1:82"},
 		apiv1.Error_forbidden: {
 			"model.lab:8001", "x.model.lab:8000", "mirror.org:443", "evilmirror.org:443", "10.2.0.1:80", "192.0.2.8:22", "any.name:81",
 			"169.254.169.254:81", "*.org:443", "10.0.0.0/8:80", "model.lab:8000-8001", "public:81", "100.100.100.200:81", "0.0.0.0:81", "224.0.0.1:81",
+			"127.0.0.1:81", "127.0.0.0/8:81",
 		},
 		apiv1.Error_bad_request: {"model.lab", "model.lab:0", "model.lab:70000", "model.lab:9-8", "public:", "10.0.0:80@public", ":80@public", "[::1]:80", "2852039166:81", "a b:80", ":80"},
 	} {
