@@ -914,7 +914,7 @@ Models that had not written them read these.
 
 It showed that a removal kills by adding the tenant again and reading the old sandbox, which is [the bug](bugs/new-tenant-gets-a-removed-ones-work.md). It now requires 404 for that,
 that the cell's counts show the idle sandboxes ended with none lost, and that the result in the store says `killed`.
-Its plain HTTP requests also [connect again after a handshake of 10 s](bugs/stalled-handshake-fails-a-test.md). A non-author found that slightly looser: it would hide a scheduler that stalls one.
+For a while its plain HTTP requests [connected again after a handshake of 10 s](bugs/stalled-handshake-fails-a-test.md). A non-author found that slightly looser, so it was undone.
 
 ## The changes up to d200239f
 

@@ -9,6 +9,7 @@ A scheduler does that only to one that has not authenticated in 10 s, as it must
 
 A race in reusing connections was the first guess, and did not show: 110,000 requests on 16 connections to a gateway closed none, and nor did 4,000 of the test's own on a real cluster.
 
-**Fix.** The test connects again if, and only if, its handshake took 10 s. The project's own clients already do.
+**Fix.** Tests stalled together whenever the race detector mapped its shadow memory anew, which the Makefile's `GORACE` now prevents. That this was the stall here is inferred.
+Having the test connect again after a handshake of 10 s was tried, and undone: a non-author found that it would hide a scheduler that stalls one.
 
 **Cost.** None.

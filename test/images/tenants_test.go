@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptrace"
 	"os"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -27,7 +25,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
-	"github.com/swarmbox/swarmbox/internal/rpc/port"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -70,18 +67,8 @@ func (m team) command(t *testing.T, args ...string) string {
 	return out
 }
 
-// send connects again only if this machine stalled a handshake for so long that the scheduler had to close it.
-func (m team) send(t *testing.T, req *http.Request) (resp *http.Response) {
-	var err error
-	within(t, "a handshake that is in time", func() bool {
-		began, stalled := time.Now(), false
-		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { stalled = time.Since(began) >= port.StrangerTimeout }}
-		resp, err = m.web.Do(req.WithContext(httptrace.WithClientTrace(req.Context(), trace)))
-		if req.GetBody != nil {
-			req.Body, _ = req.GetBody()
-		}
-		return err == nil || !stalled
-	})
+func (m team) send(t *testing.T, req *http.Request) *http.Response {
+	resp, err := m.web.Do(req)
 	require.NoError(t, err)
 	return resp
 }
