@@ -71,9 +71,9 @@ type collector struct {
 	reads   *reads
 	shares  shares
 	sizes   *sizes
-	// A segment may have been committed since a receipt was last stored, and one has been since the collector started.
-	committed, hasCommitted atomic.Bool
-	receiptKeeper           receiptKeeper
+	// hasCommitted says that a segment has been committed since the collector started.
+	hasCommitted  atomic.Bool
+	receiptKeeper receiptKeeper
 	// sweptEarlier says that a sweep has met segments of an earlier life, since they were last looked over.
 	sweptEarlier atomic.Bool
 	// notesDue says that the ledger may have notes to store.
@@ -99,6 +99,7 @@ type collector struct {
 	// The latest receipt from the ledger, and the one that was in the store when this collector started.
 	receipt, storedReceipt []byte
 	receiptReadAt          time.Time
+	lastCommit             *nodev1.CommitResponse
 	packer                 packer
 	due                    *time.Timer // calls the packer again
 	storeErr               error       // why the store is taken to be down

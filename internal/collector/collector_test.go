@@ -3,6 +3,7 @@ package collector
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -42,7 +43,6 @@ type cell struct {
 	breaksCommitsOver      atomic.Int32 // so many bytes, if set
 
 	mu      sync.Mutex
-	joins   atomic.Uint32
 	shown   [][]byte // the receipts in the latest announcement
 	cellID  string   // the first that was offered
 	commits []*nodev1.CommitRequest
@@ -114,7 +114,7 @@ func (c *cell) Commit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1.C
 		return &nodev1.CommitResponse{TooOld: true}, nil
 	}
 	c.commits = append(c.commits, req)
-	resp := &nodev1.CommitResponse{Receipt: []byte("receipt"), NextIncarnation: c.joins.Load()}
+	resp := &nodev1.CommitResponse{Receipt: fmt.Append(nil, "receipt ", len(c.commits))}
 	if c.proof != nil {
 		c.proof = &nodev1.StoreProof{Segment: cmp.Or(req.Segment, c.proof.Segment), SegmentVersion: uint64(len(c.commits)), ImageStamp: max(req.ImageStamp, c.proof.ImageStamp)}
 		resp.StoreProof, resp.Life = c.proof, 0xabc

@@ -192,7 +192,7 @@ func TestAReceiptOutlivesItsCollectorInTheStore(t *testing.T) {
 	require.NoError(t, first.ship("a"))
 	require.Eventually(t, func() bool {
 		stored, _ := os.ReadFile(filepath.Join(c.dir, "cell-0", receiptName))
-		return string(stored) == "receipt"
+		return string(stored) == "receipt 1"
 	}, patience, poll)
 	first.kill()
 	c.mu.Lock()
@@ -203,7 +203,7 @@ func TestAReceiptOutlivesItsCollectorInTheStore(t *testing.T) {
 	require.Eventually(t, func() bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return len(c.shown) == 2 && len(c.shown[0]) == 0 && string(c.shown[1]) == "receipt"
+		return len(c.shown) == 2 && len(c.shown[0]) == 0 && string(c.shown[1]) == "receipt 1"
 	}, patience, poll)
 }
 

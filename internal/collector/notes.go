@@ -57,5 +57,5 @@ func (c *collector) putNotes(ctx context.Context, notes *nodev1.Notes) (stored b
 	if err != nil || resp.TooOld {
 		return false, err
 	}
-	return true, c.storeReceiptOf(resp)
+	return true, c.storeReceipt()
 }

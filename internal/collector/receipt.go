@@ -19,7 +19,7 @@ import (
 const (
 	receiptName     = "receipt"
 	maxReceiptBytes = 256
-	// storeReceiptEvery applies while segments are being committed. It is longer than announceEvery, so the receipt covers them.
+	// storeReceiptEvery applies while the store's is behind. It is longer than announceEvery, so the receipt covers the commits.
 	storeReceiptEvery = 3 * time.Second
 )
 
@@ -34,32 +34,62 @@ func (c *collector) receipts(restartedBy time.Time) (all [][]byte, storedIsRead 
 // A receiptKeeper has what keeps the store's receipt up to date.
 type receiptKeeper struct {
 	readAgain chan struct{}
+	// behind says that the store's receipt may not cover a commit, and failing that the last try to store one failed.
+	behind, failing atomic.Bool
 
 	storing sync.Mutex
-	// nextIncarnation is the cell's, as of the last receipt that a commit had stored.
-	nextIncarnation atomic.Uint32
+	turns   atomic.Uint64 // how many have begun under storing
+	err     error         // of the last
+	stored  *nodev1.CommitResponse
 }
 
-// storeReceiptOf returns once the store has a receipt that follows every join before a commit. A backup that lacks the commit then
-// either lacks that receipt's entry, or has a live worker to wait for.
-func (c *collector) storeReceiptOf(commit *nodev1.CommitResponse) error {
-	k := &c.receiptKeeper
-	if len(commit.Receipt) == 0 || k.nextIncarnation.Load() == commit.NextIncarnation {
-		return nil
+// hearReceipt keeps the answer to the latest commit, in whatever order answers come.
+func (c *collector) hearReceipt(commit *nodev1.CommitResponse) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	last := c.lastCommit
+	isEarlier := commit.GetLife() == last.GetLife() && commit.GetStoreProof().GetSegmentVersion() < last.GetStoreProof().GetSegmentVersion()
+	if len(commit.GetReceipt()) > 0 && !commit.TooOld && !isEarlier {
+		c.lastCommit = commit
 	}
+}
+
+// storeReceipt returns once the store's receipt covers this collector's commits so far, so that it shows up any backup that
+// lacks one. Callers that wait together share a write.
+func (c *collector) storeReceipt() error {
+	k := &c.receiptKeeper
+	turns := k.turns.Load()
 	k.storing.Lock()
 	defer k.storing.Unlock()
-	if k.nextIncarnation.Load() == commit.NextIncarnation {
+	if k.turns.Load() > turns { // one has begun and ended since this caller's commit
+		return k.err
+	}
+	k.turns.Add(1)
+	k.err = c.storeLastReceipt()
+	return k.err
+}
+
+func (c *collector) storeLastReceipt() error {
+	k := &c.receiptKeeper
+	c.mu.Lock()
+	commit := c.lastCommit
+	c.mu.Unlock()
+	if commit == k.stored {
+		return nil
+	}
+	k.stored = commit
+	// One object that keeps failing must not hold up every result. So a failure costs one try, and is then left to receiptLoop.
+	if k.failing.Load() {
+		k.behind.Store(true)
 		return nil
 	}
 	if _, isRead := c.receipts(time.Time{}); !isRead {
 		_ = c.loadReceipt() // one that cannot be read proves nothing, and is better replaced
 	}
-	// One object that keeps failing must not hold up every result. So a failure costs one try, and is then left to receiptLoop.
-	defer k.nextIncarnation.Store(commit.NextIncarnation)
 	if err := c.putSmall(receiptName, commit.Receipt); err != nil {
 		c.hasCommitted.Store(true)
-		c.committed.Store(true)
+		k.failing.Store(true)
+		k.behind.Store(true)
 		return fmt.Errorf("storing the ledger's receipt: %w", err)
 	}
 	return nil
@@ -82,16 +112,17 @@ func (c *collector) readReceiptLoop() {
 	}
 }
 
-// receiptLoop replaces the store's receipt, once that has been read.
+// receiptLoop makes up for a write that failed, or a commit whose answer was lost.
 func (c *collector) receiptLoop() {
-	due := false
+	k, due := &c.receiptKeeper, false
 	for ctxtime.Sleep(c.ctx, storeReceiptEvery) {
-		committed := c.committed.Swap(false)
+		behind := k.behind.Swap(false)
 		receipts, isRead := c.receipts(time.Time{})
-		if (due || committed) && isRead && len(receipts[0]) > 0 && c.ready() == nil {
+		if (due || behind) && isRead && len(receipts[0]) > 0 && c.ready() == nil {
 			due = c.putSmall(receiptName, receipts[0]) != nil
+			k.failing.Store(due)
 		}
-		due = due || committed // the next receipt is sure to cover the last of them
+		due = due || behind // the next receipt is sure to cover the last commit
 	}
 }
 

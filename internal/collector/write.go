@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,16 @@ func (c *collector) deliver(parcels []parcel) {
 	}
 	d.committed = make([]bool, len(d.shipments))
 	err := c.writeAll(d)
+	c.mu.Lock()
+	c.packer.finished(parcels, time.Now())
+	c.startWrites()
+	c.mu.Unlock()
+	if slices.Contains(d.committed, true) {
+		if unproven := c.storeReceipt(); unproven != nil {
+			err = unproven
+			clear(d.committed)
+		}
+	}
 	committed := d.committed
 	for _, p := range parcels {
 		resp := &nodev1.ShipResponse{Crowded: len(parcels) > 1, RefusedIncarnations: d.refused[p.request.Worker]}
@@ -64,10 +75,6 @@ func (c *collector) deliver(parcels []parcel) {
 			p.done <- outcome{response: resp}
 		}
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.packer.finished(parcels, time.Now())
-	c.startWrites()
 }
 
 // writeAll divides a segment that is too large, and passes over a result that fails even in pieces. It stops at any other failure.
@@ -182,9 +189,9 @@ func (c *collector) commit(ctx context.Context, req *nodev1.CommitRequest) (*nod
 	}
 	if err == nil {
 		c.hasCommitted.Store(true)
-		err = c.storeReceiptOf(resp)
+	} else {
+		c.receiptKeeper.behind.Store(true)
 	}
-	c.committed.Store(true)
 	if err != nil && c.ctx.Err() == nil {
 		c.Logger.Warn("cannot commit a segment", "segment", segment.Name(req.Segment), "error", err)
 	}
@@ -194,6 +201,9 @@ func (c *collector) commit(ctx context.Context, req *nodev1.CommitRequest) (*nod
 func (c *collector) sendCommit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {
 	resp, err := c.callCommit(ctx, req)
 	c.hearProof(resp)
+	if req.Segment != nil {
+		c.hearReceipt(resp)
+	}
 	return resp, err
 }
 

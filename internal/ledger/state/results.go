@@ -150,7 +150,7 @@ func (s *State) Committed(req *nodev1.CommitRequest) *nodev1.CommitResponse {
 	resp := &nodev1.CommitResponse{TooOld: !s.segments[nameOf(req.Segment)] || req.Segment.GetFolder() != s.head.Folder}
 	resp.StoreProof, resp.Life = s.StoreProof(), s.Life()
 	if len(req.Entries) > 0 || len(s.live) > 0 { // an idle ledger may be a restored one, whose latest disks will yet come back
-		resp.Receipt, resp.NextIncarnation = s.Receipt(), s.head.NextIncarnation
+		resp.Receipt = s.Receipt()
 	}
 	for i, e := range req.Entries {
 		if s.shipper(e) == nil {

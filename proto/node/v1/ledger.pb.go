@@ -4057,10 +4057,8 @@ type CommitResponse struct {
 	TooOld bool `protobuf:"varint,1,opt,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"`
 	// The indexes of the entries that will never count, since the ledger does not know their incarnations as their workers'.
 	Refused []uint32 `protobuf:"varint,2,rep,packed,name=refused,proto3" json:"refused,omitempty"`
-	// A receipt for this commit, and the number of the cell's next incarnation. Whenever that number has changed, the collector
-	// stores the receipt before it acknowledges anything. Neither is set for the notes of a cell that has no workers.
-	Receipt         []byte `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	NextIncarnation uint32 `protobuf:"varint,4,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
+	// A receipt for this commit, which the collector stores before it acknowledges anything. The notes of a cell that has no workers get none.
+	Receipt []byte `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The proof after this commit, and the life that it is of.
 	StoreProof    *StoreProof `protobuf:"bytes,1060,opt,name=store_proof,json=storeProof,proto3" json:"store_proof,omitempty"`
 	Life          uint64      `protobuf:"fixed64,1061,opt,name=life,proto3" json:"life,omitempty"`
@@ -4117,13 +4115,6 @@ func (x *CommitResponse) GetReceipt() []byte {
 		return x.Receipt
 	}
 	return nil
-}
-
-func (x *CommitResponse) GetNextIncarnation() uint32 {
-	if x != nil {
-		return x.NextIncarnation
-	}
-	return 0
 }
 
 func (x *CommitResponse) GetStoreProof() *StoreProof {
@@ -5396,12 +5387,11 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x16\n" +
 	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x12\n" +
 	"\x04size\x18\x06 \x01(\rR\x04size\x12\x18\n" +
-	"\adamaged\x18< \x01(\bR\adamaged\"\xdd\x01\n" +
+	"\adamaged\x18< \x01(\bR\adamaged\"\xb2\x01\n" +
 	"\x0eCommitResponse\x12\x17\n" +
 	"\atoo_old\x18\x01 \x01(\bR\x06tooOld\x12\x18\n" +
 	"\arefused\x18\x02 \x03(\rR\arefused\x12\x18\n" +
-	"\areceipt\x18\x03 \x01(\fR\areceipt\x12)\n" +
-	"\x10next_incarnation\x18\x04 \x01(\rR\x0fnextIncarnation\x12>\n" +
+	"\areceipt\x18\x03 \x01(\fR\areceipt\x12>\n" +
 	"\vstore_proof\x18\xa4\b \x01(\v2\x1c.swarmbox.node.v1.StoreProofR\n" +
 	"storeProof\x12\x13\n" +
 	"\x04life\x18\xa5\b \x01(\x06R\x04life\"\xdb\x01\n" +

@@ -1470,7 +1470,6 @@ func (m *CommitResponse) CloneVT() *CommitResponse {
 	}
 	r := new(CommitResponse)
 	r.TooOld = m.TooOld
-	r.NextIncarnation = m.NextIncarnation
 	r.StoreProof = m.StoreProof.CloneVT()
 	r.Life = m.Life
 	if rhs := m.Refused; rhs != nil {
@@ -6059,11 +6058,6 @@ func (m *CommitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
-	if m.NextIncarnation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextIncarnation))
-		i--
-		dAtA[i] = 0x20
-	}
 	if len(m.Receipt) > 0 {
 		i -= len(m.Receipt)
 		copy(dAtA[i:], m.Receipt)
@@ -8341,9 +8335,6 @@ func (m *CommitResponse) SizeVT() (n int) {
 	l = len(m.Receipt)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.NextIncarnation != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextIncarnation))
 	}
 	if m.StoreProof != nil {
 		l = m.StoreProof.SizeVT()
@@ -19197,25 +19188,6 @@ func (m *CommitResponse) UnmarshalVT(dAtA []byte) error {
 				m.Receipt = []byte{}
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextIncarnation", wireType)
-			}
-			m.NextIncarnation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NextIncarnation |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 1060:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StoreProof", wireType)
@@ -31539,25 +31511,6 @@ func (m *CommitResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Receipt = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextIncarnation", wireType)
-			}
-			m.NextIncarnation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NextIncarnation |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 1060:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StoreProof", wireType)
