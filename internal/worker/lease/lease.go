@@ -326,12 +326,16 @@ func (l *Lease) Acknowledged(resp *nodev1.PublishResponse, now time.Time) bool {
 	}
 	asked, ok := l.find(resp.Number)
 	if !ok {
-		resp.CancelledRuns = nil
+		resp.CancelledRuns, resp.PausedRuns = nil, nil
 		return true
 	}
 	l.renew(resp, asked.at)
 	l.hearCancels(resp, asked)
-	l.knowsPauses = l.knowsPauses || !resp.PausesUnknown && !resp.MoreCancels
+	if resp.Cancels > l.cancels {
+		resp.PausedRuns = nil // they would wake a run whose kill it has yet to hear
+	} else {
+		l.knowsPauses = l.knowsPauses || !resp.PausesUnknown && !resp.MoreCancels
+	}
 	if !resp.ChangesDeferred {
 		l.dropNews(resp.Number)
 	}

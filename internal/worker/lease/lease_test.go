@@ -207,6 +207,25 @@ func TestAnOverlappingAnswerThatLeavesACancellationOutIsNotGuessedAt(t *testing.
 	require.EqualValues(t, 1, l.Next(start).Cancels)
 }
 
+// A kill ends its run's pause, so a worker that took only that would wake the run.
+func TestAnAnswerWhoseKillsAreDroppedEndsNoPause(t *testing.T) {
+	l := New("w", &nodev1.JoinResponse{})
+	answer := func(req *nodev1.PublishRequest) *nodev1.PublishResponse {
+		resp := &nodev1.PublishResponse{Number: req.Number, Cancels: 2, CancelledRuns: []string{"paused"}, PausedRuns: &nodev1.PausedRuns{Version: 2}}
+		l.Acknowledged(resp, start)
+		return resp
+	}
+	first, second := l.Next(start), l.Next(start)
+	l.Acknowledged(&nodev1.PublishResponse{Number: first.Number, Cancels: 1}, start) // which was overtaken
+	dropped := answer(second)
+	require.Empty(t, dropped.CancelledRuns)
+	require.Nil(t, dropped.PausedRuns)
+
+	next := answer(l.Next(start))
+	require.Equal(t, []string{"paused"}, next.CancelledRuns)
+	require.NotNil(t, next.PausedRuns)
+}
+
 func TestAWorkerThatStaysBehindWithCancellationsStopsAccepting(t *testing.T) {
 	l := New("w", &nodev1.JoinResponse{})
 	for now := start; now.Sub(start) < 2*timing.Lease; now = now.Add(timing.PublishEvery) {
