@@ -118,6 +118,32 @@ func TestOnlyAReaderThatAsksCanCatchUpPastUnreadableResults(t *testing.T) {
 	require.Equal(t, ids[2:3], got)
 }
 
+func TestAPartialPageThatLeavesAGapUntriedIsNotCaughtUp(t *testing.T) {
+	r, cells := newCells(t, 2)
+	req := &apiv1.ReadFeedRequest{Run: "run"}
+	for i, gaps := range []int{2 * maxGapsTried, 1} {
+		c := cells[i]
+		for range gaps {
+			c.addAdjacent(2)
+			c.failing.Store(uint64(len(c.entries)-1), true)
+		}
+		got, _ := drain(t, r, req)
+		require.Len(t, got, gaps)
+	}
+	cells[0].hung.Store(true)
+	req.Partial = true
+	errs := make(chan error, 8) // each page draws its gaps at random
+	for range cap(errs) {
+		go func() {
+			_, err := r.Read(t.Context(), req)
+			errs <- err
+		}()
+	}
+	for range cap(errs) {
+		require.Equal(t, apiv1.Error_unavailable, apiv1.ErrorOf(<-errs).GetCode(), "the cell that answers still owes a result")
+	}
+}
+
 func TestAGapThatExpiresIsToldWithTheCursorAfterIt(t *testing.T) {
 	r, cells := newCells(t, 1)
 	cells[0].addAdjacent(2)

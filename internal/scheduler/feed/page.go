@@ -34,6 +34,8 @@ const (
 
 var errAbsent error = sandbox.Unavailable("this scheduler hears from the ledger of none of the feed's cells")
 
+var errGapsUntried error = sandbox.Unavailable("the cursor owes more unreadable results than one page can try, and a cell has failed to answer for the first of them")
+
 // A page is the state of one call of Read. Each shard that may have entries is read by its own goroutine.
 type page struct {
 	reader  *Reader
@@ -276,7 +278,7 @@ func (p *page) finish(resp *apiv1.ReadFeedResponse) (*apiv1.ReadFeedResponse, er
 		slices.ContainsFunc(p.shards[len(p.shards)-p.at.gaps():], func(l shardState) bool { return !l.tried && !l.missing })
 	var failure error
 	if owing {
-		failure = p.gapErr
+		failure = cmp.Or(p.gapErr, errGapsUntried)
 	}
 	for i, l := range p.shards {
 		if at := p.at.shards[i]; l.missing && !at.isGap() {
