@@ -6,11 +6,11 @@
 
 **Cause.** Only the store's receipt can show that such a backup is old. A timer of 3 s wrote it, and only after results.
 
-**Fix.** Each commit is answered with a receipt. If a worker has joined since the last one was stored, the collector stores it before it acknowledges anything. That goes for notes too. So a backup either lacks the receipt's entry or has a live worker to wait for. A collector also reads the store's receipt again whenever a replica is back, since another may have written it.
+**Fix.** Each commit is answered with a receipt. The collector stores it before it acknowledges anything. That goes for notes too. At first it did so only after a join, which [was not enough](cut-off-worker-vouches-for-a-backup.md). A collector also reads the store's receipt again whenever a replica is back, since another may have written it.
 
-**Test.** `TestTheFirstResultAfterAJoinIsAcknowledgedOnlyOnceItsReceiptIsStored`.
+**Test.** `TestAResultIsAcknowledgedOnlyOnceItsReceiptIsStored`.
 
-**Cost.** One small write by each collector after a join. Sandboxes of the second before a new worker's first note can still be forgotten, if its disk is lost too.
+**Cost.** One small write for each segment. Sandboxes of the second before a new worker's first note can still be forgotten, if its disk is lost too.
 
 **What lost.** To list the store for segments that the log lacks. A segment that was written and never committed looks the same.
 
