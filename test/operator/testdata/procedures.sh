@@ -66,7 +66,9 @@ on "$control" "echo SWARMBOX_RESULT_RETENTION=48h >>/etc/swarmbox/ledger.env"
 on c3 "echo $(quoted SWARMBOX_REPLACE_RESULT_RETENTION)=24h >>/etc/swarmbox/ledger.env"
 eval "$(block 8)"
 eval "$(block 7 '2,$d')"
-for host in $control; do on $host "$(block 9)"; done
+for role in "ledger ports='6500 6501'" "collector ports='8500 8501'" "scheduler ports='7500 7501'"; do
+  for host in $control; do on $host "$(quoted "role=$role"); $(block 9)"; done
+done
 for host in m1 m2; do on $host "$(block 10)"; done
 all_is_kept
 
