@@ -2,6 +2,9 @@ package linux
 
 import (
 	"context"
+	"slices"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -55,6 +58,24 @@ func (p *process) holdBack(held bool) {
 	if b.cgroups.setQuota(b.limits.quotaMillis) != nil { // v1 refuses a quota above an ancestor's
 		_ = b.cgroups.setQuota(noQuota)
 	}
+}
+
+// giveWay evicts a sandbox, but gives one whose program has ended one chance to finish. Its memory is on its way back, and it has a result.
+func (b *borrower) giveWay(shortOf apiv1.Supply) {
+	if shortOf != apiv1.Supply_memory || b.idle || slices.ContainsFunc(b.slot.cgroups.threads(), mayRunOn) || b.exiting.Swap(true) {
+		b.evict(shortOf)
+	}
+}
+
+// mayRunOn reports whether a thread is a program's, and has not begun to exit.
+func mayRunOn(tid int) bool {
+	const exiting = 0x4 // the kernel's PF_EXITING
+	thread, err := procfs.NewProc(tid)
+	if err != nil {
+		return false
+	}
+	stat, err := thread.Stat()
+	return err == nil && stat.Flags&exiting == 0 && innermostPid(tid) != "1"
 }
 
 func (p *process) evict(shortOf apiv1.Supply) {

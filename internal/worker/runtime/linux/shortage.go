@@ -60,6 +60,7 @@ type borrower struct {
 	firstHeldAt          time.Time // in this shortage
 	reclaimedAt          time.Time // when that last began
 	reclaiming           atomic.Bool
+	exiting              atomic.Bool // it was about to be evicted, but its program had ended
 	vouchedAt            time.Time
 	vouching             atomic.Bool
 	swappedBytes         int64
@@ -75,6 +76,7 @@ func (b *borrower) noteUse(bytes int64, now time.Time) {
 }
 
 func (b *borrower) setHeld(held bool, now time.Time) {
+	held = held && !b.exiting.Load()
 	if held && b.firstHeldAt.IsZero() {
 		b.firstHeldAt = now
 	}
@@ -236,7 +238,7 @@ func (v *evictor) makeRoom(all, above []*borrower, room headroom, now time.Time)
 	case !urgent && victim.mayReclaim(now):
 		v.beginReclaim(victim, now)
 	case v.headroom().spareBytes() < 0: // a reclaim may have ended since it was measured
-		go victim.evict(v.kind()) // which can wait for its disk
+		go victim.giveWay(v.kind()) // which can wait for its disk
 		v.dying, v.evictedAt = victim, now
 	}
 }

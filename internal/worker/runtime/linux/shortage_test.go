@@ -49,6 +49,22 @@ func TestOnlyASandboxAboveItsRequestIsEvictedThoughOthersAreLarger(t *testing.T)
 	runtimetest.RequireEnding(t, overrun, apiv1.Reason_out_of_memory, runtime.KilledExitCode)
 }
 
+func TestAProgramThatHasEndedIsNotEvictedUnlessItsSandboxLingers(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{})
+	for _, lingers := range []bool{false, true} {
+		s := h.Begin(runtimetest.Command("sleep", "1000"))
+		pick, notice := linux.AsVictim(s.Process), linux.EndUnnoticed(t, s.Process)
+		if pick(); lingers {
+			pick()
+		}
+		notice()
+		s.Wait() // it is lost either way, for the signal from its host
+		require.Equal(t, lingers, evictionOf(s) != nil)
+	}
+}
+
 func TestAPausedSandboxAboveItsRequestIsEvictedAndOneWithinItIsNot(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
