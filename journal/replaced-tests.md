@@ -967,6 +967,8 @@ A third found that form looser too, since it excused refusals by stolen time. **
 
 *trainers-keys-expire* failed once because no rerun had finished: the only one was lost too. A seventh trainer now has reruns enough for every fault. The judge is as it was.
 A non-author found that the six then needed no rerun, so one of theirs must now end too, in a result or a loss.
+That failed once with no rule broken: all six jobs of the trainer with one rerun were on two workers that no fault touched. It now has twelve jobs. That makes the chance smaller, and does not remove it.
+The faults, seeds, judge and demands are unchanged.
 
 ## Three tests of images
 
@@ -977,3 +979,8 @@ The same non-author read these.
 | `TestWhatWasReadFirstIsFetchedBeforeALaterStart` found 25 MiB cached, very likely since a worker fetches the rest after 5 s | The old test was wrong. It now bounds what was fetched when the image was ready, and also the cache within 5 s of that, as the reader asked. `TestAnImageIsReadOnDemandAndThenFetchedWhole` had [the same race](bugs/image-tests-race-the-background-fill.md). |
 | The small disk's test names its image by digest | As strict. |
 | `TestAFullStoreFreesDeadLayersAndNoneThatItCouldNotHold` | As strict. It had required an unsafe deletion. |
+
+## `TestWorkersThatShareNoFilesCountEachOthersPromises`
+
+It failed once by counting 512 MiB too much. Its random sources are hashed to 18 bits, and so can meet each other or a real worker's. Alone it failed once in 20,000 runs, by counting its processes as memory.
+That the first failure was such a meeting is inferred. The test now picks sources that are vacant, and its assertions are the same. Between real workers a meeting only makes them count too much.

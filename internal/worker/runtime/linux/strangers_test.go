@@ -10,19 +10,35 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 )
 
+// vacantSource returns a name whose short hash neither this test nor any worker on the machine has a promise under.
+func vacantSource(taken map[int64]bool) string {
+	s := openStrangers("", 0)
+	defer s.close()
+	for p := &s.memory; ; {
+		name := rand.Text()
+		if p.drawFrom(name); !taken[p.source] && p.lockedIn(p.startOf(0), p.startOf(1<<groupBits)) == 0 {
+			taken[p.source] = true
+			return name
+		}
+	}
+}
+
 func TestWorkersThatShareNoFilesCountEachOthersPromises(t *testing.T) {
-	source, heard := rand.Text(), int64(1)
+	type sources struct{ memory, processes string }
+	taken := map[int64]bool{}
+	vacant := func() sources { return sources{vacantSource(taken), vacantSource(taken)} }
+	source, heard := vacant(), int64(1)
 	if os.Geteuid() != 0 {
 		heard = 0
 	}
-	promise := func(source, group string, worker int, amount int64) *strangers {
+	promise := func(source sources, group string, worker int, amount int64) *strangers {
 		s := openStrangers(group, worker)
-		s.memory.drawFrom("memory " + source)
-		s.processes.drawFrom("pids " + source)
+		s.memory.drawFrom(source.memory)
+		s.processes.drawFrom(source.processes)
 		s.Tell(admission.Supplies{MemoryMiB: amount, Processes: 2 * amount})
 		return s
 	}
-	own, kin, elsewhere := promise(source, "a", 0, 64), promise(source, "a", 1, 128), promise(rand.Text(), "b", 2, 256)
+	own, kin, elsewhere := promise(source, "a", 0, 64), promise(source, "a", 1, 128), promise(vacant(), "b", 2, 256)
 	first, second, third := promise(source, "b", 0, 512), promise(source, "b", 1, 1024), promise(source, "c", 0, 2048)
 	for _, s := range []*strangers{own, kin, elsewhere, first, second} {
 		defer s.close()

@@ -14,7 +14,8 @@ import swarmbox
 from swarmbox import Job, Lost, Outcome
 
 JOBS_PER_STEP = 30
-LASTING_JOBS = 6
+# By a trainer's reruns. The one with one must lose a job, and six can all land on witnesses.
+LASTING_JOBS = {0: 6, 1: 12, 9: 6}
 
 
 class PlannedCrashError(Exception):
@@ -80,7 +81,8 @@ class Trainer:
         with swarmbox.Client() as client:
             run = client.run(max_reruns=max_reruns, key_retention_s=self._retention_s)
             with self._block(run.name), run:
-                for number in range(LASTING_JOBS):  # one at a time, or they would share a worker
+                # One at a time, or they would share a worker.
+                for number in range(LASTING_JOBS[max_reruns]):
                     self._note(run.name, "submitted", jobs=[str(number)])
                     run.submit([_job(run.name, number, wait=wait)])
                     run.flush()
