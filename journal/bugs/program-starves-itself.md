@@ -23,4 +23,7 @@ That left a pool of threads which take turns and often rest without `starved`, a
 **Still open.** Failing jobs can starve each other on workers that oversell. HumanEval, 256 at once on four cores, failed 2 runs of 3 before this fix, and as many after, with hundreds of `starved` reruns.
 Spreading the third tries over up to 10 s left that at 2 of 3, and was dropped.
 
-The mend for pools of threads is partial. One or two of eight starved failures are still scored, where 687ab01f scored none of 24. `starved_thread_pool_is_scored` is its known test.
+**The first mend for pools of threads was partial.** One or two of eight starved failures were still scored, where 687ab01f scored none of 24. By reading, there were two causes.
+The intervals before the first look that found a thread runnable stayed in doubt for good. And a look during a handover found two threads, which halved the stall.
+Now that first look clears the earlier intervals too. Threads whose times fit one after another are not doubted if no more are runnable than two, or than their CPUs.
+`TestAPoolIsStarvedWhicheverLooksFindItAwake` has both. The script then scored none of 24, and one of 8 just before the fix.

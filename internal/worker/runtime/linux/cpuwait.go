@@ -121,7 +121,9 @@ func (i cpuInterval) stall() (stall, rest time.Duration) { return i.stallIfAwake
 // surestStall is for threads that outnumber their CPUs, whose waits may be for each other. They are taken to be awake together in
 // the number that the look found runnable, or else that earlier looks did.
 func (i cpuInterval) surestStall(earlier *runnableCounts, countRunnable func() int) time.Duration {
-	if len(i.threads) <= usableCPUs(i.demand()) {
+	const inAHandover = 2 // the thread that has woken another is runnable too
+	cpus := usableCPUs(i.demand())
+	if len(i.threads) <= cpus {
 		return i.length
 	}
 	together := len(i.threads)
@@ -129,6 +131,9 @@ func (i cpuInterval) surestStall(earlier *runnableCounts, countRunnable func() i
 		together, earlier.looks, earlier.threads = found, earlier.looks+1, earlier.threads+found
 	} else if earlier.looks > 0 && i.mayHaveTakenTurns() {
 		together = earlier.threads / earlier.looks
+	}
+	if together < len(i.threads) && together <= max(cpus, inAHandover) && i.mayHaveTakenTurns() {
+		together = 1
 	}
 	stall, _ := i.stallIfAwakeTogether(together)
 	return max(stall, 0)

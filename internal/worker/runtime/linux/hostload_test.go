@@ -131,3 +131,27 @@ func TestAProgramThatEndsLateUnwatchedIsNotOwedWhatMayHaveBeenASleep(t *testing.
 		require.True(t, m.cutShort(limit, end), "%s, and is blamed", name)
 	}
 }
+
+func TestAPoolIsStarvedWhicheverLooksFindItAwake(t *testing.T) {
+	const ms = time.Millisecond
+	pool := oneSecondOf(slices.Repeat([]procfs.CPUStat{{User: 1}}, 4), 16, threadTimes{5 * ms, 25 * ms, 2})
+	stall, _ := pool.stall()
+	for name, test := range map[string]struct {
+		runnable [9]int
+		starved  bool
+	}{
+		"only late ones":              {[9]int{6: 1}, true},
+		"some, during a handover":     {[9]int{1, 2, 0, 2, 0, 2}, true},
+		"none":                        {[9]int{}, false},
+		"one, with all of it at once": {[9]int{6: 16}, false},
+	} {
+		limit := &timeout{began: time.Now()}
+		m := &stallMeter{timeouts: []*timeout{limit}}
+		for look, runnable := range test.runnable {
+			m.weigh(pool, stall, pool.length, func() int { return runnable })
+			m.stalled += stall
+			limit.noteStall(m.stalled, limit.began.Add(time.Duration(look+1)*pool.length))
+		}
+		require.Equal(t, test.starved, limit.starved, name)
+	}
+}

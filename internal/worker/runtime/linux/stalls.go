@@ -87,6 +87,7 @@ type timeout struct {
 	extended      time.Duration
 	forImage      time.Duration
 	doubtful      time.Duration // the part of its stall that its own threads may have caused. That extends it, but starves nothing.
+	unproven      time.Duration // the part of that which is no longer in doubt once a look finds its threads taking turns
 	// leastExcess is the lowest that its stall, less starvedFraction of its age, has been. The worst stretch begins there.
 	leastExcess time.Duration
 	starved     bool
@@ -230,7 +231,7 @@ func (m *stallMeter) beginLocked(t *timeout, length time.Duration) {
 		m.check = check
 	}
 	t.length, t.began, t.stalledBefore, t.extended, t.leastExcess = length, now, m.stalled, 0, 0
-	t.usedUpAt, t.startTook = time.Time{}, 0
+	t.usedUpAt, t.startTook, t.doubtful, t.unproven = time.Time{}, 0, 0, 0
 	m.unexplained.slept = false // a program begins awake
 	if m.holds > 0 {            // all of which is certain to be a stall
 		t.stalledBefore = m.total(now)
@@ -440,7 +441,7 @@ func (m *stallMeter) measure(now time.Time) {
 		stall = 0
 	}
 	if stall > 0 {
-		m.doubt(stall-interval.surestStall(&m.runnable, m.cgroups.countRunnableThreads), length)
+		m.weigh(interval, stall, length, m.cgroups.countRunnableThreads)
 	}
 	stall = max(stall, min(stall+diskStall, idle, length))
 	m.stalled, m.rate = m.stalled+stall, min(float64(stall)/float64(length), 1)
@@ -460,6 +461,22 @@ func (m *stallMeter) measure(now time.Time) {
 		m.addExcused(excused, length)
 	}
 	m.lookedAt, m.used = now, used
+}
+
+// weigh doubts the part of an interval's stall that the sandbox's own threads may have caused. The first look that finds any
+// of them runnable also speaks for the intervals before it.
+func (m *stallMeter) weigh(interval cpuInterval, stall, length time.Duration, countRunnable func() int) {
+	hadProof := m.runnable.looks > 0
+	part := max(stall-interval.surestStall(&m.runnable, countRunnable), 0)
+	m.doubt(part, length)
+	for _, t := range m.timeouts {
+		switch hasProof := m.runnable.looks > 0; {
+		case !hasProof && interval.mayHaveTakenTurns():
+			t.unproven += part
+		case hasProof && !hadProof && part == 0:
+			t.doubtful, t.leastExcess = t.doubtful-t.unproven, min(t.leastExcess+t.unproven, 0)
+		}
+	}
 }
 
 // doubt takes a part of an interval's stall.
