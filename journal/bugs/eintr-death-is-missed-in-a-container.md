@@ -6,4 +6,8 @@
 
 **Cause.** The tracer keeps the host's pid of a process that fails, and the worker looks for the pid in its own namespace.
 
-**Still open.** No fix has been tried. The tracer could keep the pid in the sandbox, as it does for helpers. The script is in test/known.
+**Fix.** Both now use the pid in the sandbox, which is the same wherever the worker runs.
+
+**Test.** `TestAFailureIsKnownByThePidInItsSandbox`. The script says ok.
+
+**Cost.** Three more reads of the kernel's memory at each failing exit.

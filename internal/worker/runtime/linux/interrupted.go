@@ -6,6 +6,7 @@ import (
 	"os"
 	goruntime "runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,7 +23,8 @@ const survivalGap, survivalLooks = time.Second, 10
 
 // An interruption is of one thread. The mutex of hostFaults guards it.
 type interruption struct {
-	tid, pid int
+	tid      int
+	pid      int    // in the sandbox
 	branch   string // see branchOf
 	alarms   int64  // the sandbox's until then
 	wasFatal bool
@@ -40,7 +42,8 @@ func (p *process) noteInterruptedCalls() {
 			continue
 		}
 		if pid, err := readNumber(fmt.Sprint("/proc/", tid, "/status"), "\nTgid:\t"); err == nil {
-			found[int(pid)] = &interruption{tid: tid, pid: int(pid), branch: branchOf(int(pid), branches)}
+			inner, _ := strconv.Atoi(innermostPid(int(pid))) // it is frozen, and so still there
+			found[inner] = &interruption{tid: tid, pid: inner, branch: branchOf(int(pid), branches)}
 		}
 	}
 	if len(found) == 0 {

@@ -64,7 +64,7 @@ func openHostTracer(kernel layout, sandboxes Sandboxes, hostDir string) (*hostTr
 		return nil, err
 	}
 	// The number changes with the programs, so that a worker never takes another version's.
-	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-10-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-11-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}

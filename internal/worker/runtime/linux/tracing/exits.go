@@ -12,7 +12,7 @@ import (
 // Only its parent hears how a process has ended, and not even that if it ignores SIGCHLD. These programs run as
 // sched_process_exit, in each thread that ends, and keep what the worker needs in its sandbox's account.
 
-// failedPids has the host's pids of the last processes to fail, each at its remainder.
+// failedPids has the last processes to fail, each at its remainder. The pids are those in the sandbox, since a worker may not see the host's.
 type failedPids [64]uint32
 
 // noteFailures keeps the processes that exit with a code other than 0, or abort.
@@ -29,11 +29,22 @@ func noteFailures(kernel layout, sandboxes Sandboxes, accounts int) *program {
 	p.keepKeyOf(sandboxes, func() { p.call(helperCurrentTask) })
 	p.findAccount(accounts)
 	p.call(helperCurrentTask)
-	p.readField("task_struct.tgid", 4)
+	p.readInnermostPid(pid)
 	p.emit(move, pid, value, 0, 0)
 	p.index(len(failedPids{}), 4)
 	p.emit(store|unix.BPF_W, entry, pid, int16(unsafe.Offsetof(account{}.failed)), 0)
 	return p.end()
+}
+
+// readInnermostPid takes the value for a task, and makes it the pid that its process sees. It overwrites a register that helpers keep.
+func (p *program) readInnermostPid(kept uint8) {
+	p.readField("task_struct.group_leader", 8)
+	p.readField("task_struct.thread_pid", 8)
+	p.emit(move, kept, value, 0, 0)
+	p.readField("pid.level", 4)
+	p.compute(unix.BPF_MUL, uint32(p.offsetOf("upid"+endOfStructure)))
+	p.emit(unix.BPF_ALU64|unix.BPF_ADD|unix.BPF_X, value, kept, 0, 0)
+	p.read(p.offsetOf("pid.numbers")+p.offsetOf("upid.nr"), 4)
 }
 
 // index moves entry on to the element of an array that the value's remainder names. The length is a power of two.
@@ -43,10 +54,10 @@ func (p *program) index(length int, elementBytes uintptr) {
 	p.emit(unix.BPF_ALU64|unix.BPF_ADD|unix.BPF_X, entry, value, 0, 0)
 }
 
-// HasFailed reports whether one of the sandbox's processes has lately exited with a code other than 0, or aborted.
+// HasFailed reports whether one of the sandbox's processes has lately exited with a code other than 0, or aborted. The pid is that in the sandbox.
 func (a *Account) HasFailed(pid int) bool {
 	failed := a.read().failed
-	return failed[pid%len(failed)] == uint32(pid)
+	return pid > 0 && failed[pid%len(failed)] == uint32(pid)
 }
 
 // EndedTimes is the CPU time of a sandbox's threads that have ended, by the helper that they descend from.
@@ -89,13 +100,7 @@ func countEndedTimes(kernel layout, sandboxes Sandboxes, accounts int) *program 
 
 	p.land(isHelper...)
 	p.emit(move, value, kept, 0, 0)
-	p.readField("task_struct.group_leader", 8)
-	p.readField("task_struct.thread_pid", 8)
-	p.emit(move, kept, value, 0, 0)
-	p.readField("pid.level", 4)
-	p.compute(unix.BPF_MUL, uint32(p.offsetOf("upid"+endOfStructure)))
-	p.emit(unix.BPF_ALU64|unix.BPF_ADD|unix.BPF_X, value, kept, 0, 0)
-	p.read(p.offsetOf("pid.numbers")+p.offsetOf("upid.nr"), 4)
+	p.readInnermostPid(kept)
 	p.endIf(unix.BPF_JEQ, 1)
 	p.emit(move, kept, value, 0, 0)
 	p.index(len(EndedTimes{}.byHelper), unsafe.Sizeof(helperTime{}))

@@ -11,7 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestAStopIsTimedUntilEveryProcessGoesOn(t *testing.T) {
+// openAccount also returns how to start a process in it, as the first of a pid namespace.
+func openAccount(t *testing.T) (*Account, *syscall.SysProcAttr) {
 	if os.Geteuid() != 0 {
 		t.Skip("this needs root")
 	}
@@ -19,17 +20,32 @@ func TestAStopIsTimedUntilEveryProcessGoesOn(t *testing.T) {
 	sandboxes := Sandboxes{FirstUID: 1 << 29, FirstRangeUID: 1 << 31, UIDsPerRange: 1 << 16, HelperName: "helper"}
 	tracer, err := Open(sandboxes, 1, t.TempDir())
 	require.NoError(t, err)
-	defer tracer.Close()
+	t.Cleanup(func() { _ = tracer.Close() })
 	var above unix.Stat_t
 	require.NoError(t, unix.Stat("/proc/self/ns/pid", &above))
 	key := Key{Number: sandboxes.FirstUID + uint32(os.Getpid()), Namespace: uint32(above.Ino)}
 	account, err := tracer.OpenAccount(key, 1<<30)
 	require.NoError(t, err)
-	defer account.End()
+	t.Cleanup(account.End)
+	return account, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: key.Number}, Cloneflags: unix.CLONE_NEWPID}
+}
+
+func TestAFailureIsKnownByThePidInItsSandbox(t *testing.T) {
+	account, sandboxed := openAccount(t)
+	for _, program := range []string{"true", "false"} {
+		cmd := exec.CommandContext(t.Context(), program)
+		cmd.Dir, cmd.SysProcAttr = "/", sandboxed
+		_ = cmd.Run()
+		require.Equal(t, program == "false", account.HasFailed(1))
+	}
+}
+
+func TestAStopIsTimedUntilEveryProcessGoesOn(t *testing.T) {
+	account, sandboxed := openAccount(t)
 	var pids [2]int
 	for i := range pids {
 		cmd := exec.CommandContext(t.Context(), "sleep", "1000")
-		cmd.Dir, cmd.SysProcAttr = "/", &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: key.Number}, Cloneflags: unix.CLONE_NEWPID}
+		cmd.Dir, cmd.SysProcAttr = "/", sandboxed
 		require.NoError(t, cmd.Start())
 		t.Cleanup(func() { _ = cmd.Wait() })
 		pids[i] = cmd.Process.Pid
