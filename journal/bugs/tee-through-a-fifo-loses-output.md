@@ -6,4 +6,8 @@
 
 **Cause.** A command's exit waits only for a leftover process that reads an anonymous pipe: see `pipe_at` in the helper's `filters.c`.
 
-**Still open.** No fix has been tried. The script is in test/known.
+**Fix.** It also waits for one that has a named pipe as its stdin, or as the first file that it opened (`cat p`).
+
+**Test.** `TestAnExitWaitsForWhatCopiesANamedPipeToTheOutput`. The script says ok.
+
+**Cost.** `server <fifo &` returns after 2 s if the server keeps the command's output, as under Docker.

@@ -78,3 +78,10 @@ func TestASandboxWithANetworkLooksOnlineAndReachesNoMore(t *testing.T) {
 	spec.AllowNetwork = []string{"localhost:9"}
 	enclose(t, linux.Config{}).Output(spec)
 }
+
+func TestAnExitWaitsForWhatCopiesANamedPipeToTheOutput(t *testing.T) {
+	s := liveSandbox(t)
+	for _, filter := range []string{"tee log <p", "cat p", `sh -c 'read line; read end; sleep 0.05; echo $line' <p`} {
+		require.Equal(t, "last\n", s.Output("rm -f p; mkfifo p; "+filter+" & exec >p; sleep 0.1; echo last"), filter)
+	}
+}

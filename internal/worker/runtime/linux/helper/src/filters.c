@@ -17,6 +17,13 @@ static ino_t pipe_at(int process, const char *descriptor) {
     return inode;
 }
 
+// It asks the file's filesystem for nothing, since that could be slow.
+static bool is_named_pipe(int process, const char *descriptor) {
+    struct statx status;
+    return !pipe_at(process, descriptor) && !statx(process, descriptor, AT_STATX_DONT_SYNC, STATX_TYPE, &status) &&
+           S_ISFIFO(status.stx_mode);
+}
+
 ino_t inode_of(int fd) {
     struct stat status;
     return fd >= 0 && fstat(fd, &status) == 0 ? status.st_ino : 0;
@@ -36,7 +43,9 @@ static bool may_be_filter(int process, struct output *output, ino_t commands_inp
     bool is_awake = strstr(text, "\nState:\tR") || strstr(text, "\nState:\tD");
     bool is_newborn = is_awake && atoll(read_text(process, "schedstat", text, sizeof text)) < NEWBORN_NS;
     ino_t input = pipe_at(process, "fd/0");
-    if (!is_newborn && (!input || input == commands_input)) return false;
+    // `cat fifo` has it as the first file that it opens.
+    bool reads_pipe = (input && input != commands_input) || is_named_pipe(process, "fd/0") || is_named_pipe(process, "fd/3");
+    if (!is_newborn && !reads_pipe) return false;
     for (int stream = 0; stream < 2; stream++) {
         ino_t ours = inode_of(output->pipes[stream]);
         if (pipe_at(process, "fd/1") == ours || pipe_at(process, "fd/2") == ours) return true;
