@@ -109,7 +109,13 @@ func CheckTimeout(seconds float64) error {
 }
 
 // Seconds converts the API's durations.
-func Seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+func Seconds(s float64) time.Duration {
+	d := time.Duration(s * float64(time.Second))
+	if d == 0 && s > 0 { // since 0 means no limit
+		return 1
+	}
+	return d
+}
 
 var errNoProgram = BadRequest("command must name a program")
 
