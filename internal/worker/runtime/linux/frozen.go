@@ -29,6 +29,9 @@ func (p *process) noteFreezesLocked(result *apiv1.Result, before delays) (stopsC
 			longest = max(longest, p.briefPausesSince(before))
 		}
 	}
+	if sandbox.FailedByItself(result) && stopped > (p.enclosure.awake.now()-before.at)/10 { // its own timers add them up
+		longest = max(longest, stopped)
+	}
 	for _, hold := range p.hostFaults.holds {
 		if hold.at > before.at {
 			longest = max(longest, hold.length)

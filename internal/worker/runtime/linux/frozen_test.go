@@ -197,3 +197,32 @@ func TestAStopEndsWithItsProcess(t *testing.T) {
 	s.Output("until [ -e reaped ]; do sleep 0.05; done")
 	require.True(t, sandbox.Scorable(usageOf(t, execute(t, s, "sleep 0.9"))))
 }
+
+func TestShortStopsAddUpForAFailure(t *testing.T) {
+	needTracing(t)
+	t.Parallel()
+	h, mark := enclose(t, linux.Config{}), marker()
+	began, s := time.Now(), h.Begin(runtimetest.Shell("sleep "+mark+" & until [ -e go ]; do sleep 0.05; done; exit 1"))
+	pids := awaitSleepers(t, mark, 1)
+	for stopped := time.Duration(0); stopped < max(3*freeze, time.Since(began)/4); stopped += freeze / 4 {
+		signalAll(pids, syscall.SIGSTOP)
+		time.Sleep(freeze / 4)
+		signalAll(pids, syscall.SIGCONT)
+	}
+	_ = s.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may end before the answer
+	require.Equal(t, sandbox.Frozen, sandbox.WhyUnscorable(s.Wait()))
+}
+
+func TestACommandThatEndsAsItsHostThawsTellsOfTheFreeze(t *testing.T) {
+	needTracing(t)
+	t.Parallel()
+	s, mark := liveSandbox(t), marker()
+	command := execute(t, s, "exec sleep "+mark)
+	awaitSleepers(t, mark, 1)
+	host := family(holderOf(t, mark))
+	signalAll(host, syscall.SIGSTOP)
+	time.Sleep(freeze)
+	command.Signal(int(syscall.SIGTERM))
+	signalAll(host, syscall.SIGCONT)
+	require.False(t, sandbox.Scorable(usageOf(t, command)))
+}
