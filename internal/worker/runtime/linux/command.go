@@ -24,6 +24,7 @@ type command struct {
 	pid, visitorPid uint32 // in the sandbox
 	startErr        error  // for Follow to report
 	killsBefore     int64
+	killsAtExit     atomic.Pointer[int64] // nil unless its ending has waited for a filter
 	delaysBefore    delays
 	hostFrozen      time.Duration // the longest freeze of its host, if its sandbox has ended under it
 	stopTimer       func()
@@ -201,6 +202,9 @@ func (c *command) forwardOutput(emit func(*apiv1.ExecEvent) error) (*apiv1.ExecE
 			err = emit(outputEvent(f.body, f.kind == frameStderr))
 		case frameLastOutput:
 			last = append(last, f)
+		case frameAwaitsFilter:
+			kills, _ := c.process.vouch() // a loss is found again at the ending
+			c.killsAtExit.Store(&kills)
 		case frameDrained:
 			drained, c.hostFrozen = true, time.Duration(f.value)*time.Microsecond
 		}
@@ -265,7 +269,7 @@ func (c *command) parseExit(ending frame) (*apiv1.ExecEvent_Exit, error) {
 	}
 	c.process.hostFaults.forgetDeaths(c.visitorPid)
 	c.process.noteWaitsForWorker(result.Usage, c.delaysBefore, last.waitedForWorker)
-	if kills > c.killsBefore && blameMemory(result.Reason, result.ExitCode) != result.Reason {
+	if *cmp.Or(c.killsAtExit.Load(), &kills) > c.killsBefore && blameMemory(result.Reason, result.ExitCode) != result.Reason {
 		result.Reason = apiv1.Reason_out_of_memory
 	}
 	return &apiv1.ExecEvent_Exit{ExitCode: result.ExitCode, Reason: result.Reason, Usage: result.Usage, MemoryKills: uint32(kills), Unscorable: result.Unscorable}, nil

@@ -1,6 +1,7 @@
 package linux_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // These tests set kinds of program against kinds of delay. A sound program needs a fraction of its timeout, and is never
@@ -188,4 +190,55 @@ os.execlp("sleep", "sleep", "%s")'`, child, first))
 	look()
 	require.Equal(t, apiv1.Reason_timeout, exitOf(t, command).Reason)
 	awaitSleepers(t, child, 0)
+}
+
+func TestAFileCallThatRunsOutOfTimeIsBlamedOnlyOnASandboxThatHadThatTime(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{})
+	for name, test := range map[string]struct {
+		program      string
+		all, stalled time.Duration
+		code         apiv1.Error_Code
+	}{
+		"it had the time":       {"sleep 1000", time.Hour, 0, apiv1.Error_conflict},
+		"it was stalled":        {"sleep 1000", time.Hour, time.Hour, apiv1.Error_unavailable},
+		"its worker was paused": {"sleep 1000", 0, 0, apiv1.Error_unavailable},
+		"it has no program":     {"", time.Hour, 0, apiv1.Error_unavailable},
+	} {
+		s := h.Begin(&sandbox.Spec{Idle: true})
+		require.NoError(t, s.WriteFile(t.Context(), &apiv1.File{Path: "file", Content: make([]byte, 4<<20)}))
+		if test.program != "" {
+			s.Output(test.program + " >/dev/null 2>&1 &")
+		}
+		ctx, timeIsUp := context.WithCancelCause(t.Context())
+		err := s.Process.ReadFile(ctx, &apiv1.ReadFileRequest{Path: "file"}, func(*nodev1.FilePiece) error {
+			if ctx.Err() == nil {
+				linux.PretendTimeHasPassed(s.Process, test.all, test.stalled)
+				timeIsUp(linux.ErrHeldUp)
+			}
+			time.Sleep(200 * time.Millisecond) // for each of 64 pieces, until the call has noticed
+			return nil
+		})
+		require.Equal(t, test.code, apiv1.ErrorOf(err).GetCode(), name)
+		s.Kill()
+		s.Wait()
+	}
+}
+
+func TestAKillForMemoryAfterACommandHasFailedIsNotItsReason(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	s := enclose(t, linux.Config{}).Begin(&sandbox.Spec{Idle: true, MemoryMib: 64})
+	command := execute(t, s, `mkfifo p; (touch ready; until [ -e go ]; do sleep 0.02; done; exec tail /dev/zero) <p &
+		exec >p; until [ -e ready ]; do sleep 0.02; done; exit 3`)
+	go func() {
+		for !linux.AwaitsFilter(command) && t.Context().Err() == nil {
+			time.Sleep(pollInterval)
+		}
+		_ = s.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // the test may be over
+	}()
+	exit := exitOf(t, command)
+	require.Equal(t, apiv1.Reason_completed, exit.Reason)
+	require.EqualValues(t, 3, exit.ExitCode)
 }

@@ -92,6 +92,7 @@ func (p *process) visitFile(ctx context.Context, q *request, handle func(frame) 
 	ctx, cancel := context.WithTimeoutCause(ctx, fileTime, errHeldUp)
 	defer cancel()
 	delaysBefore, imageWaitedBefore := p.delays(), p.container.imageWaited()
+	ownTimeBefore, passingOn := p.ownTime(), time.Duration(0)
 	killsBefore, err := p.vouch()
 	if err != nil {
 		return err
@@ -105,12 +106,27 @@ func (p *process) visitFile(ctx context.Context, q *request, handle func(frame) 
 	for {
 		f, err := v.next()
 		if err != nil || f.kind == frameOK {
-			return p.fileError(p.explainHoldUp(err, delaysBefore, p.container.imageWaited()-imageWaitedBefore), killsBefore)
+			err = p.explainHoldUp(err, delaysBefore, p.container.imageWaited()-imageWaitedBefore)
+			if errors.Is(err, errHeldUp) && (p.ownTime()-ownTimeBefore-passingOn < fileTime*3/4 || !p.hasPrograms()) {
+				err = sandbox.Unavailable("the worker's host, or the link to the caller, held up the call for %v", fileTime)
+			}
+			return p.fileError(err, killsBefore)
 		}
+		began := time.Now()
 		if err := handle(f); err != nil {
 			return err
 		}
+		passingOn += time.Since(began)
 	}
+}
+
+// ownTime is a clock that stands still while the sandbox is stopped or stalled, or its worker is.
+func (p *process) ownTime() time.Duration {
+	stopped := p.delaysBeforeCommand().stopped
+	p.stalls.mu.Lock()
+	stalled := p.stalls.total(time.Now())
+	p.stalls.mu.Unlock()
+	return p.runningTime() - stopped - stalled
 }
 
 // explainHoldUp takes the blame for a call that has run out of time off the sandbox, if its disk or its image may be why.

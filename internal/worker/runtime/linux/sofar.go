@@ -38,6 +38,13 @@ func (p *process) endCommand() {
 	p.countSpellLocked()
 }
 
+func (p *process) hasPrograms() bool {
+	p.hostFaults.mu.Lock()
+	defer p.hostFaults.mu.Unlock()
+	p.countSpellLocked()
+	return !p.hostFaults.spells.isEmpty
+}
+
 // countSpellLocked notes the freezes of the latest spell, and ends it if no process is left.
 func (p *process) countSpellLocked() {
 	spells, began := &p.hostFaults.spells, p.hostFaults.delays

@@ -63,3 +63,16 @@ func EndInGrace(running runtime.Command) {
 	_ = c.order(orderSignal, int64(unix.SIGTERM))
 	c.timeout.length = -time.Hour
 }
+
+// ErrHeldUp is why a file call's context ends when its time is up.
+var ErrHeldUp = errHeldUp
+
+// PretendTimeHasPassed moves the clock of a sandbox, which was stalled for a part of that time.
+func PretendTimeHasPassed(p runtime.Process, all, stalled time.Duration) {
+	defer BeLate(p)()
+	p.(*process).suspension.pastNs.Add(-int64(all))
+	p.(*process).stalls.stalled += stalled
+}
+
+// AwaitsFilter reports whether a worker has heard that a command's exit waits for one.
+func AwaitsFilter(c runtime.Command) bool { return c.(*command).killsAtExit.Load() != nil }

@@ -111,6 +111,7 @@ const (
 	frameWatchedMounts // the body has their IDs
 	frameView          // a mount namespace for the slot's next sandbox; the value is when it was made
 	frameStays         // as frameGone, from an init or a visitor that now waits for orderNext
+	frameAwaitsFilter  // a command has exited, and its ending waits for a process that copies its output
 )
 
 type orderKind int64

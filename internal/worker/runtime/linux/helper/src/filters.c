@@ -65,12 +65,15 @@ static bool has_filter(int proc, struct output *output, ino_t commands_input) {
     return found;
 }
 
-void await_filters(struct program *command, ino_t input) {
+void await_filters(struct program *command, ino_t input, bool (*tell_worker)(void)) {
     if (command->output->is_terminal || !has_live_children()) return;
     // A caller may keep the timeout by its own clock, so half of what is left of it is spared.
     int64_t now = program_time_us(), until_us = now + MIN(LONGEST_WAIT_US, (command->deadline_us - now) / 2);
     int proc = open_proc();
-    while (has_filter(proc, command->output, input) && program_time_us() < until_us && !is_draining() && !worker_has_hung_up())
+    bool has_told = false;
+    while (has_filter(proc, command->output, input) && program_time_us() < until_us && !is_draining() && !worker_has_hung_up()) {
+        has_told = has_told || tell_worker();
         usleep(LOOK_MS * 1000);
+    }
     close(proc);
 }

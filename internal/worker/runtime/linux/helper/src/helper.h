@@ -96,7 +96,8 @@ enum frame_kind {
     FRAME_BASE,
     FRAME_WATCHED_MOUNTS,
     FRAME_VIEW,
-    FRAME_STAYS
+    FRAME_STAYS,
+    FRAME_AWAITS_FILTER
 };
 // Sends a frame whose body is the parts joined, with fd unless that is -1.
 void send_parts(enum frame_kind, int64_t value, const struct iovec *parts, int count, int fd);
@@ -354,7 +355,7 @@ void discard_leftovers(struct output *); // in a visitor, whose channel is close
 
 struct program;
 ino_t inode_of(int fd); // or 0
-void await_filters(struct program *command, ino_t input); // input is the pipe that it was given as stdin
+void await_filters(struct program *command, ino_t input, bool (*tell_worker)(void)); // input is the pipe that it was given as stdin
 
 // ---- drain.c: sending the last output of commands whose sandbox is ending ----
 

@@ -23,6 +23,15 @@ static ssize_t forward_output(int stream, int fd) {
     return size;
 }
 
+// Returns false if it would have to wait for the worker.
+static bool tell_of_filter(void) {
+    if (pthread_mutex_trylock(&sending)) return false;
+    bool has_room = poll(&(struct pollfd){channel, POLLOUT, 0}, 1, 0) > 0;
+    if (has_room) send_frame(FRAME_AWAITS_FILTER, 0, NULL, 0);
+    pthread_mutex_unlock(&sending);
+    return has_room;
+}
+
 static void write_as_clerk(struct request *request) {
     become_clerk(take_string(request), FAIL);
     replace_file(request, STDIN_FILENO);
@@ -208,7 +217,7 @@ static bool serve_exec(struct request *request) {
     ino_t stdin_inode;
     bool has_feeder = start_command(&command, request, &stdin_inode);
     enum reason reason = watch_program(&command);
-    if (reason == COMPLETED) await_filters(&command, stdin_inode);
+    if (reason == COMPLETED) await_filters(&command, stdin_inode, tell_of_filter);
     bool killing = reason != COMPLETED;
     signal_program(&command, SIGKILL);
     for (int round = 0; killing && round < PATIENT_ROUNDS && !is_draining(); round++)
