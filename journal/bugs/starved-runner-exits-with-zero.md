@@ -14,3 +14,5 @@ HumanEval's 328 jobs, at under 20 a second on four cores, needed no rerun at 687
 **Rejected.** Holding back every starved success. At half speed any 3 s of work is starved, so an oversold host would run most jobs twice, and fail builds and agents' commands.
 
 **Still open.** A runner that only reads the clock, or waits on a timer, sends no signal: `starved_runner_without_a_signal_is_scored`. The kernel does not see a read of the clock.
+
+**Weighed, and not built.** Holding back only the successes that got under a third of the CPU that they wanted. That narrows the case and does not close it, and its cost on a dense host was not measured.
