@@ -431,3 +431,20 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [worker-reports-false-use](worker-reports-false-use.md) | A worker that has been taken over reports false use (open) |
 | [workers-promise-what-they-use](workers-promise-what-they-use.md) | Workers promised the memory and processes that they used themselves |
 | [write-as-a-sandbox-ends-tears-the-file](write-as-a-sandbox-ends-tears-the-file.md) | If a sandbox with no image ends while a file of over 256 KiB is written again, its result has half of each version |
+| [cell-reads-drained-while-its-worker-is-down](cell-reads-drained-while-its-worker-is-down.md) | A cell reads `drained` while its worker is only down (open) |
+| [dead-worker-fails-tenants-reads](dead-worker-fails-tenants-reads.md) | With tenants, a worker's death failed reads |
+| [ended-program-is-evicted](ended-program-is-evicted.md) | A program that had ended was evicted |
+| [image-tests-race-the-background-fill](image-tests-race-the-background-fill.md) | Four tests of images raced the worker's background fill |
+| [killed-run-wakes-on-a-slow-link](killed-run-wakes-on-a-slow-link.md) | A paused run that was killed could wake on a slow link |
+| [lists-fail-while-a-cell-is-added](lists-fail-while-a-cell-is-added.md) | Lists get 503 while a cell is added (open) |
+| [memory-kill-after-an-exit](memory-kill-after-an-exit.md) | A kill for memory after a command's exit became its reason |
+| [partial-page-skips-untried-gaps](partial-page-skips-untried-gaps.md) | A partial page said `caught_up` though it owed results |
+| [restarting-replicas-give-no-verdict](restarting-replicas-give-no-verdict.md) | Replicas that keep restarting give no verdict (open) |
+| [shell-forgets-declarations](shell-forgets-declarations.md) | A shell forgets declarations and options (open) |
+| [short-stops-fire-a-timer](short-stops-fire-a-timer.md) | Short stops fired a program's own timer, and the failure was scored |
+| [slow-host-blames-a-file-call-on-the-sandbox](slow-host-blames-a-file-call-on-the-sandbox.md) | A file call that the platform held up was blamed on the sandbox |
+| [tiny-timeout-is-none](tiny-timeout-is-none.md) | A timeout below a nanosecond was no timeout |
+| [unstamped-snapshot-reads-lost](unstamped-snapshot-reads-lost.md) | A snapshot that was stored during a cut reads lost in an old copy (open) |
+| [upgrade-restarts-schedulers-too-soon](upgrade-restarts-schedulers-too-soon.md) | The documented upgrade restarted schedulers before the last ledger |
+| [warm-jobs-share-a-hash-seed](warm-jobs-share-a-hash-seed.md) | Warm jobs share a hash seed |
+| [wide-rule-permits-the-loopback](wide-rule-permits-the-loopback.md) | A wide rule permitted a worker's loopback |

@@ -11,3 +11,6 @@
 **Test.** `TestAProgramThatHasEndedIsNotEvictedUnlessItsSandboxLingers`, and the scenario.
 
 **Cost.** An eviction can come 2 s later, if an ended job's files hold the memory.
+
+The scenario then passed 36 runs of 36. **A non-author read the fix.** It found that a failed read of `/proc` counts as an end, after which that sandbox is never held back,
+and that no other sandbox is evicted during those 2 s, even if that is urgent. Neither has been tried or mended.
