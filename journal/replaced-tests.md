@@ -984,3 +984,7 @@ The same non-author read these.
 
 It failed once by counting 512 MiB too much. Its random sources are hashed to 18 bits, and so can meet each other or a real worker's. Alone it failed once in 20,000 runs, by counting its processes as memory.
 That the first failure was such a meeting is inferred. The test now picks sources that are vacant, and its assertions are the same. Between real workers a meeting only makes them count too much.
+
+## The tests that raced the background fill
+
+A non-author read [their replacements](bugs/image-tests-race-the-background-fill.md), and found them **slightly looser**. Three tests of outages and the fence now run with no background fill, which could hide a fill that blocks reads or a recovery.

@@ -1,0 +1,215 @@
+# What became of each doubt about 687ab01f
+
+Models that reviewed that release listed its admitted bugs (K), its weakened promises and tests (W), leads from reading its design (D), and what it assumes of others (A).
+Its testers left leads of their own. Each row here was filled in by the model that mended that part, and no other has checked it.
+
+| row | what | state | evidence |
+|---|---|---|---|
+| K1 | the loss at full size | open | [programs_that_end_together_lose_their_host](../test/known/host/programs_that_end_together_lose_their_host.py). The other candidate, `short_pause_loses_a_busy_cell`, says ok |
+| K2 | pending snapshots fill disks | fixed | [bug](bugs/nothing-reserved-for-promised-snapshots.md); not rerun at full size |
+| K3 | one ledger node down, another reboots | no fix exists | with three replicas, two runs look the same and one loses data: [proof](bugs/one-ledger-down-and-one-reboots.md), [test](../test/known/ledger/one_ledger_down_and_one_reboots.py). Growing a live cell to five is a feature, and was not built |
+| K4 | a paused worker loses a sandbox within its request | open | [its test](../internal/worker/runtime/linux/known_paused_worker_loses_a_sandbox_within_its_request_test.go) |
+| K5 | a cut of 5 s fences workers of a crowded host | not settled | not tried |
+| K6 | leases lost on slow disks with a replica out of reach, or a leader's death on 650 ms links | not settled | hung disks on slow links are [fixed](bugs/hung-disks-on-slow-links-lose-a-cell.md). limits.md still admits the leader's death; no known test |
+| K7 | 128 waiting reads hold up an image's other sandboxes | not settled | a start now [outlasts an outage](bugs/start-and-file-call-give-up-on-the-store.md), but images.md still admits the loss |
+| K8 | a restore forgets sandboxes silently | fixed | [idle backup](bugs/restore-forgets-the-last-results.md), [cut-off worker](bugs/cut-off-worker-vouches-for-a-backup.md), which names what remains |
+| K9 | an expiring gap skips kept results | fixed | [bug](bugs/expiring-gap-skips-kept-results.md) |
+| K10 | a result is confirmed into an old copy | fixed | [bug](bugs/results-are-confirmed-into-an-old-copy.md); not tested behind a balancer |
+| K11 | results refused a week after a repair with no notes | open | [test](../internal/ledger/state/known_result_is_refused_a_week_after_a_repair_test.go); the fix was weighed, not built: it could give results twice |
+| K12 | stolen CPU reads `timeout` | fixed | [bug](bugs/stolen-cpu-reads-timeout.md) |
+| K13 | unreaped children escape `cpu_time_s` | fixed | [bug](bugs/unreaped-children-escape-cpu-time.md) |
+| K14 | a warm job needs no import | open | [test](../test/known/verdicts/sdk_warm_job_needs_no_import.py) |
+| K15 | warm jobs share a hash seed | open | [test](../test/known/verdicts/sdk_warm_jobs_share_a_hash_seed.py). Shared times and `.pth` files have none. |
+| K16 | a failed write is judged only at the end | fixed | [bug](bugs/evicted-within-its-disk-request.md) |
+| K17 | a short freeze fires a program's own timer | open | [test](../test/known/verdicts/short_freeze_fires_a_programs_own_timer.py). [Repeated stops](bugs/short-stops-fire-a-timer.md) now add up. |
+| K18 | a true failure escapes as `starved` | open | [A program no longer starves itself](bugs/program-starves-itself.md), but [reruns starve each other](bugs/reruns-starve-each-other.md). |
+| K19 | inode numbers collide in Node.js | open | [test](../test/known/images/inode_numbers_collide_in_javascript.py) |
+| K20 | a file that the host removed from a root | open | [test](../test/known/verdicts/root_loses_a_file_unseen.py) |
+| K21 | a fault in an E2B command's last moment | open | [sdk_e2b_last_moment_cut_reads_as_timeout](../test/known/clients/sdk_e2b_last_moment_cut_reads_as_timeout.py) |
+| K22 | a stopped proxy with no keeper | not settled | not checked |
+| K23 | adapters score a limit that nobody set | fixed | `test_no_limit_that_nobody_set_is_scored` |
+| K24 | a paused collector undoes a tag's move | fixed | [bug](bugs/late-removal-undoes-a-pull.md) |
+| K25 | an abandoned partial kill hits later sandboxes | open | [narrowed](bugs/kept-kill-spares-its-sandboxes.md) to cuts in which it looks like a new partial kill: [test](../test/known/ledger/abandoned_partial_kill_hits_later_sandboxes.py). Waiting out attempts was not built |
+| K26 | `lost` becomes `exited` after a repair | open | [test](../internal/ledger/state/known_repair_forgets_what_was_not_yet_noted_test.go); holding `lost` back was not built, since it breaks promise 6 in commoner faults |
+| K27 | a key runs again after three old witness disks | no fix exists | no copy of the key is left: [test](../internal/claim/witness/known_three_copied_disks_forget_a_key_test.go) |
+| K28 | a cloned machine runs sandboxes twice | no fix exists | nothing of ours runs between the cloning and the second run: [bug](bugs/clone-of-a-running-machine.md). The mismatch of exit codes has no known test |
+| K29 | false losses from a very old disk, after an earlier repair | not settled | [the rest is fixed](tombstones.md#a-very-old-backup); this case has no test |
+| K30 | a replaced ledger process counts again | not settled | tenures are still not on disk (raftlog/core/tenure.go); not reproduced |
+| K31 | `stored` turns `lost` after a late tombstone or a flipped bit | not settled |  |
+| K32 | a fork splits hard links | not settled | snapshots.md states it, as Docker's behaviour |
+| K33 | line ends in builds; a RUN above its tenant's cap | not settled | [line ends are fixed](bugs/line-ends-change-a-build.md); the cap was not checked |
+| K34 | a shell with an EXIT trap | fixed | [bug](bugs/shell-forgets-state.md) |
+| K35 | brokered calls differ from the kernel's | not settled | not checked |
+| K36 | a short lack of threads reads as the program's | not settled | not checked |
+| K37 | a move in the freezer, or a debugger, is a stop that never ends | not settled | Only [a neighbour's tidying](bugs/freeze-never-ends.md) is fixed. |
+| K38 | a paused sandbox reads `lost` only at its resume | not settled |  |
+| K39 | a cookie of bare JSON is dropped | not settled | by reading it still is, and it has no test |
+| K40 | workers stay wedged by snapshots | fixed | [bug](bugs/unused-layers-outrank-everything.md) |
+| K41 | moved replicas put out their successor | fixed | [bug](bugs/replica-retires-by-mistake.md) |
+| K42 | three tests failed on refused code | not settled | the file with the data race is not in this tree; the other two failures were not traced |
+| K43 | no quorum delays `lost` | open | [test](../test/known/ledger/no_quorum_delays_lost.py); a minority cannot tell dead peers from a cut |
+| K44 | rebooted witnesses wait for another cell | no fix exists | to go on could run a key twice: [test](../test/known/repairs/restarted_witnesses_wait_for_other_cell.py) |
+| K45 | a segment deleted with its mark gets 503 | open | [test](../internal/collector/known_segment_lost_with_its_mark_is_never_reported_test.go) |
+| K46 | a stalled kernel with no cgroups | open | [its test](../test/known/verdicts/stall_without_cgroups_keeps_sandbox_accepted.py) |
+| K47 | the map cannot change while cell 0 is down | not settled | still so, by design: that log orders the map. It gives 503, and operations.md says so |
+| K48 | no verdict while all replicas keep restarting | open | [test](../internal/ledger/state/known_restarting_replicas_give_no_verdict_test.go) |
+| K49 | a store far over its quota is never swept | not settled |  |
+| K50 | keyed runs wait for a missing cell | not settled | not checked |
+| K51 | two untraced deaths in raftlog's tests | not settled | not looked into |
+| K52 | revoked tokens are served | fixed | [bug](bugs/revoked-token-is-served.md). A cut-off scheduler goes by its last tokens for 15 s, since promise 10 has it serve through short cuts |
+| K53 | a namesake gets a removed tenant's work | fixed | [bug](bugs/new-tenant-gets-a-removed-ones-work.md) |
+| K54 | a hostile worker claims a key | open | [test](../test/known/holes/worker_claims_others_key.py), [attempt](bugs/hostile-witnesses.md#what-is-left) |
+| K55 | a lying witness | open | [test](../test/known/holes/witness_that_lies_runs_keys_again.py), [proof for three witnesses](bugs/hostile-witnesses.md#what-is-left) |
+| K56 | a hostile worker adds results | open | [test](../internal/ledger/state/known_worker_invents_ids_test.go), [attempt](bugs/worker-adds-false-lost-ids.md) |
+| K57 | a hostile worker reports false use | open | [test](../internal/ledger/state/known_worker_reports_false_use_test.go) |
+| K58 | a flood of TLS hellos | open | [test](../test/known/holes/handshake_flood_keeps_clients_out.py), [narrowed](bugs/scheduler-runs-out-of-connections.md) |
+| K59 | memory beyond the limit | open | [stdin's test](../test/known/holes/stdin_is_kept_beyond_the_memory_limit.py). The other ways have none |
+| K60 | locks on neighbours' files | not settled | not checked |
+| K61 | traces of earlier sandboxes | fixed | between tenants: [bug](bugs/counters-pass-between-tenants.md) |
+| K62 | a reused pid, and pinned pages | not settled | not checked |
+| K63 | a stranger learns a worker's name | fixed | [bug](bugs/revoked-token-is-served.md) |
+| K64 | a host named `public` | fixed | the changelog has the upgrade step |
+| K65 | starts wait for the lock on cgroups | open | [its test](../test/known/stalls/removed_cgroups_hold_up_starts.py) |
+| K66 | the rollouts never passed | not settled | At 32 live, in 170 s, 14 of 25 gates passed. No verdict was wrong or missing, and nothing was lost on a live machine |
+| K67 | a slow host starts late | open | [its test](../test/known/stalls/slow_host_starts_accepted_sandboxes_late.py) |
+| K69 | a tenant gets 82% of its share | open | [test](../internal/scheduler/shares/known_swinging_hosts_are_shared_unfairly_test.go), [attempts](bugs/swinging-hosts-are-shared-unfairly.md) |
+| K70 | one tenant takes schedulers, bandwidth and the store | not settled |  |
+| K71 | a repair forgets pauses and tenants | fixed | [bug](bugs/repaired-cell-runs-a-paused-run.md); `TestARunsCallsReachAddedAndRepairedCells` |
+| K72 | a new image waits for the store | open | [test](../test/known/images/new_image_waits_for_store.py) |
+| K73 | an old run waits for the store | open | [sdk_old_run_waits_for_store](../test/known/clients/sdk_old_run_waits_for_store.py) |
+| K74 | full spools refuse creates | no fix exists | a disk is finite; [test](../test/known/clients/full_spool_refuses_creates.py) |
+| K76 | lists lag in a burst on slow links | open | [test](../test/known/leases/exits_in_a_burst_are_late_on_slow_link.py); admitting by bytes of news was not tried |
+| K77 | a status is refused just before a verdict | open | [test](../internal/ledger/state/known_status_is_refused_just_before_a_verdict_test.go); dating state by the heard clock [gave wrong answers](bugs/status-refused-before-a-verdict.md), and was not tried again |
+| K78 | `List` gets 503 just after `cell add` | not settled | still so, by reading: the new cell refuses reads until it has its map and a worker. No known test |
+| K79 | more evictions than needed | not settled | not checked |
+| K80 | waits by ID make many segments | not settled |  |
+| K81 | neighbours hold the worker's descriptors | not settled | not checked |
+| K82 | untraced stalls on loaded hosts | not settled | not checked |
+| K83 | cgroup v2 and swap | not settled | not run |
+| K68, K75, K84 | not gone through for this table | not settled | some have files in [bugs](bugs/README.md) |
+| W1 | the loss at full size left the list | open | as K1 |
+| W2 | a starved runner exits with 0 | open | [Fixed if it uses a signal](bugs/starved-runner-exits-with-zero.md). Otherwise: [test](../internal/worker/runtime/linux/known_starved_runner_without_a_signal_is_scored_test.go) |
+| W3 | a moved replica starts again | fixed | `TestAMovedPeerIsHeardUnlessItGivesItsOldAddress` |
+| W4 | a stall after the accept | not settled | not checked |
+| W5 | revoked tokens were documented | fixed | as K52 |
+| W6 | builds share steps whatever their secrets | fixed | [bug](bugs/build-gets-another-builds-secret.md) |
+| W7 | a rollback that nothing shows | fixed | as K8. If every disk goes back together, nothing can show it |
+| W8 | cloned workers | no fix exists | as K28 |
+| W9 | a repaired cell runs a paused run | fixed | [bug](bugs/repaired-cell-runs-a-paused-run.md) |
+| W10 | `--allow-untraced` still blames programs | not settled |  |
+| W11 | shares and caps were weakened | open | shares as K69. [Caps are fixed](bugs/cap-is-passed-in-a-short-cut.md) |
+| W12 | a lean command's wait for cgroups; a start behind hung reads | not settled | By reading, `join.c` now covers lean sandboxes. [Starts](bugs/start-and-file-call-give-up-on-the-store.md) outlast an outage. |
+| W13 | a relay before the E2B proxy; slow links | not settled | both are still only in docs/e2b.md |
+| W15 | the test of moved replicas skipped some | fixed | `TestEveryReplicaMovesUnderALiveSandbox` requires every old replica to refuse |
+| W16 | two tests of eviction were loosened | not settled | not checked |
+| W17 | no cluster stops beside a load | not settled | not checked |
+| W18 | a failure in a worker's pause has only `frozen_s` | fixed | It is `unscorable`: `TestAnOutcomeSaysHowLongItWasFrozen`, test_frozen.py |
+| W19 | HumanEval's reruns are not counted | fixed | `test_nothing_is_run_again_for_any_cause_on_a_host_with_cores_to_spare`. The test that oversells still counts only losses. |
+| W20 | the judge asked for 80% | fixed | `test/independent/judge.py` asks for 90% |
+| W22 | a freeze near a command's end goes untold | does not happen | `TestACommandThatEndsAsItsHostThawsTellsOfTheFreeze` |
+| W23 | two tests can pass without their fault | not settled |  |
+| W24 | test_commands tries five times | not settled | it still does |
+| W25 | P9's excuses, and the independent judge's | not settled | a bound on P9's excuse is written, and finds a planted bug, but is not yet in. The judge's excuse stays |
+| W26 | a worker's stop is not timed | not settled | By reading, `Node.Stop` kills a worker after 10 s, even while it removes cgroups |
+| W27 | limits followed the design | not settled | not checked |
+| W28 | the independent check in CI | not settled | the self-test passes, but make test runs neither it nor a plan |
+| W29 | cgroup v2 in CI | not settled | not tried |
+| W30 | known tests in CI | not settled | make test does not run them, and stall_without_cgroups_keeps_sandbox_accepted cannot be set up |
+| W31 | rollouts with faults in CI | not settled | not tried |
+| W32 | scenarios that only the soak runs | not settled | both pass twice, and make test does not run them |
+| W33 | frameworks and others in CI | not settled | the frameworks pass, but make test runs none of these |
+| W34 | stolen time counts against a timeout | fixed | [bug](bugs/stolen-cpu-reads-timeout.md) |
+| W35 | `ok` ignores `frozen_s` | fixed | The field `unscorable`: test_frozen.py. Short freezes are K17. |
+| W36 | a slow store fires a test's own timer | open | A long wait sets `starved`, so what is left is W2's [test](../internal/worker/runtime/linux/known_starved_runner_without_a_signal_is_scored_test.go). |
+| W37 | pending snapshots are not bounded in bytes | fixed | [bug](bugs/nothing-reserved-for-promised-snapshots.md) |
+| W38 | builds reach private hosts | fixed | [bug](bugs/build-reaches-private-hosts.md), and K53 |
+| W39 | a new hard link loses a root's readers | not settled |  |
+| W40 | counters pass between runs | fixed | as K61 |
+| W41 | sandboxes exhaust threads or ports | not settled | not checked |
+| W42 | a store that does not fsync; a key with no date | no fix exists | S3 has no such request, and a required date breaks documented programs: [bug](bugs/store-that-does-not-fsync.md) |
+| W14, W21 | not gone through for this table | not settled | some have files in [bugs](bugs/README.md) |
+| D1 | unused layers refuse creates | fixed | [bug](bugs/unused-layers-outrank-everything.md) |
+| D2 | sandboxes are evicted while unused layers stay | fixed | [bug](bugs/unused-layers-outrank-everything.md) |
+| D4 | a fenced worker waits for the store | fixed | `TestAFencedWorkerJoinsAgainWithoutTheStore` |
+| D5 | `KillRun` in an outage loses a worker | fixed | [bug](bugs/kill-waits-for-the-store.md) |
+| D6 | snapshots at exit stop all creates | fixed | [bug](bugs/nothing-reserved-for-promised-snapshots.md) |
+| D7 | a damaged pending layer hangs | fixed | [bug](bugs/damaged-pending-layer-is-retried-for-ever.md) |
+| D8 | a kept kill through a new scheduler | fixed | `TestAKillWithNoTimeOfItsCellIsDatedBeforeItsCall` |
+| D9 | a worker replaces any image | fixed | [bug](bugs/worker-replaces-others-images.md) |
+| D10 | a restore undoes a resume | fixed | [bug](bugs/calls-on-a-run-had-no-one-order.md) |
+| D11 | an added cell copies a stale pause | fixed | `TestCellsComeToARunsLatestCallWhicheverCallsEachHasMissed` |
+| D12 | a pull revives a deleted snapshot | fixed | [bug](bugs/snapshots-in-a-slow-store.md) |
+| D13 | a stored snapshot needs its cell | fixed | `TestASharedStoreServesWhatACellThatIsDownHasStored` |
+| D14 | a removed tenant runs on | fixed | [bug](bugs/removed-tenant-runs-on.md) |
+| D15 | a stranger learns a snapshot's state | fixed | [bug](bugs/stranger-learns-of-a-deleted-snapshot.md) |
+| D16 | made-up snapshots fill the store | fixed | [bug](bugs/made-up-snapshots-fill-the-store.md), for strangers; a sandbox's own tenant still leaves tombstones |
+| D17 | a grown cluster has no `keys_kept_s` | fixed | [bug](bugs/cluster-of-one-cell-forgets-the-others.md) |
+| D18 | an evicted RUN reruns with the same request | not settled | by reading it still does |
+| D19 | a worker's 400 reads as the Dockerfile's failure | not settled | by reading, blame still takes every 400 so |
+| D20 | E2B scores an operator's kill | fixed | [bug](bugs/e2b-scores-an-operators-kill.md) |
+| D21 | Inspect forgets a spoiled command | fixed | [bug](bugs/trial-is-scored-though-spoiled.md) |
+| D22 | a look-up brings a tag back | fixed | `TestALookUpThatRenewsATagUndoesNoChangeToIt` |
+| D23 | sweeps free nothing | fixed | [bug](bugs/sweep-frees-nothing.md) |
+| D24 | pending layers lose a neighbour | fixed | `TestPendingSnapshotsLeaveRoomForANeighboursReads` |
+| D25 | made-up names empty the cache | fixed | `TestMadeUpNamesDisplaceNoStoredSnapshot` |
+| D3 | not gone through for this table | not settled | some have files in [bugs](bugs/README.md) |
+| A1 | a parent's ARGs | fixed | [bug](bugs/stage-forgets-args.md) |
+| A2 | a dressed source of COPY | fixed | [bug](bugs/source-of-copy-is-dressed.md) |
+| A3 | an archive's hosts file | fixed | [bug](bugs/source-of-copy-is-dressed.md) |
+| A4 | a mount is undone by a copy | not settled | sockets, links and holes were not checked |
+| A5 | chmod of an archive | fixed | [bug](bugs/copy-gives-wrong-modes.md) |
+| A6 | a secret's mode and owner | not settled | by reading they are still ignored, with no test |
+| A7 | chown to an unknown name | fixed | [bug](bugs/copy-gives-wrong-modes.md) |
+| A8 | TARGETSTAGE | fixed | internal/build/plan.go sets it |
+| A9 | stray directories in an E2B copy | fixed | [bug](bugs/e2b-copy-matches-twice.md) |
+| A10 | patterns in an E2B copy | fixed | [bug](bugs/e2b-copy-matches-twice.md) |
+| A11 | large uids in an E2B copy | fixed | [bug](bugs/e2b-copy-matches-twice.md) |
+| A12 | links in an E2B copy | fixed | [bug](bugs/e2b-copy-matches-twice.md) |
+| A13 | from_dockerfile with a CMD | not settled | still refused, as docs/e2b.md now says |
+| A14 | NeMo Gym needs bash | fixed | [bug](bugs/nemo-gym-needs-bash.md) |
+| A15 | NeMo Gym runs the entrypoint | not settled | it still does; not compared with the pinned release |
+| A16 | NeMo Gym has no default timeout | not settled | still none; not compared with the pinned release |
+| A17 | a new working directory is root's | fixed | [bug](bugs/new-workdir-is-roots.md) |
+| A18 | verifiers' default directory | fixed | [bug](bugs/verifiers-runs-outside-app.md) |
+| A19 | Inspect's 512 MiB | fixed | [bug](bugs/trial-is-scored-though-spoiled.md) |
+| A20 | mini-swe-agent's settings | fixed | `test_dockers_settings_are_served_or_refused` |
+| A21 | upload_file's mode, and a directory as its target | not settled | not checked |
+| A22 | a copy fails inside a 200 | not settled | the listing after it fails the write, so nothing is lost, but the error still names another store |
+| A23 | a listing that is cut short looks whole | not settled | `Find` checks its context; `List` still does not after a short page |
+| A24 | a freeze gives `EINTR`, which is scored | fixed | [bug](bugs/short-freeze-interrupts-a-call.md), [in a container](bugs/eintr-death-is-missed-in-a-container.md) |
+| A25 | attributes of 4,001 to 4,064 bytes | not settled |  |
+| builds lead 1 | a second proxy denies a new template for 1 s | not settled | not checked |
+| builds lead 2 | a URL with brackets | fixed | internal/build/copy.go gives curl -g |
+| cells lead 1 | `status` says `drained` while the last worker is only down | not settled | still so, by reading (cli/console/fleet.go) |
+| cells lead 2 | an added cell's only worker dies before it joins | not settled | still so, by reading: 503 until any worker joins, as limits.md says |
+| clients lead 1 | output through tee | fixed | `test_output_that_is_logged_through_tee_or_proc_arrives` |
+| clients lead 2 | run -o of a file that was not made | not settled | not checked |
+| clients lead 3 | download of a hard link to a link | fixed | `test_links_survive_an_upload_and_fail_no_download` |
+| clients lead 4 | SWE-ReX's cat, Harbor's mean, the SWE-bench runner | not settled | [the runner is fixed](bugs/swe-bench-runner-scores-a-lost-sandbox.md); the others were not checked |
+| core lead 1 | a killed run wakes on a slow link | fixed | [bug](bugs/killed-run-wakes-on-a-slow-link.md) |
+| core lead 2 | an empty page is `caught_up` with gaps untried | fixed | [bug](bugs/partial-page-skips-untried-gaps.md) |
+| core lead 3 | one machine's large shipments wait for each other | not settled | not tried with dozens of workers |
+| core lead 4 | `max_result_bytes` above `--spool-mib` | does not happen | a worker refuses a `--spool-mib` below the largest result (cmd/swarmbox/roles.go) |
+| faults lead 1 | `ListRuns` drops `incomplete` | not settled | not checked |
+| faults lead 2 | `WaitResult` gives up in an outage | not settled | not checked |
+| faults lead 3 | a false call for consent in `init` | not settled | not checked |
+| host lead 1 | steal, a freeze and `KillRun` together | not settled | not tried |
+| host lead 2 | `Enclose` holds up the lease | not settled | not checked |
+| host lead 3 | a waiting start is forgotten after 3 s | not settled | `Host.Idle` still looks only at recent ticks |
+| host lead 4 | new workers make cgroups all at once | not settled | not checked |
+| host lead 5 | a quota for each slot after a wave of exits | not settled | not checked |
+| operator lead 1 | the sweep frees nothing after restarts | fixed | [bug](bugs/sweep-frees-nothing.md) |
+| operator lead 2 | a collector lists another cluster's images | fixed | by reading: every listing checks the store before and after (`inOneLook`) |
+| operator lead 3 | a directory's `Put` truncates first | fixed | [bug](bugs/directory-store-truncates-first.md) |
+| snapshots lead 1 | pending snapshots' retries saturate a store | not settled |  |
+| snapshots lead 2 | a removed working directory gives 127 | not settled |  |
+| snapshots lead 3 | a pending snapshot's parent layer is evicted | fixed | [bug](bugs/nothing-reserved-for-promised-snapshots.md) |
+| snapshots lead 4 | the same as A25 | not settled |  |
+| snapshots lead 5 | sweeps were only read | fixed | [bug](bugs/sweep-frees-nothing.md) |
+| tenants lead 1 | a late call brings a token back | fixed | [bug](bugs/late-call-brings-back-a-token.md) |
+| tenants lead 2 | a namesake inherits a pause | fixed | as K53 |
+| tenants lead 3 | a wide rule permits the loopback | fixed | [bug](bugs/wide-rule-permits-the-loopback.md) |
+| verdicts lead 1 | a program that prints much gets a false timeout | not settled | Its script said ok once (0 of 4), but its reader's waits are still not measured. |
+| verdicts lead 2 | a program makes itself `lost` by stalls | not settled | Its finder could not make it happen. |
+| verdicts lead 3 | a `timeout_s` of 1e-10 is none | fixed | [bug](bugs/tiny-timeout-is-none.md). The codes 126 and 127, and `started_us`, are as they were. |
+| verdicts lead 4 | a slow link is blamed on the sandbox | fixed | [bug](bugs/slow-host-blames-a-file-call-on-the-sandbox.md). A pause's wait for a write, and the cost of short lines, were not checked. |
