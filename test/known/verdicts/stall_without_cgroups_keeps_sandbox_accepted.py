@@ -15,7 +15,7 @@ from rig.cluster import BINARY
 
 NOBODY = 65534
 
-cluster = small_cluster(worker_flags=("--allow-no-limits",))
+cluster = small_cluster(worker_flags=("--allow-no-limits", "--allow-untraced"))
 api, worker = cluster.api, cluster.worker
 cluster.dir.chmod(0o777)
 worker.launcher = [shutil.copy(BINARY, cluster.dir)]
