@@ -34,7 +34,7 @@ test-setup: begin-debian-image
 	go test -race -exec true ./... >/dev/null
 	@sync # or the tests' fsyncs wait for what the builds wrote
 
-# Each known issue has a test that shows it. This fails only if those tests and docs/known-issues.md disagree.
+# Each known issue has a test that shows it. This fails if one gives no verdict, or if they and docs/known-issues.md disagree.
 .PHONY: known
 known:
 	test/known/run
@@ -65,9 +65,15 @@ go-test-timed: test-deps
 # The fault suites hold the system to deadlines, so they run alone and without the race detector.
 # The short one keeps its filesystems in memory, where no other program can stall them all at once.
 # FAULT_FLAGS="-at-once 6" runs more side by side than one for every two cores.
-.PHONY: fault-test soak fault-deps
+.PHONY: fault-test long-fault-test soak fault-deps
 fault-test: fault-deps
 	TMPDIR=$$(scripts/memory-dir) go test -count=1 -timeout 80m -v ./test/faults $(FAULT_FLAGS)
+
+# The scenarios of the soak that docs/guarantees.md names.
+NAMED_SOAK = $(shell for name in $(basename $(notdir $(wildcard test/faults/soak/*.json))); do \
+	grep -qF "*$$name*" docs/guarantees.md && echo $$name; done | paste -sd'|')
+long-fault-test: fault-deps
+	TMPDIR=$$(scripts/memory-dir) go test -count=1 -timeout 80m -v ./test/faults -suites soak -run 'TestScenarios//^($(NAMED_SOAK))$$' $(FAULT_FLAGS)
 
 soak: fault-deps weed
 	go test -count=1 -timeout 8h -v ./test/faults -suites scenarios,soak $(FAULT_FLAGS)
@@ -80,13 +86,14 @@ test-upgrade: build fault-deps
 	mv out/upgrade/bin/swarmbox bin/swarmbox-old && rm -rf out/upgrade
 	bin/swarmbox bench test/faults/scenarios/rolling-restart.json --tls --binary bin/swarmbox-old
 
-# The independent check takes about 20 minutes, and is not part of make test. See test/independent/README.md.
-.PHONY: independent
+# Of the independent check, make test runs only the test of its judge. See test/independent/README.md.
+.PHONY: independent test-judge
 CHECK ?= all
-independent: build $(CURDIR)/.venv/installed
+independent: build $(CURDIR)/.venv/installed test-judge
 	@scripts/need nft:nftables mkfs.ext4:e2fsprogs busybox:busybox-static ip:iproute2 nsenter:util-linux /usr/bin/python3:python3 /usr/bin/f2py3:python3-numpy
-	python3 test/independent/run.py self-test
 	python3 test/independent/run.py $(CHECK)
+test-judge:
+	python3 test/independent/run.py self-test
 
 # See docs/rollouts.md.
 .PHONY: rollouts

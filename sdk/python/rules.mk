@@ -48,18 +48,18 @@ $(TOOLS)/harbor/installed: sdk/python/pyproject.toml
 		$(@D)/bin/pip install -q --disable-pip-version-check harbor==0.26.0 -e sdk/python && touch $@; }
 
 # The other frameworks that need it. NeMo Gym's sandboxes use none of its dependencies, which are large.
-$(TOOLS)/frameworks/installed: sdk/python/pyproject.toml
+FRAMEWORK_PINS := sdk/python/tests/conformance/frameworks-constraints.txt
+$(TOOLS)/frameworks/installed: sdk/python/pyproject.toml $(FRAMEWORK_PINS)
 	python='$(PYTHON_312)'; [ -z "$$python" ] || { "$$python" -m venv --clear $(@D) && \
-		$(@D)/bin/pip install -q --disable-pip-version-check verifiers==0.5.2 renderers==0.4.1 swe-rex==1.4.0 uv -e sdk/python && \
-		$(@D)/bin/pip download -q --disable-pip-version-check -d $(@D)/wheels certifi && \
-		$(@D)/bin/pip install -q --disable-pip-version-check --no-deps nemo-gym==0.4.0 && touch $@; }
+		$(@D)/bin/pip install -q --disable-pip-version-check -c $(FRAMEWORK_PINS) verifiers renderers swe-rex uv -e sdk/python && \
+		$(@D)/bin/pip download -q --disable-pip-version-check -c $(FRAMEWORK_PINS) -d $(@D)/wheels certifi && \
+		$(@D)/bin/pip install -q --disable-pip-version-check -c $(FRAMEWORK_PINS) --no-deps nemo-gym && touch $@; }
 
 # SWE-ReX's server, for the test image's Python.
-$(TOOLS)/swe-rex/installed: $(VENV)/installed | debian-image
-	rm -rf $(@D) && $(VENV)/bin/pip install -q --disable-pip-version-check --target $(@D) --only-binary :all: swe-rex==1.4.0 \
+$(TOOLS)/swe-rex/installed: $(VENV)/installed $(FRAMEWORK_PINS) | debian-image
+	rm -rf $(@D) && $(VENV)/bin/pip install -q --disable-pip-version-check --target $(@D) --only-binary :all: -c $(FRAMEWORK_PINS) swe-rex \
 		--python-version $$(tar tzf $(TOOLS)/debian.tar.gz | sed -n 's|.*usr/bin/python\(3\.[0-9]*\)$$|\1|p') --no-warn-conflicts && touch $@
 
-# It is not part of make test, since those packages' own dependencies often break them.
 .PHONY: frameworks
 frameworks: build $(TOOLS)/frameworks/installed $(TOOLS)/swe-rex/installed
 	@$(IN_SDK) pytest -q -n 3 tests/conformance/frameworks.py
@@ -74,6 +74,7 @@ $(PROTOC_VENV)/installed:
 
 .PHONY: python-setup
 python-setup: $(VENV)/installed $(TOOLS)/e2b-js/installed $(TOOLS)/harbor/installed $(PROTOC_VENV)/installed
+python-setup: $(TOOLS)/frameworks/installed $(TOOLS)/swe-rex/installed
 
 generate-python: $(PROTOC_VENV)/installed
 	$(call protoc_python,sdk/python/src)

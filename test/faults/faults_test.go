@@ -100,7 +100,6 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 
 func TestScenarios(t *testing.T) {
 	require.Zero(t, os.Geteuid(), "cuts and disk faults need root")
-	require.NoError(t, os.RemoveAll(evidenceDir))
 	waves := map[string][]scenario{}
 	for suite := range strings.SplitSeq(*suites, ",") {
 		paths, _ := filepath.Glob(suite + "/*.json")
@@ -135,6 +134,7 @@ func waveOf(w *workload.Workload) string {
 }
 
 func run(t *testing.T, path string, w *workload.Workload, turn *turn) {
+	require.NoError(t, os.RemoveAll(filepath.Join(evidenceDir, w.Name)))
 	if strings.HasPrefix(w.Name, "trainers-") {
 		runTrainers(t, w)
 		turn.end()
