@@ -22,7 +22,7 @@ jobs:
       fail-fast: false
       matrix:
         # Together these are make test. Each has a machine to itself, since many tests have deadlines.
-        targets: [lint simulate models test-helm, go-test, siege fault-test, conformance]
+        targets: [lint simulate models test-helm test-judge, go-test, siege fault-test, conformance frameworks]
     steps:
       - uses: actions/checkout@v5
       - uses: actions/setup-go@v6
