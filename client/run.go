@@ -47,6 +47,7 @@ func (c *Client) Runs(ctx context.Context) ([]*apiv1.Run, error) {
 }
 
 // ListRuns returns every page of runs as one. If that is stale, the counts may be over 5 s behind.
+// If it is incomplete, some idle runs are not in it.
 func (c *Client) ListRuns(ctx context.Context) (*apiv1.ListRunsResponse, error) {
 	return c.listRuns(ctx, false)
 }
@@ -66,6 +67,9 @@ func (c *Client) listRuns(ctx context.Context, partial bool) (*apiv1.ListRunsRes
 		all.Runs, all.Missing = append(all.Runs, page.Runs...), all.Missing.Union(page.Missing)
 		if page.GetStale() {
 			all.Stale = page.Stale
+		}
+		if page.GetIncomplete() {
+			all.Incomplete = page.Incomplete
 		}
 		if page.Cursor == nil {
 			return all, nil

@@ -18,10 +18,10 @@ func (s *scripted) List(_ context.Context, req *apiv1.ListRequest) (*apiv1.ListR
 	return &apiv1.ListResponse{Sandboxes: []*apiv1.Sandbox{{Id: "b"}}}, nil
 }
 
-// ListRuns has a stale page, and then a fresh one.
+// ListRuns has a page that is stale and incomplete, and then one that is neither.
 func (s *scripted) ListRuns(_ context.Context, req *apiv1.ListRunsRequest) (*apiv1.ListRunsResponse, error) {
 	if req.Cursor == "" {
-		return &apiv1.ListRunsResponse{Runs: []*apiv1.Run{{Name: "a"}}, Cursor: new("a"), Stale: new(true)}, nil
+		return &apiv1.ListRunsResponse{Runs: []*apiv1.Run{{Name: "a"}}, Cursor: new("a"), Stale: new(true), Incomplete: new(true)}, nil
 	}
 	return &apiv1.ListRunsResponse{Runs: []*apiv1.Run{{Name: "b"}}}, nil
 }
@@ -39,4 +39,5 @@ func TestACallerCanTellThatAListIsStale(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, all.Runs, 2)
 	require.True(t, all.GetStale())
+	require.True(t, all.GetIncomplete())
 }

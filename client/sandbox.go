@@ -64,7 +64,7 @@ func (c *Client) Result(ctx context.Context, id string) (*apiv1.Result, error) {
 }
 
 // WaitResult waits for a sandbox to exit and for its result to be stored. It returns ErrLost if
-// the platform loses either first. While the store is down, it waits until ctx ends.
+// the platform loses either first. While the store is down, it waits until ctx ends, unless RetryFor is negative.
 func (c *Client) WaitResult(ctx context.Context, id string) (*apiv1.Result, error) {
 	for {
 		sb, err := c.Wait(ctx, id)
@@ -80,7 +80,10 @@ func (c *Client) WaitResult(ctx context.Context, id string) (*apiv1.Result, erro
 		if !sb.ResultStored && (sb.State == apiv1.State_lost || sb.ResultLost) {
 			return nil, &Error{Kind: ErrLost, Message: "the worker " + sb.Worker + " went away with no result stored"}
 		}
-		if result, err := c.result(ctx, id, longPoll); !errors.Is(err, ErrNotFound) {
+		result, err := c.result(ctx, id, longPoll)
+		// If more than the store is out of reach, the next Wait fails.
+		storeIsDown := errors.Is(err, ErrUnavailable) && c.config.RetryFor > 0
+		if !storeIsDown && !errors.Is(err, ErrNotFound) {
 			return result, err
 		}
 	}

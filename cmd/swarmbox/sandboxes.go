@@ -82,6 +82,9 @@ func lsCommand() *cobra.Command {
 		if all.GetStale() {
 			s.show.Note(staleList)
 		}
+		if all.GetIncomplete() {
+			s.show.Note("there are too many idle runs to list them all; the feeds of the others are whole")
+		}
 		return incomplete("the list", all.Missing)
 	})
 }

@@ -1,0 +1,13 @@
+# `WaitResult` gave up while the store was down
+
+**Who found it.** A model that tested faults, by reading.
+
+**How it showed.** It promises to wait until its context ends. If the result had been stored before the outage, it failed after `RetryFor`.
+
+**Cause.** Only "not stored yet" was waited out, and a stored result that cannot be read gives 503.
+
+**Fix.** After a 503 it asks for the status again. So it goes on while the cluster answers, and still fails once that is out of reach too.
+
+**Tests.** `TestAWaitForAStoredResultOutlastsTheStoresOutage`.
+
+**Cost.** A caller with no deadline waits for as long as a result is unreadable.
