@@ -112,12 +112,15 @@ func (s *s3) Put(ctx context.Context, folder, name string, data []byte) error {
 
 // Mark has the server copy the anchor, which only a store that has it can do. One listing then shows the rest beside that copy.
 func (s *s3) Mark(ctx context.Context, folder, mark, anchor string, marked []string) error {
-	_, err := s.client.CopyObject(ctx, s.bucket, s.key(folder, anchor), s.bucket, s.key(folder, mark), nil, minio.CopySrcOptions{}, minio.PutObjectOptions{})
+	copied, err := s.client.CopyObject(ctx, s.bucket, s.key(folder, anchor), s.bucket, s.key(folder, mark), nil, minio.CopySrcOptions{}, minio.PutObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return fmt.Errorf("%w, which lacks %s", ErrApart, anchor)
 	}
 	if err != nil {
 		return err
+	}
+	if copied.ETag == "" { // a copy can fail inside a 200, and the client looks only at the status
+		return fmt.Errorf("the store did not finish its copy of %s", anchor)
 	}
 	progress.Note(ctx)
 	found, err := s.Find(ctx, folder, mark[:strings.LastIndex(mark, ".")+1])
@@ -166,7 +169,7 @@ func (s *s3) Find(ctx context.Context, folder, prefix string) (found []string, e
 		found = append(found, names...)
 		return nil
 	})
-	return found, cmp.Or(err, ctx.Err())
+	return found, err
 }
 
 func (s *s3) list(ctx context.Context, folder, namePrefix string, visit func(names []string) error) error {
@@ -184,7 +187,7 @@ func (s *s3) list(ctx context.Context, folder, namePrefix string, visit func(nam
 			names = nil
 		}
 	}
-	if len(names) == 0 {
+	if len(names) == 0 || ctx.Err() != nil { // the iterator ends with no error once ctx has
 		return ctx.Err()
 	}
 	return visit(names)

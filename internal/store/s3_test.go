@@ -1,10 +1,12 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -79,4 +81,29 @@ func TestARefreshThatFailsSaysWhy(t *testing.T) {
 	r.err = refused
 	_, err = c.Retrieve()
 	require.ErrorIs(t, err, refused)
+}
+
+func TestAListingThatIsCutShortFails(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	// This ends the context between two pages, once the first has been read whole.
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{PutIdleConn: func(error) { cancel() }})
+	s := openOn(t, func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, `<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>t</NextContinuationToken>
+			<Contents><Key>a/x</Key></Contents></ListBucketResult>`)
+	})
+	require.ErrorIs(t, s.List(ctx, "a", func([]string) error { return nil }), context.Canceled)
+}
+
+func TestACopyThatFailsInsideA200IsNotAnotherStore(t *testing.T) {
+	s := openOn(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			_, _ = io.WriteString(w, `<Error><Code>InternalError</Code></Error>`)
+		} else {
+			_, _ = io.WriteString(w, `<ListBucketResult></ListBucketResult>`)
+		}
+	})
+	err := s.Mark(t.Context(), "a", "x.written", "anchor", nil)
+	require.Error(t, err)
+	require.NotErrorIs(t, err, ErrApart)
 }

@@ -55,7 +55,7 @@ func (s *slowS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 	case isCopy:
 		s.objects.Store(key, data)
-		fmt.Fprint(w, "<CopyObjectResult/>")
+		fmt.Fprint(w, "<CopyObjectResult><ETag>copied</ETag></CopyObjectResult>")
 	default:
 		http.ServeContent(w, r, "", time.Now(), bytes.NewReader(data.([]byte)))
 	}
