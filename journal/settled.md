@@ -43,7 +43,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K36 | a short lack of threads reads as the program's | not settled | not checked |
 | K37 | a move in the freezer, or a debugger, is a stop that never ends | not settled | Only [a neighbour's tidying](bugs/freeze-never-ends.md) is fixed. |
 | K38 | a paused sandbox reads `lost` only at its resume | not settled |  |
-| K39 | a cookie of bare JSON is dropped | not settled | by reading it still is, and it has no test |
+| K39 | a cookie of bare JSON is dropped | fixed | [bug](bugs/port-proxy-drops-a-json-cookie.md) |
 | K40 | workers stay wedged by snapshots | fixed | [bug](bugs/unused-layers-outrank-everything.md) |
 | K41 | moved replicas put out their successor | fixed | [bug](bugs/replica-retires-by-mistake.md) |
 | K42 | three tests failed on refused code | not settled | the file with the data race is not in this tree; the other two failures were not traced |
@@ -174,8 +174,8 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | A19 | Inspect's 512 MiB | fixed | [bug](bugs/trial-is-scored-though-spoiled.md) |
 | A20 | mini-swe-agent's settings | fixed | `test_dockers_settings_are_served_or_refused` |
 | A21 | upload_file's mode, and a directory as its target | not settled | not checked |
-| A22 | a copy fails inside a 200 | not settled | the listing after it fails the write, so nothing is lost, but the error still names another store |
-| A23 | a listing that is cut short looks whole | not settled | `Find` checks its context; `List` still does not after a short page |
+| A22 | a copy fails inside a 200 | fixed | [bug](bugs/s3-failures-with-no-error.md) |
+| A23 | a listing that is cut short looks whole | fixed | [bug](bugs/s3-failures-with-no-error.md) |
 | A24 | a freeze gives `EINTR`, which is scored | fixed | [bug](bugs/short-freeze-interrupts-a-call.md), [in a container](bugs/eintr-death-is-missed-in-a-container.md) |
 | A25 | attributes of 4,001 to 4,064 bytes | not settled |  |
 | builds lead 1 | a second proxy denies a new template for 1 s | not settled | not checked |
@@ -190,8 +190,8 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | core lead 2 | an empty page is `caught_up` with gaps untried | fixed | [bug](bugs/partial-page-skips-untried-gaps.md) |
 | core lead 3 | one machine's large shipments wait for each other | not settled | not tried with dozens of workers |
 | core lead 4 | `max_result_bytes` above `--spool-mib` | does not happen | a worker refuses a `--spool-mib` below the largest result (cmd/swarmbox/roles.go) |
-| faults lead 1 | `ListRuns` drops `incomplete` | not settled | not checked |
-| faults lead 2 | `WaitResult` gives up in an outage | not settled | not checked |
+| faults lead 1 | `ListRuns` drops `incomplete` | fixed | [bug](bugs/go-client-drops-incomplete.md) |
+| faults lead 2 | `WaitResult` gives up in an outage | fixed | [bug](bugs/wait-for-a-stored-result-gives-up.md) |
 | faults lead 3 | a false call for consent in `init` | not settled | not checked |
 | host lead 1 | steal, a freeze and `KillRun` together | not settled | not tried |
 | host lead 2 | `Enclose` holds up the lease | not settled | not checked |

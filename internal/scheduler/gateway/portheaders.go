@@ -62,8 +62,12 @@ func confineHeaders(resp *http.Response, prefix string) {
 	confineRedirect(resp, prefix)
 }
 
-// escapedCookie is a name and a quoted value with escapes, as Python's servers write them. Go's parser refuses those.
-var escapedCookie = regexp.MustCompile(`^([\w.-]+=)("(?:[^"\\;[:cntrl:]]|\\[\w"\\])*")(;.*)?$`)
+// cookieValue finds a value that browsers take as it is, and that Go's parser would refuse or change. That is one in
+// quotes with escapes, as Python's servers write them, or a bare one, such as JSON.
+var cookieValue = regexp.MustCompile(`^([^=;]+=)\s*("(?:[^"\\;[:cntrl:]]|\\[\w"\\])*"|[^"\s;[:cntrl:]][^;[:cntrl:]]*)(;.*)?$`)
+
+// hiddenScope finds what a client that also splits at spaces, commas or quotes would take for an attribute.
+var hiddenScope = regexp.MustCompile(`(?i)^[^"].*[\s,"]\$?(path|domain)\s*=`)
 
 // confineCookies drops those that cannot be parsed, since clients would each read them in their own way.
 func confineCookies(resp *http.Response, prefix string) {
@@ -71,7 +75,7 @@ func confineCookies(resp *http.Response, prefix string) {
 	resp.Header.Del("Set-Cookie")
 	for _, line := range lines {
 		var keptValue string
-		if parts := escapedCookie.FindStringSubmatch(line); parts != nil {
+		if parts := cookieValue.FindStringSubmatch(line); parts != nil && !hiddenScope.MatchString(parts[2]) {
 			line, keptValue = parts[1]+parts[3], parts[2]
 		}
 		cookie, err := http.ParseSetCookie(line)

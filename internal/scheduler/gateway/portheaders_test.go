@@ -122,3 +122,18 @@ func TestASandboxGetsThePathAndTheHeadersThatWereSent(t *testing.T) {
 		require.Equal(t, prefix+"/a..b#part", response.Header.Get("Location"))
 	}
 }
+
+func TestACookieKeepsAValueThatBrowsersTake(t *testing.T) {
+	for _, value := range []string{`{"a":1,"b":"YQ=="}`, `{"a": "x\ny"}`, `two words`, `a,b`, `café`} {
+		resp := &http.Response{Header: http.Header{"Set-Cookie": {"a=" + value + "; Path=/; Domain=example.com", "c=" + value}}}
+		confineCookies(resp, "/port")
+		require.Equal(t, []string{"a=" + value + "; Path=/port/", "c=" + value}, resp.Header.Values("Set-Cookie"))
+	}
+}
+
+// Python's parser takes a space for a semicolon, and others split at a comma.
+func TestACookieCannotHideAPathInItsValue(t *testing.T) {
+	resp := &http.Response{Header: http.Header{"Set-Cookie": {`a={"x"} Path=/`, `b=x, DOMAIN =example.com`, `c="x" $path=/`, `d path=/`, `=x`}}}
+	confineCookies(resp, "/port")
+	require.Equal(t, []string{`b="x, DOMAIN =example.com"`}, resp.Header.Values("Set-Cookie"))
+}
