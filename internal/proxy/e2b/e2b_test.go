@@ -254,3 +254,28 @@ func TestAListThatMayLackSandboxesFails(t *testing.T) {
 		})
 	}
 }
+
+// A slowReader is a sandbox whose one command takes two bytes before a write stops waiting.
+type slowReader struct {
+	apiv1.UnimplementedSwarmboxServer
+	taken atomic.Int32
+}
+
+func (*slowReader) Inspect(context.Context, *apiv1.SandboxRequest) (*apiv1.Details, error) {
+	return &apiv1.Details{Commands: []*apiv1.Details_Command{{}}}, nil
+}
+
+func (s *slowReader) WriteStdin(_ context.Context, req *apiv1.WriteStdinRequest) (*apiv1.WriteStdinResponse, error) {
+	if req.Call == nil {
+		return nil, sandbox.BadRequest("a write that is sent again needs its call")
+	}
+	return &apiv1.WriteStdinResponse{Unwritten: uint32(max(0, len(req.Data)-int(s.taken.Add(2))))}, nil
+}
+
+func TestACommandThatIsSlowToReadGetsAllItsInput(t *testing.T) {
+	api, request := &slowReader{}, &processRequest{}
+	request.Input.Stdin = []byte("all of it!")
+	_, err := over(t, api).sendInput(t.Context(), target{}, request)
+	require.NoError(t, err)
+	require.EqualValues(t, len(request.Input.Stdin), api.taken.Load())
+}

@@ -65,6 +65,9 @@ func TestAFloodThatOnlyLaterIsTooMuch(t *testing.T) {
 		require.Less(t, o.Sent(12*second, 21*second).ToAnswer(99), 250*ms)
 		require.Greater(t, o.StartedPerS(12*second, 17*second), 0.85*bestRate)
 	})
+	for _, seed := range []uint64{2, 3} { // few others show late answers
+		require.Less(t, s.Run(seed).Sent(12*second, 21*second).ToAnswer(99), 250*ms, "seed %d", seed)
+	}
 }
 
 func TestAFloodOfTheKernel(t *testing.T) {

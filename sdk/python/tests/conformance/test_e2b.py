@@ -104,16 +104,8 @@ def test_commands(box: e2b.Sandbox) -> None:
     assert (failed.value.exit_code, failed.value.stderr) == (3, "oops\n")
     with pytest.raises(e2b.InvalidArgumentException, match="could not start"):
         box.commands.run("true", cwd="/nowhere")
-
-    def times_out() -> bool:
-        """A start that a busy machine delays is the platform's fault, and a trainer tries again."""
-        with pytest.raises(e2b.SandboxException) as raised:
-            box.commands.run("sleep 600", timeout=0.5)
-        timed_out = isinstance(raised.value, e2b.TimeoutException)
-        assert timed_out or "the call's time is nearly up" in str(raised.value)
-        return timed_out
-
-    assert any(times_out() for _ in range(5))
+    with pytest.raises(e2b.TimeoutException):
+        box.commands.run("sleep 600", timeout=5)
     eventually(lambda: not box.commands.list())
 
 
