@@ -104,9 +104,49 @@ def test_a_shell_keeps_its_state_however_a_command_ends(
         assert (done.stdout, done.stderr, done.exit_code) == (b"9 x /tmp\n/usr\n", b"", 1)
 
 
+SHADOWED = ": . [ alias command compgen declare echo eval local printf read return set shopt umask"
+SEQUENCES = [
+    ["declare -A m", "m[a]=1; m[b]=2", "declare -p m"],
+    ["declare -A m=(); declare -a l=()", "declare -p m l"],
+    ["export A; declare -i n; declare -u u; declare -n r", "A=1 n=1+1 u=a r=u", "echo $n $r"],
+    ["export A; readonly B", "A=1", "printenv A; declare -p B"],
+    ["readonly IFS=$'\\n'; declare -A m; A='declare -A x'", "declare -p IFS m A x"],
+    ["IFS=:; shopt -s globstar nocasematch failglob; shopt -u sourcepath", "true", "shopt -p"],
+    ["shopt -s extglob nullglob", "shopt -u extglob expand_aliases", "shopt -p"],
+    ["ulimit -Sn 99; ulimit -Hn 200; ulimit -f 5000", "ulimit -Sn 150", "ulimit -Sa; ulimit -Ha"],
+    ["a-b() { echo c; }; export POSIXLY_CORRECT=1; ulimit -f 5000", "true", "ulimit -f; a-b"],
+    ["exit() { echo no; }; A=1", "exit 3; echo $A; (builtin exit 4)"],
+    ["function exit { echo no; }", "false"],
+    ["exec () { echo a; }; trap() { echo b; }; A=1", "exec; trap; echo $A"],
+    ["alias alias=false a='echo \"b'\\''\"' z=true", "true", "a"],
+    *(
+        [f"function {name} {{ builtin echo no; }}; A=1", "B=2", "builtin echo $A$B; false"]
+        for name in SHADOWED.split()
+    ),
+]
+
+
+def test_a_shell_answers_as_one_bash_does(client: swarmbox.Client) -> None:
+    got, wanted = {}, {}
+    with client.start() as box:
+        for lines in SEQUENCES:
+            shell = box.shell()
+            said = [shell.run(line) for line in lines]
+            got[lines[0]] = b"".join(done.stdout for done in said), said[-1].exit_code
+            one = box.exec(["bash", "-O", "expand_aliases", "-c", "\n".join(lines)])
+            wanted[lines[0]] = one.stdout, one.exit_code
+    assert got == wanted
+
+
 @pytest.mark.parametrize(
     "line",
-    ["ulimit -n 4", "export BIG=$(printf %0200000d)", "set -e; trap : EXIT; f() { false; }; f"],
+    [
+        "ulimit -n 4",
+        "export BIG=$(printf %0200000d)",
+        "set -e; trap : EXIT; f() { false; }; f",
+        "A=1; command exec true",
+        "A=1; builtin trap : EXIT; builtin exit",
+    ],
 )
 def test_a_shell_says_when_it_could_not_keep_its_state(client: swarmbox.Client, line: str) -> None:
     with client.start() as box:
@@ -192,6 +232,28 @@ def test_no_archive_writes_outside_its_directory(tmp_path: Path) -> None:
             tar.addfile(member)
     assert set(unpack(archive, tmp_path / "into", 100)) == set(members) - {"here"}
     assert (os.listdir(tmp_path / "into"), secret.read_text()) == (["here"], "kept")
+
+
+def test_a_member_that_cannot_be_made_is_left_out(tmp_path: Path) -> None:
+    (tmp_path / "full/kept").mkdir(parents=True)
+    (tmp_path / "mine").symlink_to("/tmp")
+    archive = io.BytesIO()
+    members = {
+        "file": tarfile.REGTYPE,
+        "file/below": tarfile.REGTYPE,
+        "file/../up": tarfile.DIRTYPE,
+        "full": tarfile.REGTYPE,
+        "full/kept/..": tarfile.REGTYPE,
+        "mine": tarfile.DIRTYPE,
+        "nowhere": tarfile.SYMTYPE,
+    }
+    for name, kind in members.items():
+        member = tarfile.TarInfo(name)
+        member.type = kind
+        archive.write(member.tobuf())
+    left_out = ["file/below", "full", "full", "mine", "nowhere", "up"]
+    assert unpack(archive, tmp_path, 100) == left_out
+    assert (tmp_path / "full/kept").is_dir() and (tmp_path / "mine").is_symlink()
 
 
 @pytest.mark.parametrize(

@@ -188,3 +188,34 @@ def test_each_call_may_have_an_event_loop_of_its_own() -> None:
     asyncio.run(trial.start(Job([], memory_mib=256), None))
     assert asyncio.run(trial.exec(["echo", "hi"])).stdout == b"hi\n"
     asyncio.run(trial.stop())
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+async def test_no_program_spoils_its_trial_by_changing_a_files_kind(
+    registry: str, tmp_path: Path
+) -> None:
+    async with started(f"{registry}/debian:test") as trial:
+
+        async def make(script: str) -> None:
+            fresh = "rm -rf /logs; mkdir /logs; cd /logs; "
+            assert (await trial.exec(["sh", "-ec", fresh + script])).ok
+
+        logs, one = tmp_path / "logs", tmp_path / "one"
+        await make("touch a file; mkdir -p b c/d; ln -s b e; ln -s loop loop")
+        await trial.download_directory("/logs", logs)
+        await trial.download_file("/logs/a", one)
+        await make("mkdir a e; echo 1 | tee a/new b c e/new")
+        await trial.download_directory("/logs", logs)
+        assert [(logs / name).read_text() for name in ("a/new", "b", "e/new")] == ["1\n"] * 3
+        assert (logs / "c/d").is_dir()
+        for call in (
+            trial.download_file("/logs/c", logs / "c"),
+            trial.download_file("/logs/c", logs / "file/c"),
+            trial.download_directory("/logs/a", logs / "file"),
+            trial.download_directory("/logs/a", logs / "loop"),
+            trial.download_directory("/logs/a", one),
+        ):
+            with pytest.raises(OSError, match="in the way"):
+                await call
+        assert (await trial.exec(["true"])).ok

@@ -16,8 +16,15 @@ if TYPE_CHECKING:
     from ._sandbox import AsyncSandbox
 
 MAX_DOWNLOAD_BYTES = 1 << 30
+# Something of another kind is in the way.
+CLASHES = errno.EEXIST, errno.EISDIR, errno.ENOTDIR, errno.ENOTEMPTY, errno.ELOOP
 _TAR_SAW_A_CHANGE = re.compile(rb"changed as we read it|removed before we read it|File shrank")
 _PIECE_BYTES = 1 << 20
+# A member's own name, kind or size causes these, so they say nothing of this machine.
+_MEMBERS_ERRORS = {
+    *CLASHES,
+    *(errno.ENAMETOOLONG, errno.ENOENT, errno.EMLINK, errno.EINVAL, errno.EILSEQ, errno.EFBIG),
+}
 _CANNOT_ENTER = 66
 # tar's own -C reads backslashes as escapes. ls says why cd has failed, which dash does not.
 _ENTER = (
@@ -57,7 +64,8 @@ async def download(
 
 def unpack(archive: IO[bytes], target: LocalPath, max_bytes: int) -> list[str]:
     """The sandbox's tar is untrusted code, and Python has no filter for that before 3.11.4."""
-    root = Path(target).resolve()
+    root = _real(Path(target))
+    root.mkdir(parents=True, exist_ok=True)
     made: set[Path] = set()
     members: list[tarfile.TarInfo] = []
     kept: set[tarfile.TarInfo] = set()
@@ -70,7 +78,7 @@ def unpack(archive: IO[bytes], target: LocalPath, max_bytes: int) -> list[str]:
                     if _extract(tar, member, root, made):
                         kept.add(member)
                 except OSError as error:
-                    if error.errno != errno.ENAMETOOLONG:
+                    if error.errno not in _MEMBERS_ERRORS:
                         raise
     except (tarfile.TarError, ValueError, OverflowError, RecursionError) as error:
         raise CopyFailed(f"the sandbox sent no sound archive: {error}") from error
@@ -93,7 +101,7 @@ def _members(tar: tarfile.TarFile, max_bytes: int) -> Iterator[tarfile.TarInfo]:
 
 
 def _extract(tar: tarfile.TarFile, member: tarfile.TarInfo, root: Path, made: set[Path]) -> bool:
-    """Nothing is written through a link."""
+    """Nothing is written through a link, and no directory that holds anything is removed."""
     path, original = root / member.name, root / member.linkname
     directory = path if member.isdir() else path.parent
     if member.isdev() or (
@@ -101,12 +109,18 @@ def _extract(tar: tarfile.TarFile, member: tarfile.TarInfo, root: Path, made: se
     ):
         return False
     if directory not in made:  # which no later member can replace
+        if member.isdir() and _is_plain(path.parent, root) and _is_replaceable(path, root):
+            path.unlink(missing_ok=True)
         if not _is_plain(directory, root):
             return False
         directory.mkdir(parents=True, exist_ok=True)
         made.add(directory)
     if member.isdir():
         return True
+    if path in made or (member.islnk() and path == original):
+        raise tarfile.ReadError(f"it has {member.name!r} twice")
+    if path.is_dir() and not path.is_symlink():
+        path.rmdir()
     path.unlink(missing_ok=True)
     if member.issym():
         path.symlink_to(member.linkname)
@@ -119,6 +133,11 @@ def _extract(tar: tarfile.TarFile, member: tarfile.TarInfo, root: Path, made: se
         path.chmod(member.mode & 0o755 | 0o600)
         os.utime(path, (member.mtime, member.mtime))
     return True
+
+
+def _is_replaceable(path: Path, root: Path) -> bool:
+    """By a directory. A link that leads out is the caller's own, since no download leaves one."""
+    return _leads_inside(path, root) if path.is_symlink() else not path.is_dir()
 
 
 def _real(path: Path) -> Path:

@@ -283,8 +283,8 @@ class AsyncSandbox(Block):
     ) -> list[str]:
         """Copy the contents of a directory inside into a local one.
 
-        Devices, pipes, links that lead out of it and paths that are too long for this machine are
-        left out, and their names are returned.
+        Devices, pipes, links that lead out of it, names that this machine refuses and files whose
+        place a directory with entries has are left out, and their names are returned.
         """
         return await download(self, source, target, user, max_bytes)
 

@@ -24,25 +24,32 @@ BASH_EXECUTION_STRING BASH_LINENO BASH_MONOSECONDS BASH_REMATCH BASH_SOURCE BASH
 BASH_TRAPSIG BASH_VERSINFO BASH_VERSION BASH_XTRACEFD DIRSTACK EPOCHREALTIME EPOCHSECONDS EUID
 FUNCNAME GROUPS LINENO PIPESTATUS PPID RANDOM SECONDS SHELLOPTS SRANDOM UID _
 """
-# It is one line, so that bash's messages count lines from the command's first.
+# It is one line, so that bash's messages count lines from the command's first. Once the state is
+# loaded, any plain name may be a function of the user's, so it says `builtin`.
 #
 # The state is saved by the trap on EXIT, which `exec` skips and a command may replace. So aliases
 # give `exec` and `exit` a first argument that saves it and expands to nothing. A function would
 # undo the redirections of `exec`. `trap` leaves a mark, in case the command ends in a third way.
-# `&& :` passes the last status on, without running the command's trap on ERR.
+# `&& ((1))` passes the last status on, without running the command's trap on ERR.
 #
 # A command may be killed after such an early save. So that save begins with a comment that has the
 # command's TURN and the state from before it, for _UNDO.
+#
+# `compgen` leaves out variables that have no value. Posix mode refuses some functions' names, and
+# changes the units of `ulimit`. Limits that no command has changed stay the sandbox's to set.
 _SCRIPT = """
 __state=$1-$EUID; printf -v __command %s "${@:2}"; set --; shopt -s expand_aliases;
 if [[ -L $__state || -e $__state && ! -O $__state ]];
 then echo "bash: $__state belongs to another user" >&2; exit 126; fi;
-if [ -s "$__state" ]; then shopt -s extglob; unset -v $(compgen -e); . "$__state"; fi 2>/dev/null;
-[[ $PWD -ef . ]] || { echo "bash: cannot return to $PWD" >&2; builtin cd .; };
-[[ ! -O ${__state/shell/unsaved} ]] || echo "bash: the last command's state was not saved" >&2;
+__limits=$(ulimit -Sa; ulimit -Ha);
+if [ -s "$__state" ]; then shopt -s extglob; unset -v $(compgen -e); . "$__state"; fi 2>/dev/null ||
+    builtin echo "bash: not all of the shell's state could be loaded" >&2;
+[[ $PWD -ef . ]] || { builtin echo "bash: cannot return to $PWD" >&2; builtin cd .; };
+[[ ! -O ${__state/shell/unsaved} ]] ||
+    builtin echo "bash: the last command's state was not saved" >&2;
 __write() {
-    local __name __first __rest __next=/tmp/.swarmbox-saving-$RANDOM$RANDOM;
-    (umask 077; set -C; : >"$__next") && {
+    builtin local __name __names __first __rest __next=/tmp/.swarmbox-saving-$RANDOM$RANDOM;
+    (builtin umask 077; builtin set -C; >"$__next") && {
         if (($1)); then
             { IFS= builtin read -r __first; IFS= builtin read -rd '' __rest; } <"$__state";
             case $__first in
@@ -54,38 +61,66 @@ __write() {
         builtin printf 'builtin cd -- %q\\n' "$PWD";
         for ((__name = ${#DIRSTACK[@]} - 1; __name > 0; __name--));
         do builtin printf 'builtin pushd -n %q >/dev/null\\n' "${DIRSTACK[__name]}"; done;
+        __names=; while IFS= builtin read -r __name; do case $__name in
+            *=*);; "declare -"*) __names+=$'\\n'${__name##* };;
+        esac; done <<<"$(builtin declare -p)" &&
         while IFS= builtin read -r __name; do case $__name in
-            __state|__command|__status|__name|__first|__rest|__next|BASHS_OWN);;
-            *) builtin declare -p "$__name";;
-        esac; done <<<"$(compgen -v)";
-        builtin declare -f; builtin umask -p; builtin alias -p; builtin shopt -p extglob;
-        builtin echo;
-    } >"$__next" && builtin command -p mv -f -- "$__next" "$__state" &&
+            __state|__command|__limits|__status|__name|__names|__first|__rest|__next);;
+            POSIXLY_CORRECT|BASHS_OWN);;
+            *) builtin declare -p -- "$__name" || ((1));;
+        esac; done <<<"$(builtin compgen -v)$__names";
+    } >"$__next" && {
+        builtin umask -p; builtin declare -f;
+        builtin echo 'builtin eval "builtin shopt -u ${BASHOPTS//:/ }"';
+        builtin echo "builtin shopt -s ${2//:/ }";
+        [[ ! -o posix ]] || { builtin printf 'builtin '; builtin declare -p POSIXLY_CORRECT; };
+        [[ $(builtin ulimit -Sa; builtin ulimit -Ha) == "$__limits" ]] ||
+        for __name in {S,H}{c,d,e,f,i,l,m,n,q,r,s,t,u,v,x};
+        do builtin printf 'builtin ulimit -%s ' "$__name"; builtin ulimit "-$__name"; done;
+        for __name in "${!BASH_ALIASES[@]}";
+        do builtin printf 'builtin alias -- %q\\n' "$__name=${BASH_ALIASES[$__name]}"; done;
+        builtin echo '((1))';
+    } >>"$__next" && builtin command -p mv -f -- "$__next" "$__state" &&
     { [[ ! -O ${__state/shell/unsaved} ]] || builtin command -p rm "${__state/shell/unsaved}"; };
 } 2>/dev/null;
 __save() {
-    { local __status=$? -; set +aeux +C; } 2>/dev/null;
-    shopt -u nocasematch;
-    ((BASH_SUBSHELL != $1)) || __write "$1" || echo "bash: this command's state was not saved" >&2;
-    return $__status;
+    { builtin local "__status=$?" -; builtin set +aeux +C -B; } 2>/dev/null;
+    builtin set -- "$1" "$BASHOPTS"; builtin shopt -u nocasematch;
+    ((BASH_SUBSHELL != $1)) || __write "$@" ||
+        builtin echo "bash: this command's state was not saved" >&2;
+    builtin return "$__status";
 };
-alias exec='exec ${__state+$({ __save 1 2>&3 && :; } 3>&2 &>/dev/null)}'
-    exit='exit ${__state+$({ __save 1 && :; } &>/dev/null)}'
-    trap='trap ${__state+$({ ((BASH_SUBSHELL > 1)) ||
-        { set -C; : >"${__state/shell/unsaved}"; }; } 2>/dev/null)}';
-trap '{ [[ $- != *e* ]] || (__save 1) || :; } 2>/dev/null' ERR;
-trap '{ __save 0 2>&3 || :; } 3>&2 2>/dev/null || __save 0 2>/dev/null || :' EXIT;
-eval "$__command";
-{ __status=$?; set +x; } 2>/dev/null; [[ $(builtin trap -p EXIT) == *__save* ]] || __save 0 || :;
-exit $__status
-""".replace("BASHS_OWN", "|".join(_BASHS_OWN.split())).replace("\n", " ")
+builtin alias exec='exec ${__state+$({ __save 1 2>&3 && ((1)); } 3>&2 &>/dev/null)}'
+    exit='exit ${__state+$({ __save 1 && ((1)); } &>/dev/null)}'
+    trap='trap ${__state+$({ ((BASH_SUBSHELL > 1)) || MARK; } 2>/dev/null)}';
+builtin trap '{ [[ $- != *e* ]] || (__save 1) || ((1)); } 2>/dev/null' ERR;
+builtin trap '{ __save 0 2>&3 || ((1)); } 3>&2 2>/dev/null || __save 0 2>/dev/null || ((1))' EXIT;
+PREPARE builtin eval "$__command";
+{ __status=$?; builtin set +x; } 2>/dev/null;
+[[ $(builtin trap -p EXIT) == *__save* ]] || __save 0 || ((1));
+builtin exit "$__status"
+"""
+_MARK = '{ builtin set -C; >"${__state/shell/unsaved}"; }'
+_SCRIPT = _SCRIPT.replace("MARK", _MARK).replace("BASHS_OWN", "|".join(_BASHS_OWN.split()))
+_SCRIPT = _SCRIPT.replace("\n", " ")
 _UNDO = """
 state=$1-$EUID next=/tmp/.swarmbox-saving-$RANDOM$RANDOM; umask 077; set -C;
+command -p rm -f -- "${state/shell/unsaved}";
 [[ ! -L $state && -O $state ]] && read -r _ turn before <"$state" && [[ $turn == "$2" ]] &&
 eval "printf %s $before" >"$next" && command -p mv -f -- "$next" "$state"
 """.replace("\n", " ")
-_MAY_EXEC = re.compile(r"\b(exec|source)\b|(^|[\s;&|])\.\s")
+_MAY_SKIP_THE_TRAP = re.compile(r"\b(exec|source|trap)\b|(^|[\s;&|])\.\s")
+_DEFINES_AN_ALIASED_NAME = re.compile(r"\b(exec|exit|trap)\s*\(\s*\)")
 _PIECE_CHARS = 32_000  # Linux allows an argument 128 KiB
+
+
+def _script(command: str, turn: str) -> str:
+    prepare = ""
+    if _MAY_SKIP_THE_TRAP.search(command):  # as `builtin exec` skips the alias too
+        prepare += f"({_MARK}) 2>/dev/null; "
+    if names := set(_DEFINES_AN_ALIASED_NAME.findall(command)):  # an alias would break the syntax
+        prepare += f"builtin unalias {' '.join(names)}; "
+    return _SCRIPT.replace("TURN", turn).replace("PREPARE", prepare)
 
 
 class AsyncShell:
@@ -113,7 +148,7 @@ class AsyncShell:
             await self._undo_killed()
             self._killed_turn = turn = secrets.token_hex(8)  # unless it is seen to end by itself
             done = await self._sandbox.exec(
-                ["bash", "-c", _SCRIPT.replace("TURN", turn), "bash", self._state_file, *pieces],
+                ["bash", "-c", _script(command, turn), "bash", self._state_file, *pieces],
                 timeout_s=timeout_s,
                 stdin=stdin,
                 user=self._user,
@@ -121,7 +156,7 @@ class AsyncShell:
             )
             if done.reason is Reason.COMPLETED:
                 self._killed_turn = ""
-            elif _MAY_EXEC.search(command):  # at once, since another process may run the next
+            elif _MAY_SKIP_THE_TRAP.search(command):  # at once: another process may run the next
                 with contextlib.suppress(SwarmboxError):
                     await self._undo_killed()
             return done

@@ -13,6 +13,7 @@ from typing import Unpack
 from . import _file_by_file
 from ._adapters import MEMORY_WITH_NO_LIMIT_MIB, check_scorable, failure_to_start
 from ._client import AsyncClient
+from ._directories import CLASHES
 from ._errors import BadRequest, Conflict, Forbidden, NotFound, SandboxLost, SwarmboxError
 from ._sandbox import AsyncSandbox, ExecOptions
 from ._transfers import CopyFailed, download_file, upload_file
@@ -62,6 +63,8 @@ class Trial:
         self._loop: asyncio.AbstractEventLoop | None = None
         self._names_memory = self._was_cancelled = False
         self._started_at = self._waited_before_s = 0.0
+        self._downloaded_files: set[Path] = set()
+        self._downloaded_directories: set[Path] = set()
 
     @property
     def client(self) -> AsyncClient:
@@ -192,11 +195,12 @@ class Trial:
                 await _file_by_file.upload(sandbox, source, target, "root")
 
     async def download_file(self, source: str, target: Path) -> None:
-        async with self._downloading(source) as sandbox:
+        async with self._downloading(source, target) as sandbox:
             await download_file(sandbox, source, target, "root", _MAX_DOWNLOAD_BYTES)
+            self._downloaded_files.add(target)
 
     async def download_directory(self, source: str, target: Path) -> None:
-        async with self._downloading(source) as sandbox:
+        async with self._downloading(source, target) as sandbox:
             limit = _MAX_DOWNLOAD_BYTES
             left_out = None
             # No disk is larger than the limit, so only the agent's sparse files can be.
@@ -205,6 +209,7 @@ class Trial:
                     left_out = await sandbox.download(source, target, user="root", max_bytes=limit)
             if left_out is None:
                 left_out = await _file_by_file.download(sandbox, source, target, "root", limit)
+            self._downloaded_directories.add(target)
         if left_out:
             logging.getLogger("swarmbox").warning(
                 "the download of %s left out %d entries, such as %.200r, that are links "
@@ -215,15 +220,22 @@ class Trial:
             )
 
     @contextlib.asynccontextmanager
-    async def _downloading(self, source: str) -> AsyncIterator[AsyncSandbox]:
+    async def _downloading(self, source: str, target: Path) -> AsyncIterator[AsyncSandbox]:
         """Frameworks take a failed download for a file that the agent did not make."""
         async with self.calling() as sandbox:
             try:
                 yield sandbox
             except OSError as error:
+                if error.errno in CLASHES and self._has_shaped(target):
+                    raise CopyFailed(f"an earlier download is in the way: {error}") from error
                 if not isinstance(error, CopyFailed):
                     self._lose(f"{source} could not be copied out of the sandbox: {error}")
                 raise
+
+    def _has_shaped(self, path: Path) -> bool:
+        """Whether the sandbox has chosen what kind of file is at a local path, or above it."""
+        above = self._downloaded_directories
+        return path in self._downloaded_files or any(map(path.is_relative_to, above))
 
     @property
     def _waited_s(self) -> float:
