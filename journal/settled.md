@@ -64,7 +64,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K57 | a hostile worker reports false use | open | [test](../internal/ledger/state/known_worker_reports_false_use_test.go) |
 | K58 | a flood of TLS hellos | open | [test](../test/known/holes/handshake_flood_keeps_clients_out.py), [narrowed](bugs/scheduler-runs-out-of-connections.md) |
 | K59 | memory beyond the limit | open | [stdin's test](../test/known/holes/stdin_is_kept_beyond_the_memory_limit.py). The other ways have none |
-| K60 | locks on neighbours' files | not settled | not checked |
+| K60 | locks on neighbours' files | open | [test](../test/known/holes/lock_on_sys_holds_up_a_neighbour.py), for `/sys` only |
 | K61 | traces of earlier sandboxes | fixed | between tenants: [bug](bugs/counters-pass-between-tenants.md) |
 | K62 | a reused pid, and pinned pages | not settled | not checked |
 | K63 | a stranger learns a worker's name | fixed | [bug](bugs/revoked-token-is-served.md) |
@@ -73,7 +73,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K66 | the rollouts never passed | not settled | At 32 live, in 170 s, 14 of 25 gates passed. No verdict was wrong or missing, and nothing was lost on a live machine |
 | K67 | a slow host starts late | open | [its test](../test/known/stalls/slow_host_starts_accepted_sandboxes_late.py) |
 | K69 | a tenant gets 82% of its share | open | [test](../internal/scheduler/shares/known_swinging_hosts_are_shared_unfairly_test.go), [attempts](bugs/swinging-hosts-are-shared-unfairly.md) |
-| K70 | one tenant takes schedulers, bandwidth and the store | not settled |  |
+| K70 | one tenant takes schedulers, bandwidth and the store | open | [test](../test/known/holes/tenant_fills_the_store_for_all.py), for the store only |
 | K71 | a repair forgets pauses and tenants | fixed | [bug](bugs/repaired-cell-runs-a-paused-run.md); `TestARunsCallsReachAddedAndRepairedCells` |
 | K72 | a new image waits for the store | open | [test](../test/known/images/new_image_waits_for_store.py) |
 | K73 | an old run waits for the store | open | [sdk_old_run_waits_for_store](../test/known/clients/sdk_old_run_waits_for_store.py) |
@@ -86,7 +86,9 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K81 | neighbours hold the worker's descriptors | not settled | not checked |
 | K82 | untraced stalls on loaded hosts | not settled | not checked |
 | K83 | cgroup v2 and swap | not settled | not run |
-| K68, K75, K84 | not gone through for this table | not settled | some have files in [bugs](bugs/README.md) |
+| K68 | refusals are slow in a flood | not settled | the independent check's plan *overload* measures it |
+| K75 | a deaf scheduler holds creates | open | [test](../test/known/stalls/deaf_scheduler_holds_creates.py) |
+| K84 | the documents say that every shortfall is listed | fixed | the README lists those that have no test |
 | W1 | the loss at full size left the list | open | as K1 |
 | W2 | a starved runner exits with 0 | open | [Fixed if it uses a signal](bugs/starved-runner-exits-with-zero.md). Otherwise: [test](../internal/worker/runtime/linux/known_starved_runner_without_a_signal_is_scored_test.go) |
 | W3 | a moved replica starts again | fixed | `TestAMovedPeerIsHeardUnlessItGivesItsOldAddress` |
@@ -107,8 +109,8 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | W19 | HumanEval's reruns are not counted | fixed | `test_nothing_is_run_again_for_any_cause_on_a_host_with_cores_to_spare`. The test that oversells still counts only losses. |
 | W20 | the judge asked for 80% | fixed | `test/independent/judge.py` asks for 90% |
 | W22 | a freeze near a command's end goes untold | does not happen | `TestACommandThatEndsAsItsHostThawsTellsOfTheFreeze` |
-| W23 | two tests can pass without their fault | not settled |  |
-| W24 | test_commands tries five times | not settled | it still does |
+| W23 | two tests can pass without their fault | fixed in part | the test of cgroups requires a removal. The one of a paused worker can still pass without its fault |
+| W24 | test_commands tries five times | fixed in part | `test_commands` has one try, and `TestACommandThatIsSlowToReadGetsAllItsInput` is back. A large write over a slow link still has no test in the proxy |
 | W25 | P9's excuses, and the independent judge's | not settled | a bound on P9's excuse is written, and finds a planted bug, but is not yet in. The judge's excuse stays |
 | W26 | a worker's stop is not timed | not settled | By reading, `Node.Stop` kills a worker after 10 s, even while it removes cgroups |
 | W27 | limits followed the design | not settled | not checked |
@@ -127,7 +129,8 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | W40 | counters pass between runs | fixed | as K61 |
 | W41 | sandboxes exhaust threads or ports | not settled | not checked |
 | W42 | a store that does not fsync; a key with no date | no fix exists | S3 has no such request, and a required date breaks documented programs: [bug](bugs/store-that-does-not-fsync.md) |
-| W14, W21 | not gone through for this table | not settled | some have files in [bugs](bugs/README.md) |
+| W14 | bugs that only the journal had | see their own rows | K78, K68, K80, K24 and K33 |
+| W21 | a flood's failing seeds were dropped | fixed | `TestAFloodThatOnlyLaterIsTooMuch` runs seeds 2 and 3 |
 | D1 | unused layers refuse creates | fixed | [bug](bugs/unused-layers-outrank-everything.md) |
 | D2 | sandboxes are evicted while unused layers stay | fixed | [bug](bugs/unused-layers-outrank-everything.md) |
 | D4 | a fenced worker waits for the store | fixed | `TestAFencedWorkerJoinsAgainWithoutTheStore` |
@@ -177,7 +180,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | A22 | a copy fails inside a 200 | fixed | [bug](bugs/s3-failures-with-no-error.md) |
 | A23 | a listing that is cut short looks whole | fixed | [bug](bugs/s3-failures-with-no-error.md) |
 | A24 | a freeze gives `EINTR`, which is scored | fixed | [bug](bugs/short-freeze-interrupts-a-call.md), [in a container](bugs/eintr-death-is-missed-in-a-container.md) |
-| A25 | attributes of 4,001 to 4,064 bytes | not settled |  |
+| A25 | attributes of 4,001 to 4,064 bytes | open | [test](../test/known/images/large_attribute_refuses_a_snapshot.py) |
 | builds lead 1 | a second proxy denies a new template for 1 s | not settled | not checked |
 | builds lead 2 | a URL with brackets | fixed | internal/build/copy.go gives curl -g |
 | cells lead 1 | `status` says `drained` while the last worker is only down | not settled | still so, by reading (cli/console/fleet.go) |
@@ -204,7 +207,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | snapshots lead 1 | pending snapshots' retries saturate a store | not settled |  |
 | snapshots lead 2 | a removed working directory gives 127 | not settled |  |
 | snapshots lead 3 | a pending snapshot's parent layer is evicted | fixed | [bug](bugs/nothing-reserved-for-promised-snapshots.md) |
-| snapshots lead 4 | the same as A25 | not settled |  |
+| snapshots lead 4 | the same as A25 | open | [test](../test/known/images/large_attribute_refuses_a_snapshot.py) |
 | snapshots lead 5 | sweeps were only read | fixed | [bug](bugs/sweep-frees-nothing.md) |
 | tenants lead 1 | a late call brings a token back | fixed | [bug](bugs/late-call-brings-back-a-token.md) |
 | tenants lead 2 | a namesake inherits a pause | fixed | as K53 |
