@@ -1,9 +1,13 @@
 """The host's processes, and faults that it can give them."""
 
 import contextlib
+import ctypes
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+from .script import need
 
 
 def descendants(pid):
@@ -39,6 +43,17 @@ def stopped(pids):
         yield
     finally:
         _signal_all(pids, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def stopped_at_next_fork(pids):
+    """Meanwhile these processes run until they fork, and their children do not run."""
+    seize, trace_forks = 0x4206, 2
+    with ThreadPoolExecutor(1) as tracer:  # they go on when its thread ends
+        for pid in pids:
+            call = tracer.submit(ctypes.CDLL(None).ptrace, seize, pid, None, ctypes.c_void_p(trace_forks))
+            need(call.result() == 0, f"process {pid} cannot be traced")
+        yield
 
 
 def _signal_all(pids, number):

@@ -1,8 +1,8 @@
 # Known issue (Stalls): If the kernel stalls under a worker that has no cgroups (`--allow-no-limits`), a sandbox that was accepted there waits
 # to start for as long as that lasts.
 
-"""A worker has no root, and so no cgroups. The processes that start its sandboxes do not run for 21
-s, as when they wait for a lock in a stalled kernel.
+"""A worker has no root, and so no cgroups. The process that starts its sandboxes answers the worker's
+ping, and then stays in its fork for 21 s, as when it waits for a lock in a stalled kernel.
 
 Promise: an accepted sandbox starts, or ends with a state that says why not. It must not read
 accepted after 20 s. --control stops nothing.
@@ -10,19 +10,21 @@ accepted after 20 s. --control stops nothing.
 
 import shutil
 
-from rig import CONTROL, host, need, small_cluster, until, verdict
+from rig import CONTROL, host, need, sh, small_cluster, until, verdict
 from rig.cluster import BINARY
 
 NOBODY = 65534
 
-cluster = small_cluster(worker_flags=("--allow-no-limits", "--allow-untraced"))
+# Without credentials, a ledger that runs as root refuses other users.
+cluster = small_cluster(tls=True, worker_flags=("--allow-no-limits", "--allow-untraced"))
 api, worker = cluster.api, cluster.worker
 cluster.dir.chmod(0o777)
+sh(f"chown -R {NOBODY} {cluster.credentials}")
 worker.launcher = [shutil.copy(BINARY, cluster.dir)]
 worker.options = {"user": NOBODY, "group": NOBODY, "extra_groups": [], "cwd": "/"}
 cluster.up()
-with host.stopped([] if CONTROL else host.spawners(worker)):
+with host.stopped_at_next_fork([] if CONTROL else host.spawners(worker)):
     status, answer = api.try_create(command=["true"])
-    need(status == 200, f"the create got {status}")
+    need(status == 200, f"the create got {status}: {answer}")
     moved = until(lambda: api.state(answer["id"]) != "accepted", 21)
 verdict(not moved, "the sandbox " + ("went on" if moved else "still read accepted after 21 s"))
