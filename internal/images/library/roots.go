@@ -13,6 +13,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/store"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -175,6 +176,7 @@ func (s *shelf) readCopies(ctx context.Context, name string) (*nodev1.ImageRecor
 	return s.firstCopy(ctx, name, isLive)
 }
 
+// firstCopy passes over a copy that the store cannot give only if the other is wanted.
 func (s *shelf) firstCopy(ctx context.Context, name string, wanted func(*nodev1.ImageRecord) bool) (*nodev1.ImageRecord, error) {
 	copies, errs := make([][]byte, len(rootCopies)), make([]error, len(rootCopies))
 	var reads sync.WaitGroup
@@ -182,15 +184,18 @@ func (s *shelf) firstCopy(ctx context.Context, name string, wanted func(*nodev1.
 		reads.Go(func() { copies[i], errs[i] = s.read(ctx, recordPrefix+name+suffix, maxRecordBytes) })
 	}
 	reads.Wait()
+	var unreadable error
 	for i, err := range errs {
-		if err != nil && err != errDamaged {
+		if store.MayBeDamage(err) {
+			unreadable = err
+		} else if err != nil && err != errDamaged {
 			return nil, err
 		}
 		if record := new(nodev1.ImageRecord); err == nil && record.UnmarshalVT(copies[i]) == nil && wanted(record) {
 			return record, nil
 		}
 	}
-	return nil, nil
+	return nil, unreadable
 }
 
 // Root returns a root's image and when that expires, or nil if there is none or it has expired.

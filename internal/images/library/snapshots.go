@@ -24,6 +24,8 @@ const (
 	// A sweep deletes the root long before its tombstone lapses.
 	tombstoneLasts = 30 * 24 * time.Hour
 	doubtLasts     = 2 * storeTimeout
+	// lostKeptFor is how long sweeps leave what the store has of a lost snapshot. An operator who has put back the rest can delete its tombstone.
+	lostKeptFor = 7 * 24 * time.Hour
 )
 
 var errInDoubt = errors.New("the snapshot was stored after its worker had been lost, and its state will be known within a minute")
@@ -122,4 +124,13 @@ func buriedRoots(records []string) []string {
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(records), func(name string) bool { return !buried[name] })
+}
+
+// removeBuried deletes one of those, unless its snapshot has been lost for less than lostKeptFor.
+func (s *shelf) removeBuried(ctx context.Context, object string) error {
+	tombstone, err := s.readCopies(ctx, tombstonePrefix+strings.TrimPrefix(withoutCopy(object), recordPrefix+rootPrefix))
+	if err != nil || tombstone.GetError().GetCode() == apiv1.Error_lost && age(tombstone.UsedS) < lostKeptFor {
+		return err
+	}
+	return s.remove(ctx, object)
 }

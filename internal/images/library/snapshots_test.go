@@ -3,6 +3,7 @@ package library
 import (
 	"context"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,4 +35,58 @@ func TestASnapshotIsLostOrDeletedThoughThatOutlastsEveryCall(t *testing.T) {
 			require.Equal(t, apiv1.Snapshot_lost, found.State)
 		})
 	}
+}
+
+var testSnapshot = sandbox.ExitSnapshotName(sandbox.ID{Incarnation: 1, Seq: 1})
+
+func findAbandoned(t *testing.T, s *shelf) (apiv1.Snapshot_State, error) {
+	found, err := (&Library{shelf: s}).FindSnapshot(t.Context(), &nodev1.FindSnapshotRequest{Name: testSnapshot, Abandoned: true})
+	return found.GetState(), err
+}
+
+func TestASnapshotIsFoundThoughItsFirstRecordCannotBeRead(t *testing.T) {
+	objects, root := &sync.Map{}, sandbox.SnapshotRoot(testSnapshot)
+	keepRoot(t, shelfOn(objects, sound), root, imageOf(), keepFor)
+	s := shelfOn(objects, func(_, name string) error {
+		if name == recordPrefix+rootPrefix+root+rootCopies[0] {
+			return syscall.EIO
+		}
+		return nil
+	})
+	state, err := findAbandoned(t, s)
+	require.NoError(t, err)
+	require.Equal(t, apiv1.Snapshot_stored, state)
+
+	objects.Delete(recordPrefix + rootPrefix + root + rootCopies[1])
+	_, err = findAbandoned(t, s)
+	require.ErrorContains(t, err, syscall.EIO.Error(), "the first may yet be read")
+}
+
+func TestSweepsLeaveASnapshotThatWasCalledLostInAnUnfinishedCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, root := newSweptStore(t, sound), sandbox.SnapshotRoot(testSnapshot)
+		requireState := func(want apiv1.Snapshot_State) {
+			t.Helper()
+			state, err := findAbandoned(t, s.shelf)
+			require.NoError(t, err)
+			require.Equal(t, want, state)
+		}
+		lookUpWithout := func(record string, want apiv1.Snapshot_State) {
+			for _, suffix := range rootCopies {
+				if data, found := s.objects.LoadAndDelete(recordPrefix + record + suffix); found {
+					defer s.objects.Store(recordPrefix+record+suffix, data)
+				}
+			}
+			requireState(want)
+		}
+		layer := s.newLayer()
+		keepRoot(t, s.shelf, root, imageOf(layer), 2*tombstoneLasts)
+		lookUpWithout(rootPrefix+root, apiv1.Snapshot_lost)
+		time.Sleep(lostKeptFor - time.Hour)
+		requireState(apiv1.Snapshot_lost)
+		lookUpWithout(tombstonePrefix+root, apiv1.Snapshot_stored)
+
+		time.Sleep(freedWithin)
+		require.False(t, s.has(layer))
+	})
 }

@@ -115,7 +115,7 @@ func (w *sweeper) sweep(ctx context.Context) error {
 			litter = append(litter, name)
 		}
 	}
-	failed := tryEach(ctx, buriedRoots(records), w.remove)
+	failed := tryEach(ctx, buriedRoots(records), w.removeBuried)
 	marked, dead, err := w.mark(ctx, records, layers)
 	if err != nil {
 		return err
@@ -127,7 +127,7 @@ func (w *sweeper) sweep(ctx context.Context) error {
 			due = append(due, key)
 		}
 	}
-	litter = slices.DeleteFunc(append(litter, dead...), func(name string) bool { return !isDue(name) })
+	litter = slices.DeleteFunc(append(litter, oneCopyOfEach(dead)...), func(name string) bool { return !isDue(name) })
 	err = tryEach(ctx, litter, func(ctx context.Context, name string) error {
 		if record, ok := strings.CutPrefix(name, recordPrefix); ok && !strings.HasPrefix(record, convertedPrefix) {
 			if now, err := w.readRenewed(ctx, record); err != nil || isLive(now) { // it has been used since the marking
@@ -181,6 +181,13 @@ func (w *sweeper) mark(ctx context.Context, records []string, stored map[string]
 }
 
 func withoutCopy(name string) string { return strings.TrimSuffix(name, path.Ext(name)) }
+
+// oneCopyOfEach makes a record's second copy begin its grace only once the first has gone. A deletion can land just after the record
+// has been written again, as a tag is by a build, and must then leave a copy.
+func oneCopyOfEach(records []string) []string {
+	slices.Sort(records)
+	return slices.CompactFunc(records, func(a, b string) bool { return withoutCopy(a) == withoutCopy(b) })
+}
 
 // canDoWithout reports whether a record that cannot be read keeps no layer that a registry lacks. Several records keep each pulled image.
 func canDoWithout(name string) bool {

@@ -258,3 +258,27 @@ func TestASandboxThatStartsWhileTheStoreIsFullKeepsItsLayers(t *testing.T) {
 		})
 	}
 }
+
+// Each deletion of the old record in turn is held up for all of the build.
+func TestASweepLeavesATagThatIsBuiltAgainMeanwhile(t *testing.T) {
+	for _, suffix := range rootCopies {
+		synctest.Test(t, func(t *testing.T) {
+			deleting := make(chan struct{})
+			noteDeletion := sync.OnceFunc(func() { close(deleting) })
+			s := newSweptStore(t, func(call, name string) error {
+				if call == "delete" && strings.HasPrefix(name, recordPrefix+rootPrefix) {
+					if strings.HasSuffix(name, suffix) {
+						noteDeletion()
+					}
+					time.Sleep(2 * time.Second)
+				}
+				return nil
+			})
+			setTag(t, s.shelf, imageFor("old"), "")
+			<-deleting
+			setTag(t, s.shelf, imageFor("new"), "")
+			time.Sleep(freedWithin)
+			require.Equal(t, "new", findTag(t, s.shelf).GetConfig().GetUser(), suffix)
+		})
+	}
+}
