@@ -224,6 +224,7 @@ func (c *collector) heard(resp *nodev1.AnnounceResponse) {
 	}
 	if c.server.Life.Swap(resp.Life) != resp.Life {
 		c.clockMs, c.proof = 0, nil
+		go c.recallStamp(resp.Life)
 	}
 	c.proof = laterProof(c.proof, resp.StoreProof)
 	c.latest, c.heardIDAt = resp, time.Now()

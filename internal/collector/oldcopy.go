@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
@@ -168,6 +170,32 @@ func (c *collector) tryToStamp() error {
 		return err
 	}
 	_, err := c.sendCommit(ctx, &nodev1.CommitRequest{ImageStamp: stamp})
+	return err
+}
+
+// recallStamp tells a ledger that knows no stamp, as one does in a new life, of the latest in the store.
+func (c *collector) recallStamp(life uint64) {
+	for c.server.Life.Load() == life && c.storeProof().GetImageStamp() == 0 && c.tryToRecallStamp() != nil && ctxtime.Sleep(c.ctx, stampAgainAfter) {
+	}
+}
+
+func (c *collector) tryToRecallStamp() error {
+	if err := c.ready(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, putTimeout)
+	defer cancel()
+	found, err := c.store.Find(ctx, imagesFolder, stampPrefix(c.Cell))
+	var latest uint64
+	for _, name := range found {
+		if stamp, err := strconv.ParseUint(strings.TrimPrefix(name, stampPrefix(c.Cell)), 16, 64); err == nil {
+			latest = max(latest, stamp)
+		}
+	}
+	if err := cmp.Or(err, c.store.check(ctx)); err != nil || latest == 0 {
+		return err
+	}
+	_, err = c.sendCommit(ctx, &nodev1.CommitRequest{ImageStamp: latest})
 	return err
 }
 

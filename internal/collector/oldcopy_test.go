@@ -118,3 +118,21 @@ func TestOnlyStampsThatHaveLongBeenOutdatedAreSwept(t *testing.T) {
 	require.ElementsMatch(t, []string{c.stampName(2), c.stampName(3), c.stampName(now)}, leftBy(2))
 	require.ElementsMatch(t, []string{c.stampName(3), c.stampName(now)}, leftBy(now))
 }
+
+func TestARebuiltCellLearnsItsStampFromTheStore(t *testing.T) {
+	c := newProvingCell(t)
+	first := c.start(t).await(true)
+	_, err := first.BuildStep(t.Context(), &nodev1.BuildStepRequest{Root: "built-removed", Replace: true})
+	require.NoError(t, err)
+	c.eventually(t, func() bool { return c.proof.ImageStamp != 0 })
+	first.kill()
+	c.mu.Lock()
+	c.proof = &nodev1.StoreProof{} // as a rebuilt ledger has it
+	c.mu.Unlock()
+	c.start(t).await(true)
+	c.eventually(t, func() bool { return c.proof.ImageStamp != 0 })
+
+	objects, _ := c.copyStore(t)
+	_, err = c.startOn(t, objects).await(true).ListImages(t.Context(), &apiv1.ListImagesRequest{})
+	require.ErrorContains(t, err, "old copy")
+}

@@ -1,4 +1,4 @@
-# A rebuilt cell believes an old copy of its store
+# A rebuilt cell believed an old copy of its store
 
 **Found by** a model that tested the fixes to the store. Its script is `repaired_cell_believes_an_old_copy`.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A rebuilt ledger knows no stamp until the next change to a snapshot or a tag.
 
-**Not fixed.** No fix was tried. A collector could stamp a store that has stamps as soon as it meets such a ledger. But a cell that was rebuilt on the old copy would then refuse the right store.
+**Fix.** A collector that meets a life with no stamp commits the latest one that its store has (`recallStamp`). It writes no new one, which the right store would lack if the cell had been rebuilt on a copy.
 
-**Test.** `TestBugARebuiltCellBelievesAnOldCopyOfTheImages`, which is expected to fail.
+**Test.** `TestARebuiltCellLearnsItsStampFromTheStore`.
+
+**Cost.** One listing when a collector meets such a life. A cell that is rebuilt on an old copy still believes it. If the right store has swept that copy's stamp, it then gets 503 until its `id-` is emptied.
