@@ -79,6 +79,9 @@ func (c *collector) checkResultsCurrent(ctx context.Context) error {
 		return nil
 	}
 	err := c.checkHas(ctx, c.folder(), markOf(segment.Name(latest)))
+	if errors.Is(err, errOldCopy) && latest.Notes { // those that 0.4.0 wrote have no mark
+		err = c.checkHas(ctx, c.folder(), segment.Name(latest))
+	}
 	if !errors.Is(err, errOldCopy) {
 		return err
 	}

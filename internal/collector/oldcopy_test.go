@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/results/segment"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -135,4 +136,15 @@ func TestARebuiltCellLearnsItsStampFromTheStore(t *testing.T) {
 	objects, _ := c.copyStore(t)
 	_, err = c.startOn(t, objects).await(true).ListImages(t.Context(), &apiv1.ListImagesRequest{})
 	require.ErrorContains(t, err, "old copy")
+}
+
+func TestAStoreWhoseLatestNotesHaveNoMarkIsCurrent(t *testing.T) {
+	objects, folder := otherStore(t)
+	c := readerOf(t, objects)
+	c.latest.CellId = nodev1.NewCellID(testFounding, 1)
+	c.proof = &nodev1.StoreProof{Segment: &nodev1.Segment{BornMs: 1, Nonce: 2, Folder: 3, Notes: true}}
+	for _, name := range []string{idPrefix + c.cellID(), segment.Name(c.proof.Segment)} {
+		require.NoError(t, os.WriteFile(filepath.Join(folder, name), []byte("any text"), 0o600))
+	}
+	require.NoError(t, c.checkResultsCurrent(t.Context()))
 }
