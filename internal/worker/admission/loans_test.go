@@ -22,3 +22,11 @@ func TestALoanNeverTakesWhatASandboxWasPromised(t *testing.T) {
 	}
 	require.Len(t, one.take(0, 1, false), 1)
 }
+
+func TestOnlyASandboxThatIsAloneOnItsHostTakesFromTheMargin(t *testing.T) {
+	for memoryMiB, fit := range map[int64]int{501: 1, 1000 + leastLendableMiB: 1, 1001 + leastLendableMiB: 0} {
+		one, other := neighbours(Supplies{MemoryMiB: 1000}, Supplies{MemoryMiB: memoryMiB})
+		require.Len(t, one.take(0, 2, false), fit)
+		require.Empty(t, other.take(0, 1, false))
+	}
+}

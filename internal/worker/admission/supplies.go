@@ -52,6 +52,10 @@ func (d *Desk) shortage(c Conditions, needs Supplies) string {
 func (d *Desk) lacks(c Conditions, needs Supplies) string {
 	own, bounded := d.promised.plus(needs), d.cfg.ScratchMiB != 0
 	all := own.plus(d.cfg.Host.promisedByOthers(c.Now))
+	fromMarginMiB := d.borrowedMiB
+	if all.MemoryMiB-d.borrowedMiB == needs.MemoryMiB { // or the largest sandbox could never start beside many idle workers
+		fromMarginMiB = all.MemoryMiB
+	}
 	switch {
 	case bounded && own.DiskMiB > d.cfg.ScratchMiB:
 		return scratchIsFull
@@ -59,7 +63,7 @@ func (d *Desk) lacks(c Conditions, needs Supplies) string {
 		return DiskRefusal
 	case all.CPUMillis > c.Supplies.CPUMillis:
 		return cpuPromised
-	case all.MemoryMiB-min(d.borrowedMiB, lendableMiB(c.Supplies)) > c.Supplies.MemoryMiB:
+	case all.MemoryMiB-min(fromMarginMiB, lendableMiB(c.Supplies)) > c.Supplies.MemoryMiB:
 		return memoryPromised
 	case needs.Descriptors > 0 && all.Descriptors > c.Supplies.Descriptors:
 		return descriptorsPromised

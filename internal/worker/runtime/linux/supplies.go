@@ -67,13 +67,10 @@ func (r *linuxRuntime) Needs(spec *sandbox.Spec) admission.Supplies {
 }
 
 // memoryNeededMiB counts the result, which an init keeps outside the sandbox's cgroup. The margin has room for one of the default
-// size. Beside a sandbox that has the host to itself it must do for the other workers too, or that one could never start.
+// size, and for that of a sandbox which has the host to itself.
 func (r *linuxRuntime) memoryNeededMiB(spec *sandbox.Spec) int64 {
 	request, result := int64(sandbox.MemoryRequestMiB(spec)), (int64(spec.MaxResultBytes)-sandbox.DefaultResultBytes)>>20
-	if request > r.memoryMiB {
-		return request
-	}
-	return min(request+max(result, 0), max(r.memoryMiB-r.workersMiB.Load(), r.memoryMiB/2))
+	return max(request, min(request+result, r.memoryMiB-r.workersMiB.Load()))
 }
 
 func (r *linuxRuntime) BorrowFrom(lender runtime.Lender) { r.lender = lender }

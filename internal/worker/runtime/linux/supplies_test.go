@@ -143,9 +143,7 @@ func TestWorkersDoNotPromiseWhatTheyUseThemselves(t *testing.T) {
 		})
 	}
 	require.Eventually(t, func() bool { return last.Supplies().MemoryMiB < hostMiB }, runtimetest.Patience, pollInterval)
-	require.Eventually(t, func() bool {
-		return last.Needs(&sandbox.Spec{MemoryMib: hostMiB}).MemoryMiB == last.Supplies().MemoryMiB
-	}, runtimetest.Patience, pollInterval, "the largest sandbox must fit an idle host, and fill it")
+	require.EqualValues(t, hostMiB, last.Needs(&sandbox.Spec{MemoryMib: hostMiB}).MemoryMiB, "a sandbox needs all that it has requested")
 }
 
 // A hostOfProcesses lends so many.
