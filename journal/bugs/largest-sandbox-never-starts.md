@@ -6,8 +6,10 @@
 
 **Cause.** Admission had begun to subtract what workers use themselves, and the declared capacity had not.
 
-**Fix.** Such a sandbox takes all that is left, and so has the host to itself.
+**Fix.** A sandbox is booked at its whole request. One that is alone on its host may also take the half of the margin that is lent, which is a thirtieth of the memory and at least 128 MiB.
 
-**Tests.** `TestWorkersDoNotPromiseWhatTheyUseThemselves`.
+**What failed.** The first fix booked such a sandbox at whatever was left, down to half of the host. So the host admitted more memory than it had, and could lose a sandbox within its request.
 
-**Cost.** Beside it the workers live on the host's margin, a sixteenth of its memory. If they need more and it uses all that it asked for, it can be lost. Where workers take over half of the host, it is still refused.
+**Tests.** `TestWorkersDoNotPromiseWhatTheyUseThemselves`, `TestOnlyASandboxThatIsAloneOnItsHostTakesFromTheMargin`.
+
+**Cost.** Where the workers beyond the fourth use more than that half, a sandbox near their declared size does not fit, and gets 429.
