@@ -6,11 +6,16 @@
 
 **Cause.** A large program takes tens of milliseconds to give its memory back, and the evictor could pick it meanwhile. That freed nothing sooner, and threw a result away.
 
-**Fix.** A victim all of whose threads are exiting is let go on, once. If it is still the victim 2 s later, it is evicted. A program that ends between that look and the kill is still evicted.
+**Fix.** A victim all of whose threads are exiting is let go on, once in a shortage. If it is still the victim 2 s later, it is evicted. A program that ends between that look and the kill is still evicted.
 
-**Test.** `TestAProgramThatHasEndedIsNotEvictedUnlessItsSandboxLingers`, and the scenario.
+**A model that reviewed the fix** had four objections.
 
-**Cost.** An eviction can come 2 s later, if an ended job's files hold the memory.
+- A failed read of the cgroup or of `/proc` counted as an end. Now only a thread that is exiting, or gone, does.
+- A sandbox that had been spared was never held back or spared again. That now ends with its part in the shortage.
+- A spared sandbox whose files kept the memory held up every eviction for 2 s, however little was free. Now, with under a quarter of the margin free, it is waited for only while it gives back 8 MiB in each 0.1 s.
+  That goes by its memory and not by its threads, which a cgroup need not list once they are exiting.
+- A program could pass for the init by being pid 1 of a nested namespace. It cannot: seccomp refuses every new namespace (`testdata/privileges.py`).
 
-The scenario then passed 36 runs of 36. **A non-author read the fix.** It found that a failed read of `/proc` counts as an end, after which that sandbox is never held back,
-and that no other sandbox is evicted during those 2 s, even if that is urgent. Neither has been tried or mended.
+**Tests.** `TestAProgramThatHasEndedIsNotEvictedUnlessItsSandboxLingers`, `TestAProgramHasEndedOnlyIfEachOfItsThreadsIsShownToHave`, and the scenario.
+
+**Cost.** If an ended job's files hold the memory, an eviction can come 2 s later, or 0.1 s when it is urgent.

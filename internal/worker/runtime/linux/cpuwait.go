@@ -277,11 +277,16 @@ func isInState(tid int, states string) bool {
 }
 
 func (c *cgroups) threads() []int {
+	tids, _ := c.listThreads() // without them there is no stall to see
+	return tids
+}
+
+func (c *cgroups) listThreads() ([]int, error) {
 	file := "/tasks"
 	if c.v2 {
 		file = "/cgroup.threads"
 	}
-	tids, _ := readIDs(c.cpuDir() + file) // without them there is no stall to see
+	tids, err := readIDs(c.cpuDir() + file)
 	init := c.initThread.Load()
-	return slices.DeleteFunc(tids, func(tid int) bool { return init != nil && tid == init.tid })
+	return slices.DeleteFunc(tids, func(tid int) bool { return init != nil && tid == init.tid }), err
 }

@@ -2,9 +2,13 @@ package linux
 
 import (
 	"context"
+	"errors"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -60,22 +64,39 @@ func (p *process) holdBack(held bool) {
 	}
 }
 
-// giveWay evicts a sandbox, but gives one whose program has ended one chance to finish. Its memory is on its way back, and it has a result.
+// giveWay evicts a sandbox, but spares one whose program has ended, once in a shortage. Its memory is on its way back, and it has a result.
 func (b *borrower) giveWay(shortOf apiv1.Supply) {
-	if shortOf != apiv1.Supply_memory || b.idle || slices.ContainsFunc(b.slot.cgroups.threads(), mayRunOn) || b.exiting.Swap(true) {
+	if shortOf != apiv1.Supply_memory || b.idle || b.spared.Load() || b.slot.cgroups.mayRunOn("/proc") {
 		b.evict(shortOf)
+		return
 	}
+	b.spared.Store(true)
+	for last := int64(math.MaxInt64); b.live.Err() == nil; time.Sleep(staysShrinking) {
+		used, err := b.slot.cgroups.memoryUsedBytes()
+		if err != nil || used > last-growthBytes {
+			break
+		}
+		last = used
+	}
+	b.keepsTheRest.Store(true)
 }
 
-// mayRunOn reports whether a thread is a program's, and has not begun to exit.
-func mayRunOn(tid int) bool {
+// mayRunOn is false only if each thread is shown to be exiting, gone or the init's. No other is pid 1, since a sandbox can make no namespace.
+func (c *cgroups) mayRunOn(proc string) bool {
 	const exiting = 0x4 // the kernel's PF_EXITING
-	thread, err := procfs.NewProc(tid)
-	if err != nil {
-		return false
-	}
-	stat, err := thread.Stat()
-	return err == nil && stat.Flags&exiting == 0 && innermostPid(tid) != "1"
+	tids, listErr := c.listThreads()
+	fs, err := procfs.NewFS(proc)
+	return listErr != nil || err != nil || slices.ContainsFunc(tids, func(tid int) bool {
+		var stat procfs.ProcStat
+		thread, err := fs.Proc(tid)
+		if err == nil {
+			stat, err = thread.Stat()
+		}
+		if err != nil {
+			return !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ESRCH)
+		}
+		return stat.Flags&exiting == 0 && innermostPid(tid) != "1"
+	})
 }
 
 func (p *process) evict(shortOf apiv1.Supply) {

@@ -26,6 +26,8 @@ const (
 	deathPatience = 2 * time.Second
 	// A sandbox is growing if it has taken growthBytes more within staysGrowing.
 	growthBytes, staysGrowing = 8 << 20, 500 * time.Millisecond
+	// One whose program has ended is shrinking if it has given as much back within staysShrinking.
+	staysShrinking = 100 * time.Millisecond
 
 	shortestCheckGap, longestCheckGap = 4 * time.Millisecond, 250 * time.Millisecond
 )
@@ -60,7 +62,8 @@ type borrower struct {
 	firstHeldAt          time.Time // in this shortage
 	reclaimedAt          time.Time // when that last began
 	reclaiming           atomic.Bool
-	exiting              atomic.Bool // it was about to be evicted, but its program had ended
+	spared               atomic.Bool // it was to be evicted in this shortage, but its program had ended
+	keepsTheRest         atomic.Bool // its memory has since stopped coming back
 	vouchedAt            time.Time
 	vouching             atomic.Bool
 	swappedBytes         int64
@@ -76,7 +79,7 @@ func (b *borrower) noteUse(bytes int64, now time.Time) {
 }
 
 func (b *borrower) setHeld(held bool, now time.Time) {
-	held = held && !b.exiting.Load()
+	held = held && !b.spared.Load()
 	if held && b.firstHeldAt.IsZero() {
 		b.firstHeldAt = now
 	}
@@ -84,6 +87,13 @@ func (b *borrower) setHeld(held bool, now time.Time) {
 		b.held = held
 		b.holdBack(held)
 	}
+}
+
+// release is for a sandbox that has no part in a shortage, or no longer.
+func (b *borrower) release() {
+	b.setHeld(false, time.Time{})
+	b.firstHeldAt = time.Time{}
+	b.spared.Store(false)
 }
 
 // An evictor keeps one supply from running out. It does nothing while it has no borrowers.
@@ -157,8 +167,7 @@ func (v *evictor) check(all []*borrower, now time.Time) time.Duration {
 	if plenty := room.spareBytes() - turnBytes; plenty > 0 {
 		v.isShort.Store(false)
 		for _, b := range all {
-			b.setHeld(false, now)
-			b.firstHeldAt = time.Time{}
+			b.release()
 			if b.swappedBytes > 0 {
 				v.usedBy(b)
 			}
@@ -170,8 +179,7 @@ func (v *evictor) check(all []*borrower, now time.Time) time.Duration {
 		if b.noteUse(v.usedBy(b), now); b.excessBytes() > 0 {
 			above = append(above, b)
 		} else {
-			b.setHeld(false, now)
-			b.firstHeldAt = time.Time{}
+			b.release()
 		}
 	}
 	if disk, ok := v.supply.(diskSupply); ok {
@@ -231,13 +239,14 @@ func (v *evictor) makeRoom(all, above []*borrower, room headroom, now time.Time)
 	isReclaiming := func(b *borrower) bool { return b.reclaiming.Load() && now.Sub(b.reclaimedAt) < reclaimPatience }
 	urgent := room.freeBytes < room.marginBytes/4
 	switch {
-	case v.dying != nil && !v.dying.isGone.Load() && now.Sub(v.evictedAt) < deathPatience:
+	case v.dying != nil && !v.dying.isGone.Load() && now.Sub(v.evictedAt) < deathPatience && !(urgent && v.dying.keepsTheRest.Load()):
 	case v.dying != nil:
 		v.dying = nil // and the room is measured again
 	case !urgent && slices.ContainsFunc(all, isReclaiming):
 	case !urgent && victim.mayReclaim(now):
 		v.beginReclaim(victim, now)
 	case v.headroom().spareBytes() < 0: // a reclaim may have ended since it was measured
+		victim.keepsTheRest.Store(false)
 		go victim.giveWay(v.kind()) // which can wait for its disk
 		v.dying, v.evictedAt = victim, now
 	}

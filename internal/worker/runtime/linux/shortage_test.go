@@ -53,15 +53,23 @@ func TestAProgramThatHasEndedIsNotEvictedUnlessItsSandboxLingers(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	h := enclose(t, linux.Config{})
-	for _, lingers := range []bool{false, true} {
+	for name, c := range map[string]struct {
+		pick    func(*linux.Victim, *runtimetest.Sandbox)
+		evicted bool
+	}{
+		"once":                     {func(v *linux.Victim, _ *runtimetest.Sandbox) { v.Pick() }, false},
+		"twice":                    {func(v *linux.Victim, _ *runtimetest.Sandbox) { v.Pick(); v.Pick() }, true},
+		"in each of two shortages": {func(v *linux.Victim, _ *runtimetest.Sandbox) { v.Pick(); v.Check(1000); v.Pick() }, false},
+		"with nothing free": {func(v *linux.Victim, s *runtimetest.Sandbox) {
+			require.Eventually(t, func() bool { v.Check(0); return evictionOf(s) != nil }, runtimetest.Patience, time.Millisecond)
+		}, true},
+	} {
 		s := h.Begin(runtimetest.Command("sleep", "1000"))
-		pick, notice := linux.AsVictim(s.Process), linux.EndUnnoticed(t, s.Process)
-		if pick(); lingers {
-			pick()
-		}
+		notice := linux.EndUnnoticed(t, s.Process)
+		c.pick(linux.AsVictim(s.Process), s)
 		notice()
 		s.Wait() // it is lost either way, for the signal from its host
-		require.Equal(t, lingers, evictionOf(s) != nil)
+		require.Equal(t, c.evicted, evictionOf(s) != nil, name)
 	}
 }
 

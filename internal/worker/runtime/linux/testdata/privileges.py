@@ -10,8 +10,8 @@ refused(os.nice, -1)
 for path in "/", "/usr", "/tmp", "/work":
     assert os.statvfs(path).f_flag & os.ST_NOSUID, path
 
-NEW_MOUNT, NEW_USER, NEW_NET = 0x20000, 0x10000000, 0x40000000
-for flags in NEW_MOUNT, NEW_USER, NEW_NET, NEW_USER | NEW_MOUNT:
+NEW_MOUNT, NEW_USER, NEW_PID, NEW_NET = 0x20000, 0x10000000, 0x20000000, 0x40000000
+for flags in NEW_MOUNT, NEW_USER, NEW_PID, NEW_NET, NEW_USER | NEW_MOUNT:
     refused(syscall, "unshare", flags)
     refused(syscall, "clone", flags | signal.SIGCHLD)
 refused(syscall, "setns", os.open("/proc/self/ns/net", os.O_RDONLY))
