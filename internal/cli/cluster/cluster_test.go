@@ -64,6 +64,13 @@ func TestClustersLaidOutAtOnceShareNoPort(t *testing.T) {
 	}
 }
 
+func TestANodeWithAHostOfItsOwnServesItsMetricsThere(t *testing.T) {
+	c, err := New(Config{Binary: "unused", Dir: t.TempDir(), Plan: small(), Metrics: true, Host: func(*Node) string { return "127.0.0.9" }})
+	require.NoError(t, err)
+	defer c.Close()
+	require.Regexp(t, `^127\.0\.0\.9:`, c.Role(Worker)[0].MetricsAddress)
+}
+
 func TestACellCanHaveFiveLedgersButNotChangeTheirNumber(t *testing.T) {
 	dir, plan := t.TempDir(), Plan{Cells: 2, LedgersPerCell: 5, Schedulers: 1, Workers: []Workers{{Count: 2, Slots: 1}}}
 	c := open(t, dir, plan)

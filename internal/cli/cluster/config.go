@@ -86,7 +86,7 @@ type Config struct {
 	AllowUntraced bool
 	// Flags are added to the command of every node of a role.
 	Flags map[Role][]string
-	// Metrics gives every node a MetricsAddress, on loopback.
+	// Metrics gives every node a MetricsAddress, on loopback unless Host gives it another address.
 	Metrics bool
 	// Network reaches the schedulers, to see whether the cluster is ready. With TLS, New fills it in.
 	Network rpc.Network

@@ -47,7 +47,11 @@ func (c *Cluster) layOut(saved layout) error {
 		n.Command = append(n.Command, c.Flags[n.Role]...)
 		n.env = threadLimit(len(c.Role(n.Role)))
 		if c.Metrics {
-			address, err := c.ports.pick(ledgerHost, 1)
+			host := addresses[n.Name].Addr()
+			if host == localhost {
+				host = ledgerHost
+			}
+			address, err := c.ports.pick(host, 1)
 			if err != nil {
 				return err
 			}
