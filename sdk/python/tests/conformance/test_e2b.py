@@ -359,6 +359,23 @@ def test_a_template_copies_just_what_its_sdk_has_selected(registry: str, tmp_pat
     }
 
 
+def test_a_copys_source_may_have_brackets_in_its_name(registry: str, tmp_path: Path) -> None:
+    for path in "app/[id]/page", "app/[id]/[x].ts", "app/i/other", "a[b", "(g)/{{n}}", "s*r", "sir":
+        (tmp_path / path).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / path).touch()
+    template = e2b.Template(file_context_path=tmp_path).from_image(f"{registry}/debian:test")
+    template.copy("app/[[]id]", "/o/dir").copy(r"app/\[id\]/*.ts", "/o/flat").copy("a[b", "/o/open")
+    template.copy("app/[[]id]/[[]x].ts", "/o/named").copy("app/[id]", "/o/class")
+    template.copy("(g)/{{n}}", "/o/braces").copy("s[*]r", "/o/star")
+    built = e2b.Template.build(template, f"template-{uuid.uuid4()}", cpu_count=1, memory_mb=128)
+    with e2b.Sandbox.create(built.template_id) as box:
+        found = box.commands.run("cd /o; find * ! -type d -o -empty")
+    assert set(found.stdout.split()) == {
+        *("dir/page", "dir/[x].ts", "flat/[x].ts", "open", "named"),
+        *("class/i/other", "braces", "star"),
+    }
+
+
 def test_a_copys_mode_is_not_for_the_directories_above_it(registry: str, tmp_path: Path) -> None:
     (tmp_path / "key").touch()
     template = e2b.Template(file_context_path=tmp_path).from_image(f"{registry}/debian:test")
