@@ -72,12 +72,20 @@ type need struct{ *apiv1.BuildNeed }
 
 func (need) Error() string { return "the build needs more of its context" }
 
+// A misfit is a bad request that no line has caused: the cluster cannot run such a build.
+type misfit struct{ error }
+
+func (m misfit) Unwrap() error { return m.error }
+
 // blame makes an error a line's fault, unless it is the platform's.
 func blame(line int, err error) error {
 	_, isFailure := errors.AsType[failure](err)
 	_, isNeed := errors.AsType[need](err)
 	known, isKnown := errors.AsType[*apiv1.Error](err)
+	unfit, isMisfit := errors.AsType[misfit](err)
 	switch {
+	case isMisfit:
+		return unfit.error
 	case isKnown && (known.Code == apiv1.Error_bad_request || known.Code == apiv1.Error_not_found):
 		err = errors.New(known.Message)
 	case err == nil || isFailure || isNeed || isKnown || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded):

@@ -28,11 +28,11 @@ const scriptsDir, secretsDir = "/dev/pipes/", "/dev/secrets/"
 type command struct {
 	instruction
 	exec       *apiv1.ExecRequest
-	scripts    []*apiv1.File
+	scripts    []*apiv1.WriteFileRequest
 	hasNetwork bool
 	// check, if set, selects a file that must have its checksum before the step is cached.
 	check       *nodev1.ImageEdit
-	secretFiles []*apiv1.File
+	secretFiles []*apiv1.WriteFileRequest
 	// secretEnv is not in its key. It has the proxies, and copies of some of those files.
 	secretEnv map[string]string
 }
@@ -97,8 +97,8 @@ func (c *command) withHeredocs(line instructions.ShellDependantCmdLine) instruct
 			text = parser.ChompHeredocContent(text)
 		}
 		if strings.HasPrefix(text, "#!") {
-			c.scripts = []*apiv1.File{{Path: scriptsDir + path.Base(first.Name), Content: []byte(text), Executable: true}}
-			text = c.scripts[0].Path
+			script := &apiv1.File{Path: scriptsDir + path.Base(first.Name), Content: []byte(text), Executable: true}
+			c.scripts, text = []*apiv1.WriteFileRequest{{File: script}}, script.Path
 		}
 	}
 	return instructions.ShellDependantCmdLine{CmdLine: []string{text}, PrependShell: true}
@@ -144,9 +144,11 @@ func (p *planner) mountSecret(all *edits, s *stage, c *command, m *instructions.
 		return fmt.Errorf("the secret %s was not given", id)
 	case !given:
 		return nil
+	case max(*cmp.Or(m.UID, new(uint64)), *cmp.Or(m.GID, new(uint64))) > sandbox.MaxID:
+		return fmt.Errorf("a sandbox has no user or group above %d", sandbox.MaxID)
 	}
-	file := &apiv1.File{Path: fmt.Sprintf("%s%d-%x", secretsDir, len(c.secretFiles), id+"="+*cmp.Or(m.Env, new(""))), Content: secret}
-	c.secretFiles = append(c.secretFiles, file)
+	file := &apiv1.File{Path: fmt.Sprintf("%s%d-%x", secretsDir, len(c.secretFiles), sha256.Sum256([]byte(id+"="+*cmp.Or(m.Env, new(""))))), Content: secret}
+	c.secretFiles = append(c.secretFiles, &apiv1.WriteFileRequest{File: file, Permissions: permissionsOf(m, s.user)})
 	if m.Env != nil {
 		if c.secretEnv[cmp.Or(*m.Env, id)] = string(secret); m.Target == "" {
 			return nil
@@ -158,6 +160,15 @@ func (p *planner) mountSecret(all *edits, s *stage, c *command, m *instructions.
 		Destination: s.targetOf(m), Replace: true, Files: []*nodev1.CopiedFile{{Source: link}},
 	}, nil)
 	return nil
+}
+
+// permissionsOf follows BuildKit, but lets a step that is not root's read a secret whose mount names no mode or owner.
+func permissionsOf(m *instructions.Mount, user string) *apiv1.Permissions {
+	mode := uint64(0o400)
+	if name, _, _ := strings.Cut(user, ":"); !slices.Contains([]string{"", "0", "root"}, name) && cmp.Or(m.UID, m.GID) == nil {
+		mode = 0o444
+	}
+	return &apiv1.Permissions{Mode: uint32(*cmp.Or(m.Mode, &mode)), Uid: uint32(*cmp.Or(m.UID, new(uint64))), Gid: uint32(*cmp.Or(m.GID, new(uint64)))}
 }
 
 func (b *builder) runStep(parent *step, c *command) *step {
@@ -179,11 +190,15 @@ func (b *builder) runStep(parent *step, c *command) *step {
 
 // key has only a keyed hash of each secret, so that nobody who sees it can try guesses.
 func (c *command) key(b *builder, parent *nodev1.Image) string {
-	around := &apiv1.CreateRequest{Files: c.scripts}
-	for _, file := range c.secretFiles {
+	around := &apiv1.CreateRequest{}
+	for _, script := range c.scripts {
+		around.Files = append(around.Files, script.File)
+	}
+	for _, secret := range c.secretFiles {
 		hash := hmac.New(sha256.New, b.cluster.KeyForSecrets())
-		hash.Write(file.Content)
-		around.OutputFiles = append(around.OutputFiles, fmt.Sprintf("%s %x", file.Path, hash.Sum(nil)))
+		hash.Write(secret.File.Content)
+		p := secret.Permissions
+		around.OutputFiles = append(around.OutputFiles, fmt.Sprintf("%s %x %o %d:%d", secret.File.Path, hash.Sum(nil), p.Mode, p.Uid, p.Gid))
 	}
 	return keyOf(parent, c.exec, around, &apiv1.BuildRequest{AllowNetwork: b.req.AllowNetwork, NoNetwork: b.req.NoNetwork || !c.hasNetwork})
 }

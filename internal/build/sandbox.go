@@ -25,6 +25,8 @@ const (
 	sandboxLease = time.Minute
 	// A longer wait for room is mentioned.
 	quietWait = 5 * time.Second
+	// statusWait is about the most by which a status is behind its worker.
+	statusWait = 5 * time.Second
 	// snapshotKeep outlasts the step's own record being written.
 	snapshotKeep = time.Hour
 	// A call sees at most maxLosses of one step's sandboxes lost, and passes at most maxTries that others have spent.
@@ -58,6 +60,7 @@ type try struct {
 	*command
 	id       string
 	wasLive  bool // this call has seen it so
+	wasLost  bool // before this call came
 	isOthers bool // another build gave it other proxies, so its failure is not this one's
 	offset   uint64
 	output   []byte // the last of it
@@ -76,14 +79,22 @@ func (b *builder) runOnce(ctx context.Context, parent *nodev1.Image, c *command,
 		}
 	}
 	spec := newSandbox(b.req, name, network)
-	spec.Key = root
-	key := keyOf(parent, spec)
+	mostDiskMiB := spec.DiskMib // that a worker may be able to reserve
 	for number, losses := 1, 0; number <= maxTries; number++ {
-		spec.Key = fmt.Sprint("build/", key, "/", number)
+		spec.Key = root
+		spec.Key = fmt.Sprint("build/", keyOf(parent, spec), "/", number)
 		t := &try{builder: b, command: c}
 		image, err := t.run(ctx, spec)
 		if err == nil && c.check != nil {
 			err = t.verify(ctx, image)
+		}
+		if t.id == "" && codeOf(err) == apiv1.Error_bad_request && spec.DiskRequestMib > diskRequestMiB {
+			spec.DiskRequestMib /= 2
+			mostDiskMiB = spec.DiskRequestMib
+			continue
+		}
+		if (t.wasLost || codeOf(err) == apiv1.Error_lost) && spec.DiskRequestMib > 0 && t.wasEvicted(ctx) {
+			spec.DiskRequestMib = mostDiskMiB
 		}
 		if err == errSpent {
 			continue
@@ -94,6 +105,12 @@ func (b *builder) runOnce(ctx context.Context, parent *nodev1.Image, c *command,
 		b.progress.sayOnce(spec.Key, "[line %d] runs again, since %s", c.line, apiv1.ErrorOf(err).Message)
 	}
 	return nil, sandbox.Refused("line %d has failed %d times lately", c.line, maxTries)
+}
+
+// wasEvicted waits for a status that is behind. Every build that passes this try asks, so that they share the next too.
+func (t *try) wasEvicted(ctx context.Context) bool {
+	ended, _ := t.cluster.Wait(ctx, &apiv1.WaitRequest{Id: t.id, WaitS: statusWait.Seconds()}) // or else the next eviction tells
+	return ended.GetEviction() != nil
 }
 
 // verify finds a try spent if an earlier build had made it, and its files fail the command's check.
@@ -124,9 +141,9 @@ func (t *try) run(ctx context.Context, spec *apiv1.CreateRequest) (*nodev1.Image
 	if codeOf(err) == apiv1.Error_expired {
 		return nil, errSpent
 	} else if err != nil {
-		return nil, err
+		return nil, misfit{err} // no line has a say in the create
 	}
-	t.id = created.Id
+	t.id, t.wasLost = created.Id, created.State == apiv1.State_lost
 	id, err := sandbox.ParseID(t.id)
 	t.wasLive = created.State == apiv1.State_accepted || created.State == apiv1.State_running
 	if err == nil && created.State < apiv1.State_exited {
@@ -178,6 +195,9 @@ func (t *try) work(ctx context.Context) error {
 		_, err = retry(ctx, func() (*apiv1.Snapshot, error) {
 			return t.cluster.CreateSnapshot(ctx, &apiv1.CreateSnapshotRequest{Id: t.id, Key: stepKey, KeepS: snapshotKeep.Seconds()})
 		})
+		if apiv1.ErrorOf(err).GetMessage() == sandbox.CannotFreeze().Message {
+			err = misfit{err}
+		}
 	default:
 		err = t.explain(ctx, exit)
 	}
@@ -190,7 +210,8 @@ func (t *try) work(ctx context.Context) error {
 // writeFiles gives each file a call ID, so that no other build writes it again under the running command.
 func (t *try) writeFiles(ctx context.Context) error {
 	for i, file := range slices.Concat(t.scripts, t.secretFiles) {
-		req := &apiv1.WriteFileRequest{Id: t.id, File: file, Call: &apiv1.CallID{Session: fmt.Sprint("file-", i), Number: 1}}
+		req := file.CloneVT()
+		req.Id, req.Call = t.id, &apiv1.CallID{Session: fmt.Sprint("file-", i), Number: 1}
 		if _, err := retry(ctx, func() (*apiv1.Empty, error) { return t.cluster.WriteFile(ctx, req) }); err != nil {
 			return err
 		}

@@ -7,6 +7,11 @@ func BadRequest(format string, args ...any) *apiv1.Error {
 	return apiv1.Errorf(apiv1.Error_bad_request, format, args...)
 }
 
+// CannotFreeze is the one bad request for a snapshot that says nothing about the sandbox's files.
+func CannotFreeze() *apiv1.Error {
+	return BadRequest("the sandbox has processes, and its worker has no cgroup v2 hierarchy in which to freeze it")
+}
+
 // NotFound is for a sandbox, result or file that does not exist.
 func NotFound(format string, args ...any) *apiv1.Error {
 	return apiv1.Errorf(apiv1.Error_not_found, format, args...)

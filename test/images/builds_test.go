@@ -152,6 +152,12 @@ func TestDockerfiles(t *testing.T) {
 			dockerfile: "COPY hosts /etc/\nRUN grep -c localhost /etc/hosts >/f; echo broken >/etc/resolv.conf",
 			script:     "cat /f /etc/resolv.conf", want: "2\nnameserver 127.0.0.1\n",
 		},
+		"a secret has its mode and owner": {
+			dockerfile: "RUN --mount=type=secret,id=s --mount=type=secret,id=s,target=/k,mode=0440,uid=7,gid=9 stat -Lc %a:%u:%g /run/secrets/s /k >/f; chmod 666 /f\n" +
+				"USER ann\nRUN --mount=type=secret,id=s --mount=type=secret,id=s,target=/own,uid=7 --mount=type=secret,id=s,target=/other,uid=8 " +
+				"cat /run/secrets/s /own >>/f && ! cat /other",
+			script: "cat /f", want: "400:0:0\n440:7:9\nsesamesesame",
+		},
 		"an outer mount comes first": {
 			files:      []string{"outer/in/f", "stale", "inner/f", "fresh"},
 			dockerfile: "RUN --mount=source=inner,target=/m/in --mount=source=outer,target=/m cp /m/in/f /f", script: "cat /f; test ! -e /m", want: "fresh",
@@ -223,7 +229,10 @@ func TestDockerfiles(t *testing.T) {
 		assert.EqualValues(t, 3, failure.Line, instruction)
 		assert.Equal(t, strings.Contains(instruction, "last words"), string(failure.Output) == "last words\n")
 	}
-	_, err := w.try(t, newContext(t, "FROM scratch\nARG A=aaaa\n"+strings.Repeat("ARG A=$A$A\n", 50)), nil, io.Discard)
+	_, err := w.Build(t.Context(), newContext(t, "FROM "+w.base+"\nRUN true too large"), "", &apiv1.BuildRequest{MemoryMib: 8192, DiskMib: 64}, io.Discard)
+	require.ErrorContains(t, err, "no worker has")
+	require.NotErrorAs(t, err, new(*client.BuildError))
+	_, err = w.try(t, newContext(t, "FROM scratch\nARG A=aaaa\n"+strings.Repeat("ARG A=$A$A\n", 50)), nil, io.Discard)
 	require.ErrorContains(t, err, "variables expand to over")
 }
 

@@ -4991,7 +4991,9 @@ type WriteFileRequest struct {
 	File  *File                  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	Call  *CallID                `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
 	// As in ExecRequest.
-	User          string `protobuf:"bytes,30,opt,name=user,proto3" json:"user,omitempty"`
+	User string `protobuf:"bytes,30,opt,name=user,proto3" json:"user,omitempty"`
+	// Given to the file once it is written, by that user. A build's secrets need them, in images that may have no chmod.
+	Permissions   *Permissions `protobuf:"bytes,940,opt,name=permissions,proto3,oneof" json:"permissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5054,6 +5056,74 @@ func (x *WriteFileRequest) GetUser() string {
 	return ""
 }
 
+func (x *WriteFileRequest) GetPermissions() *Permissions {
+	if x != nil {
+		return x.Permissions
+	}
+	return nil
+}
+
+type Permissions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the bits of 0777 count.
+	Mode          uint32 `protobuf:"varint,1,opt,name=mode,proto3" json:"mode,omitempty"`
+	Uid           uint32 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid           uint32 `protobuf:"varint,3,opt,name=gid,proto3" json:"gid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Permissions) Reset() {
+	*x = Permissions{}
+	mi := &file_api_v1_api_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Permissions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Permissions) ProtoMessage() {}
+
+func (x *Permissions) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Permissions.ProtoReflect.Descriptor instead.
+func (*Permissions) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *Permissions) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *Permissions) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *Permissions) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
 type Counts struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Running uint64                 `protobuf:"varint,1,opt,name=running,proto3" json:"running,omitempty"`
@@ -5067,7 +5137,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5079,7 +5149,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5092,7 +5162,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Counts) GetRunning() uint64 {
@@ -5139,7 +5209,7 @@ type Missing struct {
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5151,7 +5221,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5164,7 +5234,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Missing) GetCells() []uint32 {
@@ -5205,7 +5275,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[60]
+	mi := &file_api_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5217,7 +5287,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[60]
+	mi := &file_api_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5230,7 +5300,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListRunsRequest) GetRun() string {
@@ -5283,7 +5353,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_api_v1_api_proto_msgTypes[61]
+	mi := &file_api_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5295,7 +5365,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[61]
+	mi := &file_api_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5308,7 +5378,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Run) GetName() string {
@@ -5359,7 +5429,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[62]
+	mi := &file_api_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5371,7 +5441,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[62]
+	mi := &file_api_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5384,7 +5454,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListRunsResponse) GetIncomplete() bool {
@@ -5449,7 +5519,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[63]
+	mi := &file_api_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5461,7 +5531,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[63]
+	mi := &file_api_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5474,7 +5544,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListRequest) GetRun() string {
@@ -5543,7 +5613,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[64]
+	mi := &file_api_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5555,7 +5625,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[64]
+	mi := &file_api_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5568,7 +5638,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListResponse) GetSandboxes() []*Sandbox {
@@ -5622,7 +5692,7 @@ type PauseRequest struct {
 
 func (x *PauseRequest) Reset() {
 	*x = PauseRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[65]
+	mi := &file_api_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5634,7 +5704,7 @@ func (x *PauseRequest) String() string {
 func (*PauseRequest) ProtoMessage() {}
 
 func (x *PauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[65]
+	mi := &file_api_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5647,7 +5717,7 @@ func (x *PauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRequest.ProtoReflect.Descriptor instead.
 func (*PauseRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *PauseRequest) GetId() string {
@@ -5694,7 +5764,7 @@ type PauseRunRequest struct {
 
 func (x *PauseRunRequest) Reset() {
 	*x = PauseRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[66]
+	mi := &file_api_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5706,7 +5776,7 @@ func (x *PauseRunRequest) String() string {
 func (*PauseRunRequest) ProtoMessage() {}
 
 func (x *PauseRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[66]
+	mi := &file_api_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5719,7 +5789,7 @@ func (x *PauseRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRunRequest.ProtoReflect.Descriptor instead.
 func (*PauseRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *PauseRunRequest) GetRun() string {
@@ -5767,7 +5837,7 @@ type PauseRunResponse struct {
 
 func (x *PauseRunResponse) Reset() {
 	*x = PauseRunResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[67]
+	mi := &file_api_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5779,7 +5849,7 @@ func (x *PauseRunResponse) String() string {
 func (*PauseRunResponse) ProtoMessage() {}
 
 func (x *PauseRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[67]
+	mi := &file_api_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5792,7 +5862,7 @@ func (x *PauseRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRunResponse.ProtoReflect.Descriptor instead.
 func (*PauseRunResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *PauseRunResponse) GetMissing() *Missing {
@@ -5820,7 +5890,7 @@ type KillRunRequest struct {
 
 func (x *KillRunRequest) Reset() {
 	*x = KillRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[68]
+	mi := &file_api_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5832,7 +5902,7 @@ func (x *KillRunRequest) String() string {
 func (*KillRunRequest) ProtoMessage() {}
 
 func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[68]
+	mi := &file_api_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5845,7 +5915,7 @@ func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunRequest.ProtoReflect.Descriptor instead.
 func (*KillRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *KillRunRequest) GetRun() string {
@@ -5894,7 +5964,7 @@ type KillRunResponse struct {
 
 func (x *KillRunResponse) Reset() {
 	*x = KillRunResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[69]
+	mi := &file_api_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5906,7 +5976,7 @@ func (x *KillRunResponse) String() string {
 func (*KillRunResponse) ProtoMessage() {}
 
 func (x *KillRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[69]
+	mi := &file_api_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5919,7 +5989,7 @@ func (x *KillRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunResponse.ProtoReflect.Descriptor instead.
 func (*KillRunResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *KillRunResponse) GetMissing() *Missing {
@@ -5953,7 +6023,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[70]
+	mi := &file_api_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5965,7 +6035,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[70]
+	mi := &file_api_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5978,7 +6048,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ReadFeedRequest) GetRun() string {
@@ -6060,7 +6130,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[71]
+	mi := &file_api_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6072,7 +6142,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[71]
+	mi := &file_api_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6085,7 +6155,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ReadFeedResponse) GetResults() []*Result {
@@ -6148,7 +6218,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_api_v1_api_proto_msgTypes[72]
+	mi := &file_api_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6160,7 +6230,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[72]
+	mi := &file_api_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6173,7 +6243,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Resources) GetSlots() int64 {
@@ -6219,7 +6289,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_api_v1_api_proto_msgTypes[73]
+	mi := &file_api_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6231,7 +6301,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[73]
+	mi := &file_api_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6244,7 +6314,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Tenant) GetName() string {
@@ -6315,7 +6385,7 @@ type Tenants struct {
 
 func (x *Tenants) Reset() {
 	*x = Tenants{}
-	mi := &file_api_v1_api_proto_msgTypes[74]
+	mi := &file_api_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6327,7 +6397,7 @@ func (x *Tenants) String() string {
 func (*Tenants) ProtoMessage() {}
 
 func (x *Tenants) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[74]
+	mi := &file_api_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6340,7 +6410,7 @@ func (x *Tenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenants.ProtoReflect.Descriptor instead.
 func (*Tenants) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Tenants) GetTenants() []*Tenant {
@@ -6380,7 +6450,7 @@ type SetTenantRequest struct {
 
 func (x *SetTenantRequest) Reset() {
 	*x = SetTenantRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[75]
+	mi := &file_api_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6392,7 +6462,7 @@ func (x *SetTenantRequest) String() string {
 func (*SetTenantRequest) ProtoMessage() {}
 
 func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[75]
+	mi := &file_api_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6405,7 +6475,7 @@ func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantRequest.ProtoReflect.Descriptor instead.
 func (*SetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *SetTenantRequest) GetName() string {
@@ -6476,7 +6546,7 @@ type RemoveTenantRequest struct {
 
 func (x *RemoveTenantRequest) Reset() {
 	*x = RemoveTenantRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[76]
+	mi := &file_api_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6488,7 +6558,7 @@ func (x *RemoveTenantRequest) String() string {
 func (*RemoveTenantRequest) ProtoMessage() {}
 
 func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[76]
+	mi := &file_api_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6501,7 +6571,7 @@ func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantRequest.ProtoReflect.Descriptor instead.
 func (*RemoveTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *RemoveTenantRequest) GetName() string {
@@ -6535,7 +6605,7 @@ type GetFleetRequest struct {
 
 func (x *GetFleetRequest) Reset() {
 	*x = GetFleetRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[77]
+	mi := &file_api_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6547,7 +6617,7 @@ func (x *GetFleetRequest) String() string {
 func (*GetFleetRequest) ProtoMessage() {}
 
 func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[77]
+	mi := &file_api_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6560,7 +6630,7 @@ func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *GetFleetRequest) GetCellsOnly() bool {
@@ -6580,7 +6650,7 @@ type Fleet struct {
 
 func (x *Fleet) Reset() {
 	*x = Fleet{}
-	mi := &file_api_v1_api_proto_msgTypes[78]
+	mi := &file_api_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6592,7 +6662,7 @@ func (x *Fleet) String() string {
 func (*Fleet) ProtoMessage() {}
 
 func (x *Fleet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[78]
+	mi := &file_api_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6605,7 +6675,7 @@ func (x *Fleet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet.ProtoReflect.Descriptor instead.
 func (*Fleet) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Fleet) GetCells() []*Fleet_Cell {
@@ -6633,7 +6703,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[79]
+	mi := &file_api_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6645,7 +6715,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[79]
+	mi := &file_api_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6658,7 +6728,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *DrainRequest) GetWorker() string {
@@ -6686,7 +6756,7 @@ type AcceptKeyLossRequest struct {
 
 func (x *AcceptKeyLossRequest) Reset() {
 	*x = AcceptKeyLossRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[80]
+	mi := &file_api_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6698,7 +6768,7 @@ func (x *AcceptKeyLossRequest) String() string {
 func (*AcceptKeyLossRequest) ProtoMessage() {}
 
 func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[80]
+	mi := &file_api_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6711,7 +6781,7 @@ func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptKeyLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptKeyLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *AcceptKeyLossRequest) GetCell() uint32 {
@@ -6739,7 +6809,7 @@ type BuildPiece_Part struct {
 
 func (x *BuildPiece_Part) Reset() {
 	*x = BuildPiece_Part{}
-	mi := &file_api_v1_api_proto_msgTypes[89]
+	mi := &file_api_v1_api_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6751,7 +6821,7 @@ func (x *BuildPiece_Part) String() string {
 func (*BuildPiece_Part) ProtoMessage() {}
 
 func (x *BuildPiece_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[89]
+	mi := &file_api_v1_api_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6803,7 +6873,7 @@ type ExecEvent_Exit struct {
 
 func (x *ExecEvent_Exit) Reset() {
 	*x = ExecEvent_Exit{}
-	mi := &file_api_v1_api_proto_msgTypes[93]
+	mi := &file_api_v1_api_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6815,7 +6885,7 @@ func (x *ExecEvent_Exit) String() string {
 func (*ExecEvent_Exit) ProtoMessage() {}
 
 func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[93]
+	mi := &file_api_v1_api_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6878,7 +6948,7 @@ type ExecEvent_Attached struct {
 
 func (x *ExecEvent_Attached) Reset() {
 	*x = ExecEvent_Attached{}
-	mi := &file_api_v1_api_proto_msgTypes[94]
+	mi := &file_api_v1_api_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6890,7 +6960,7 @@ func (x *ExecEvent_Attached) String() string {
 func (*ExecEvent_Attached) ProtoMessage() {}
 
 func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[94]
+	mi := &file_api_v1_api_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6937,7 +7007,7 @@ type Details_Command struct {
 
 func (x *Details_Command) Reset() {
 	*x = Details_Command{}
-	mi := &file_api_v1_api_proto_msgTypes[95]
+	mi := &file_api_v1_api_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6949,7 +7019,7 @@ func (x *Details_Command) String() string {
 func (*Details_Command) ProtoMessage() {}
 
 func (x *Details_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[95]
+	mi := &file_api_v1_api_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7019,7 +7089,7 @@ type ExecBatchEvents_Item struct {
 
 func (x *ExecBatchEvents_Item) Reset() {
 	*x = ExecBatchEvents_Item{}
-	mi := &file_api_v1_api_proto_msgTypes[96]
+	mi := &file_api_v1_api_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7031,7 +7101,7 @@ func (x *ExecBatchEvents_Item) String() string {
 func (*ExecBatchEvents_Item) ProtoMessage() {}
 
 func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[96]
+	mi := &file_api_v1_api_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7090,7 +7160,7 @@ type Fleet_Worker struct {
 
 func (x *Fleet_Worker) Reset() {
 	*x = Fleet_Worker{}
-	mi := &file_api_v1_api_proto_msgTypes[97]
+	mi := &file_api_v1_api_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7102,7 +7172,7 @@ func (x *Fleet_Worker) String() string {
 func (*Fleet_Worker) ProtoMessage() {}
 
 func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[97]
+	mi := &file_api_v1_api_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7115,7 +7185,7 @@ func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Worker.ProtoReflect.Descriptor instead.
 func (*Fleet_Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{78, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{79, 0}
 }
 
 func (x *Fleet_Worker) GetName() string {
@@ -7236,7 +7306,7 @@ type Fleet_Cell struct {
 
 func (x *Fleet_Cell) Reset() {
 	*x = Fleet_Cell{}
-	mi := &file_api_v1_api_proto_msgTypes[98]
+	mi := &file_api_v1_api_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7248,7 +7318,7 @@ func (x *Fleet_Cell) String() string {
 func (*Fleet_Cell) ProtoMessage() {}
 
 func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[98]
+	mi := &file_api_v1_api_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7261,7 +7331,7 @@ func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Cell.ProtoReflect.Descriptor instead.
 func (*Fleet_Cell) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{78, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{79, 1}
 }
 
 func (x *Fleet_Cell) GetCell() uint32 {
@@ -7916,12 +7986,18 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x0fReadFileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
-	"\x04user\x18\x1e \x01(\tR\x04user\"\x92\x01\n" +
+	"\x04user\x18\x1e \x01(\tR\x04user\"\xe4\x01\n" +
 	"\x10WriteFileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x04file\x18\x02 \x01(\v2\x11.swarmbox.v1.FileR\x04file\x12'\n" +
 	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\x12\n" +
-	"\x04user\x18\x1e \x01(\tR\x04userJ\x04\by\x10zJ\x04\bz\x10{\"f\n" +
+	"\x04user\x18\x1e \x01(\tR\x04user\x12@\n" +
+	"\vpermissions\x18\xac\a \x01(\v2\x18.swarmbox.v1.PermissionsH\x00R\vpermissions\x88\x01\x01B\x0e\n" +
+	"\f_permissionsJ\x04\by\x10zJ\x04\bz\x10{\"E\n" +
+	"\vPermissions\x12\x12\n" +
+	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\"f\n" +
 	"\x06Counts\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\x04R\arunning\x12\x16\n" +
 	"\x06exited\x18\x02 \x01(\x04R\x06exited\x12\x12\n" +
@@ -8205,7 +8281,7 @@ func file_api_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 99)
+var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 100)
 var file_api_v1_api_proto_goTypes = []any{
 	(State)(0),                      // 0: swarmbox.v1.State
 	(Reason)(0),                     // 1: swarmbox.v1.Reason
@@ -8270,56 +8346,57 @@ var file_api_v1_api_proto_goTypes = []any{
 	(*ExecBatchEvents)(nil),         // 60: swarmbox.v1.ExecBatchEvents
 	(*ReadFileRequest)(nil),         // 61: swarmbox.v1.ReadFileRequest
 	(*WriteFileRequest)(nil),        // 62: swarmbox.v1.WriteFileRequest
-	(*Counts)(nil),                  // 63: swarmbox.v1.Counts
-	(*Missing)(nil),                 // 64: swarmbox.v1.Missing
-	(*ListRunsRequest)(nil),         // 65: swarmbox.v1.ListRunsRequest
-	(*Run)(nil),                     // 66: swarmbox.v1.Run
-	(*ListRunsResponse)(nil),        // 67: swarmbox.v1.ListRunsResponse
-	(*ListRequest)(nil),             // 68: swarmbox.v1.ListRequest
-	(*ListResponse)(nil),            // 69: swarmbox.v1.ListResponse
-	(*PauseRequest)(nil),            // 70: swarmbox.v1.PauseRequest
-	(*PauseRunRequest)(nil),         // 71: swarmbox.v1.PauseRunRequest
-	(*PauseRunResponse)(nil),        // 72: swarmbox.v1.PauseRunResponse
-	(*KillRunRequest)(nil),          // 73: swarmbox.v1.KillRunRequest
-	(*KillRunResponse)(nil),         // 74: swarmbox.v1.KillRunResponse
-	(*ReadFeedRequest)(nil),         // 75: swarmbox.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),        // 76: swarmbox.v1.ReadFeedResponse
-	(*Resources)(nil),               // 77: swarmbox.v1.Resources
-	(*Tenant)(nil),                  // 78: swarmbox.v1.Tenant
-	(*Tenants)(nil),                 // 79: swarmbox.v1.Tenants
-	(*SetTenantRequest)(nil),        // 80: swarmbox.v1.SetTenantRequest
-	(*RemoveTenantRequest)(nil),     // 81: swarmbox.v1.RemoveTenantRequest
-	(*GetFleetRequest)(nil),         // 82: swarmbox.v1.GetFleetRequest
-	(*Fleet)(nil),                   // 83: swarmbox.v1.Fleet
-	(*DrainRequest)(nil),            // 84: swarmbox.v1.DrainRequest
-	(*AcceptKeyLossRequest)(nil),    // 85: swarmbox.v1.AcceptKeyLossRequest
-	nil,                             // 86: swarmbox.v1.CreateRequest.EnvEntry
-	nil,                             // 87: swarmbox.v1.CreateRequest.LabelsEntry
-	nil,                             // 88: swarmbox.v1.ImageConfig.EnvEntry
-	nil,                             // 89: swarmbox.v1.ImageConfig.LabelsEntry
-	nil,                             // 90: swarmbox.v1.BuildRequest.BuildArgsEntry
-	nil,                             // 91: swarmbox.v1.BuildRequest.SecretsEntry
-	nil,                             // 92: swarmbox.v1.BuildRequest.RegistryAuthEntry
-	nil,                             // 93: swarmbox.v1.BuildRequest.ShownEntry
-	(*BuildPiece_Part)(nil),         // 94: swarmbox.v1.BuildPiece.Part
-	nil,                             // 95: swarmbox.v1.Sandbox.LabelsEntry
-	nil,                             // 96: swarmbox.v1.Result.LabelsEntry
-	nil,                             // 97: swarmbox.v1.ExecRequest.EnvEntry
-	(*ExecEvent_Exit)(nil),          // 98: swarmbox.v1.ExecEvent.Exit
-	(*ExecEvent_Attached)(nil),      // 99: swarmbox.v1.ExecEvent.Attached
-	(*Details_Command)(nil),         // 100: swarmbox.v1.Details.Command
-	(*ExecBatchEvents_Item)(nil),    // 101: swarmbox.v1.ExecBatchEvents.Item
-	(*Fleet_Worker)(nil),            // 102: swarmbox.v1.Fleet.Worker
-	(*Fleet_Cell)(nil),              // 103: swarmbox.v1.Fleet.Cell
+	(*Permissions)(nil),             // 63: swarmbox.v1.Permissions
+	(*Counts)(nil),                  // 64: swarmbox.v1.Counts
+	(*Missing)(nil),                 // 65: swarmbox.v1.Missing
+	(*ListRunsRequest)(nil),         // 66: swarmbox.v1.ListRunsRequest
+	(*Run)(nil),                     // 67: swarmbox.v1.Run
+	(*ListRunsResponse)(nil),        // 68: swarmbox.v1.ListRunsResponse
+	(*ListRequest)(nil),             // 69: swarmbox.v1.ListRequest
+	(*ListResponse)(nil),            // 70: swarmbox.v1.ListResponse
+	(*PauseRequest)(nil),            // 71: swarmbox.v1.PauseRequest
+	(*PauseRunRequest)(nil),         // 72: swarmbox.v1.PauseRunRequest
+	(*PauseRunResponse)(nil),        // 73: swarmbox.v1.PauseRunResponse
+	(*KillRunRequest)(nil),          // 74: swarmbox.v1.KillRunRequest
+	(*KillRunResponse)(nil),         // 75: swarmbox.v1.KillRunResponse
+	(*ReadFeedRequest)(nil),         // 76: swarmbox.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),        // 77: swarmbox.v1.ReadFeedResponse
+	(*Resources)(nil),               // 78: swarmbox.v1.Resources
+	(*Tenant)(nil),                  // 79: swarmbox.v1.Tenant
+	(*Tenants)(nil),                 // 80: swarmbox.v1.Tenants
+	(*SetTenantRequest)(nil),        // 81: swarmbox.v1.SetTenantRequest
+	(*RemoveTenantRequest)(nil),     // 82: swarmbox.v1.RemoveTenantRequest
+	(*GetFleetRequest)(nil),         // 83: swarmbox.v1.GetFleetRequest
+	(*Fleet)(nil),                   // 84: swarmbox.v1.Fleet
+	(*DrainRequest)(nil),            // 85: swarmbox.v1.DrainRequest
+	(*AcceptKeyLossRequest)(nil),    // 86: swarmbox.v1.AcceptKeyLossRequest
+	nil,                             // 87: swarmbox.v1.CreateRequest.EnvEntry
+	nil,                             // 88: swarmbox.v1.CreateRequest.LabelsEntry
+	nil,                             // 89: swarmbox.v1.ImageConfig.EnvEntry
+	nil,                             // 90: swarmbox.v1.ImageConfig.LabelsEntry
+	nil,                             // 91: swarmbox.v1.BuildRequest.BuildArgsEntry
+	nil,                             // 92: swarmbox.v1.BuildRequest.SecretsEntry
+	nil,                             // 93: swarmbox.v1.BuildRequest.RegistryAuthEntry
+	nil,                             // 94: swarmbox.v1.BuildRequest.ShownEntry
+	(*BuildPiece_Part)(nil),         // 95: swarmbox.v1.BuildPiece.Part
+	nil,                             // 96: swarmbox.v1.Sandbox.LabelsEntry
+	nil,                             // 97: swarmbox.v1.Result.LabelsEntry
+	nil,                             // 98: swarmbox.v1.ExecRequest.EnvEntry
+	(*ExecEvent_Exit)(nil),          // 99: swarmbox.v1.ExecEvent.Exit
+	(*ExecEvent_Attached)(nil),      // 100: swarmbox.v1.ExecEvent.Attached
+	(*Details_Command)(nil),         // 101: swarmbox.v1.Details.Command
+	(*ExecBatchEvents_Item)(nil),    // 102: swarmbox.v1.ExecBatchEvents.Item
+	(*Fleet_Worker)(nil),            // 103: swarmbox.v1.Fleet.Worker
+	(*Fleet_Cell)(nil),              // 104: swarmbox.v1.Fleet.Cell
 }
 var file_api_v1_api_proto_depIdxs = []int32{
 	2,   // 0: swarmbox.v1.Eviction.short_of:type_name -> swarmbox.v1.Supply
 	42,  // 1: swarmbox.v1.Eviction.usage:type_name -> swarmbox.v1.Usage
 	3,   // 2: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
 	12,  // 3: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
-	86,  // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
+	87,  // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
 	8,   // 5: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
-	87,  // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
+	88,  // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
 	10,  // 7: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	13,  // 8: swarmbox.v1.CreateRequest.after_pull:type_name -> swarmbox.v1.Pull
 	33,  // 9: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
@@ -8328,180 +8405,181 @@ var file_api_v1_api_proto_depIdxs = []int32{
 	13,  // 12: swarmbox.v1.Image.pull:type_name -> swarmbox.v1.Pull
 	16,  // 13: swarmbox.v1.ListImagesResponse.images:type_name -> swarmbox.v1.StoredImage
 	10,  // 14: swarmbox.v1.RemoveImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	88,  // 15: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
-	89,  // 16: swarmbox.v1.ImageConfig.labels:type_name -> swarmbox.v1.ImageConfig.LabelsEntry
-	90,  // 17: swarmbox.v1.BuildRequest.build_args:type_name -> swarmbox.v1.BuildRequest.BuildArgsEntry
-	91,  // 18: swarmbox.v1.BuildRequest.secrets:type_name -> swarmbox.v1.BuildRequest.SecretsEntry
-	92,  // 19: swarmbox.v1.BuildRequest.registry_auth:type_name -> swarmbox.v1.BuildRequest.RegistryAuthEntry
+	89,  // 15: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
+	90,  // 16: swarmbox.v1.ImageConfig.labels:type_name -> swarmbox.v1.ImageConfig.LabelsEntry
+	91,  // 17: swarmbox.v1.BuildRequest.build_args:type_name -> swarmbox.v1.BuildRequest.BuildArgsEntry
+	92,  // 18: swarmbox.v1.BuildRequest.secrets:type_name -> swarmbox.v1.BuildRequest.SecretsEntry
+	93,  // 19: swarmbox.v1.BuildRequest.registry_auth:type_name -> swarmbox.v1.BuildRequest.RegistryAuthEntry
 	20,  // 20: swarmbox.v1.BuildRequest.files:type_name -> swarmbox.v1.ContextFile
-	93,  // 21: swarmbox.v1.BuildRequest.shown:type_name -> swarmbox.v1.BuildRequest.ShownEntry
+	94,  // 21: swarmbox.v1.BuildRequest.shown:type_name -> swarmbox.v1.BuildRequest.ShownEntry
 	22,  // 22: swarmbox.v1.BuildEvent.failure:type_name -> swarmbox.v1.BuildFailure
 	23,  // 23: swarmbox.v1.BuildEvent.need:type_name -> swarmbox.v1.BuildNeed
-	98,  // 24: swarmbox.v1.BuildFailure.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	99,  // 24: swarmbox.v1.BuildFailure.exit:type_name -> swarmbox.v1.ExecEvent.Exit
 	24,  // 25: swarmbox.v1.BuildNeed.upload:type_name -> swarmbox.v1.BuildPiece
-	94,  // 26: swarmbox.v1.BuildPiece.parts:type_name -> swarmbox.v1.BuildPiece.Part
+	95,  // 26: swarmbox.v1.BuildPiece.parts:type_name -> swarmbox.v1.BuildPiece.Part
 	30,  // 27: swarmbox.v1.ListSnapshotsResponse.snapshots:type_name -> swarmbox.v1.Snapshot
 	4,   // 28: swarmbox.v1.Snapshot.state:type_name -> swarmbox.v1.Snapshot.State
 	7,   // 29: swarmbox.v1.Snapshot.error:type_name -> swarmbox.v1.Error
 	9,   // 30: swarmbox.v1.Snapshot.fork:type_name -> swarmbox.v1.CreateRequest
 	0,   // 31: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
 	1,   // 32: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
-	95,  // 33: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
+	96,  // 33: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
 	6,   // 34: swarmbox.v1.Sandbox.eviction:type_name -> swarmbox.v1.Eviction
 	9,   // 35: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
 	33,  // 36: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
 	31,  // 37: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
 	7,   // 38: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
 	34,  // 39: swarmbox.v1.Answers.answers:type_name -> swarmbox.v1.Answer
-	64,  // 40: swarmbox.v1.Answers.missing:type_name -> swarmbox.v1.Missing
+	65,  // 40: swarmbox.v1.Answers.missing:type_name -> swarmbox.v1.Missing
 	36,  // 41: swarmbox.v1.Answers.schedulers:type_name -> swarmbox.v1.Schedulers
 	34,  // 42: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
 	1,   // 43: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
 	8,   // 44: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
-	96,  // 45: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
+	97,  // 45: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
 	43,  // 46: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
 	42,  // 47: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
 	54,  // 48: swarmbox.v1.Result.commands:type_name -> swarmbox.v1.CommandRecord
-	97,  // 49: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
+	98,  // 49: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
 	45,  // 50: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
 	48,  // 51: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
-	98,  // 52: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	99,  // 53: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
+	99,  // 52: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	100, // 53: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
 	48,  // 54: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
 	48,  // 55: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
 	48,  // 56: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
 	45,  // 57: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
 	48,  // 58: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
-	98,  // 59: swarmbox.v1.CommandRecord.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	99,  // 59: swarmbox.v1.CommandRecord.exit:type_name -> swarmbox.v1.ExecEvent.Exit
 	48,  // 60: swarmbox.v1.SetNetworkRequest.call:type_name -> swarmbox.v1.CallID
 	48,  // 61: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
-	100, // 62: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
+	101, // 62: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
 	56,  // 63: swarmbox.v1.Details.network:type_name -> swarmbox.v1.Network
 	42,  // 64: swarmbox.v1.Details.usage:type_name -> swarmbox.v1.Usage
 	44,  // 65: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
-	101, // 66: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
+	102, // 66: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
 	8,   // 67: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
 	48,  // 68: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
-	63,  // 69: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	66,  // 70: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
-	64,  // 71: swarmbox.v1.ListRunsResponse.missing:type_name -> swarmbox.v1.Missing
-	0,   // 72: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	31,  // 73: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	64,  // 74: swarmbox.v1.ListResponse.missing:type_name -> swarmbox.v1.Missing
-	64,  // 75: swarmbox.v1.PauseRunResponse.missing:type_name -> swarmbox.v1.Missing
-	64,  // 76: swarmbox.v1.KillRunResponse.missing:type_name -> swarmbox.v1.Missing
-	41,  // 77: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
-	64,  // 78: swarmbox.v1.ReadFeedResponse.missing:type_name -> swarmbox.v1.Missing
-	77,  // 79: swarmbox.v1.Tenant.cap:type_name -> swarmbox.v1.Resources
-	77,  // 80: swarmbox.v1.Tenant.reserve:type_name -> swarmbox.v1.Resources
-	77,  // 81: swarmbox.v1.Tenant.held:type_name -> swarmbox.v1.Resources
-	78,  // 82: swarmbox.v1.Tenants.tenants:type_name -> swarmbox.v1.Tenant
-	77,  // 83: swarmbox.v1.SetTenantRequest.cap:type_name -> swarmbox.v1.Resources
-	77,  // 84: swarmbox.v1.SetTenantRequest.reserve:type_name -> swarmbox.v1.Resources
-	103, // 85: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
-	102, // 86: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
-	10,  // 87: swarmbox.v1.BuildRequest.RegistryAuthEntry.value:type_name -> swarmbox.v1.RegistryAuth
-	1,   // 88: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
-	42,  // 89: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
-	46,  // 90: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
-	7,   // 91: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
-	77,  // 92: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
-	77,  // 93: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
-	2,   // 94: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
-	77,  // 95: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
-	77,  // 96: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
-	63,  // 97: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
-	9,   // 98: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
-	32,  // 99: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
-	32,  // 100: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
-	38,  // 101: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
-	39,  // 102: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
-	40,  // 103: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
-	38,  // 104: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
-	40,  // 105: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
-	44,  // 106: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
-	47,  // 107: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	50,  // 108: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	52,  // 109: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	53,  // 110: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	59,  // 111: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
-	61,  // 112: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	62,  // 113: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	38,  // 114: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	57,  // 115: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	55,  // 116: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
-	49,  // 117: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	70,  // 118: swarmbox.v1.Swarmbox.Pause:input_type -> swarmbox.v1.PauseRequest
-	70,  // 119: swarmbox.v1.Swarmbox.Resume:input_type -> swarmbox.v1.PauseRequest
-	71,  // 120: swarmbox.v1.Swarmbox.PauseRun:input_type -> swarmbox.v1.PauseRunRequest
-	71,  // 121: swarmbox.v1.Swarmbox.ResumeRun:input_type -> swarmbox.v1.PauseRunRequest
-	26,  // 122: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
-	27,  // 123: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
-	28,  // 124: swarmbox.v1.Swarmbox.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
-	65,  // 125: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	68,  // 126: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
-	73,  // 127: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	75,  // 128: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	75,  // 129: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
-	11,  // 130: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
-	14,  // 131: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
-	17,  // 132: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
-	19,  // 133: swarmbox.v1.Swarmbox.Build:input_type -> swarmbox.v1.BuildRequest
-	25,  // 134: swarmbox.v1.Swarmbox.UploadBuildPiece:input_type -> swarmbox.v1.UploadBuildPieceRequest
-	80,  // 135: swarmbox.v1.Swarmbox.SetTenant:input_type -> swarmbox.v1.SetTenantRequest
-	81,  // 136: swarmbox.v1.Swarmbox.RemoveTenant:input_type -> swarmbox.v1.RemoveTenantRequest
-	5,   // 137: swarmbox.v1.Swarmbox.ListTenants:input_type -> swarmbox.v1.Empty
-	82,  // 138: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	84,  // 139: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	85,  // 140: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	31,  // 141: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	35,  // 142: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	37,  // 143: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	31,  // 144: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	35,  // 145: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	31,  // 146: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	31,  // 147: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	41,  // 148: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	46,  // 149: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	46,  // 150: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	51,  // 151: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	5,   // 152: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
-	5,   // 153: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	60,  // 154: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
-	8,   // 155: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	5,   // 156: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	58,  // 157: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
-	58,  // 158: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
-	56,  // 159: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
-	5,   // 160: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
-	31,  // 161: swarmbox.v1.Swarmbox.Pause:output_type -> swarmbox.v1.Sandbox
-	31,  // 162: swarmbox.v1.Swarmbox.Resume:output_type -> swarmbox.v1.Sandbox
-	72,  // 163: swarmbox.v1.Swarmbox.PauseRun:output_type -> swarmbox.v1.PauseRunResponse
-	72,  // 164: swarmbox.v1.Swarmbox.ResumeRun:output_type -> swarmbox.v1.PauseRunResponse
-	30,  // 165: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
-	30,  // 166: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
-	29,  // 167: swarmbox.v1.Swarmbox.ListSnapshots:output_type -> swarmbox.v1.ListSnapshotsResponse
-	67,  // 168: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	69,  // 169: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	74,  // 170: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
-	76,  // 171: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	76,  // 172: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
-	12,  // 173: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
-	15,  // 174: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	5,   // 175: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
-	21,  // 176: swarmbox.v1.Swarmbox.Build:output_type -> swarmbox.v1.BuildEvent
-	5,   // 177: swarmbox.v1.Swarmbox.UploadBuildPiece:output_type -> swarmbox.v1.Empty
-	78,  // 178: swarmbox.v1.Swarmbox.SetTenant:output_type -> swarmbox.v1.Tenant
-	5,   // 179: swarmbox.v1.Swarmbox.RemoveTenant:output_type -> swarmbox.v1.Empty
-	79,  // 180: swarmbox.v1.Swarmbox.ListTenants:output_type -> swarmbox.v1.Tenants
-	83,  // 181: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	5,   // 182: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	5,   // 183: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	141, // [141:184] is the sub-list for method output_type
-	98,  // [98:141] is the sub-list for method input_type
-	98,  // [98:98] is the sub-list for extension type_name
-	98,  // [98:98] is the sub-list for extension extendee
-	0,   // [0:98] is the sub-list for field type_name
+	63,  // 69: swarmbox.v1.WriteFileRequest.permissions:type_name -> swarmbox.v1.Permissions
+	64,  // 70: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	67,  // 71: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
+	65,  // 72: swarmbox.v1.ListRunsResponse.missing:type_name -> swarmbox.v1.Missing
+	0,   // 73: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	31,  // 74: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	65,  // 75: swarmbox.v1.ListResponse.missing:type_name -> swarmbox.v1.Missing
+	65,  // 76: swarmbox.v1.PauseRunResponse.missing:type_name -> swarmbox.v1.Missing
+	65,  // 77: swarmbox.v1.KillRunResponse.missing:type_name -> swarmbox.v1.Missing
+	41,  // 78: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
+	65,  // 79: swarmbox.v1.ReadFeedResponse.missing:type_name -> swarmbox.v1.Missing
+	78,  // 80: swarmbox.v1.Tenant.cap:type_name -> swarmbox.v1.Resources
+	78,  // 81: swarmbox.v1.Tenant.reserve:type_name -> swarmbox.v1.Resources
+	78,  // 82: swarmbox.v1.Tenant.held:type_name -> swarmbox.v1.Resources
+	79,  // 83: swarmbox.v1.Tenants.tenants:type_name -> swarmbox.v1.Tenant
+	78,  // 84: swarmbox.v1.SetTenantRequest.cap:type_name -> swarmbox.v1.Resources
+	78,  // 85: swarmbox.v1.SetTenantRequest.reserve:type_name -> swarmbox.v1.Resources
+	104, // 86: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
+	103, // 87: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
+	10,  // 88: swarmbox.v1.BuildRequest.RegistryAuthEntry.value:type_name -> swarmbox.v1.RegistryAuth
+	1,   // 89: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
+	42,  // 90: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
+	46,  // 91: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
+	7,   // 92: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
+	78,  // 93: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
+	78,  // 94: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
+	2,   // 95: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
+	78,  // 96: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
+	78,  // 97: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
+	64,  // 98: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
+	9,   // 99: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
+	32,  // 100: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
+	32,  // 101: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
+	38,  // 102: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
+	39,  // 103: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
+	40,  // 104: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
+	38,  // 105: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
+	40,  // 106: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
+	44,  // 107: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
+	47,  // 108: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	50,  // 109: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	52,  // 110: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	53,  // 111: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	59,  // 112: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
+	61,  // 113: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	62,  // 114: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	38,  // 115: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	57,  // 116: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	55,  // 117: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
+	49,  // 118: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	71,  // 119: swarmbox.v1.Swarmbox.Pause:input_type -> swarmbox.v1.PauseRequest
+	71,  // 120: swarmbox.v1.Swarmbox.Resume:input_type -> swarmbox.v1.PauseRequest
+	72,  // 121: swarmbox.v1.Swarmbox.PauseRun:input_type -> swarmbox.v1.PauseRunRequest
+	72,  // 122: swarmbox.v1.Swarmbox.ResumeRun:input_type -> swarmbox.v1.PauseRunRequest
+	26,  // 123: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	27,  // 124: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
+	28,  // 125: swarmbox.v1.Swarmbox.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
+	66,  // 126: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	69,  // 127: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
+	74,  // 128: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
+	76,  // 129: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
+	76,  // 130: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	11,  // 131: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
+	14,  // 132: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
+	17,  // 133: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
+	19,  // 134: swarmbox.v1.Swarmbox.Build:input_type -> swarmbox.v1.BuildRequest
+	25,  // 135: swarmbox.v1.Swarmbox.UploadBuildPiece:input_type -> swarmbox.v1.UploadBuildPieceRequest
+	81,  // 136: swarmbox.v1.Swarmbox.SetTenant:input_type -> swarmbox.v1.SetTenantRequest
+	82,  // 137: swarmbox.v1.Swarmbox.RemoveTenant:input_type -> swarmbox.v1.RemoveTenantRequest
+	5,   // 138: swarmbox.v1.Swarmbox.ListTenants:input_type -> swarmbox.v1.Empty
+	83,  // 139: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	85,  // 140: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	86,  // 141: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	31,  // 142: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	35,  // 143: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	37,  // 144: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	31,  // 145: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	35,  // 146: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	31,  // 147: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	31,  // 148: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	41,  // 149: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	46,  // 150: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	46,  // 151: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	51,  // 152: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	5,   // 153: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
+	5,   // 154: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	60,  // 155: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
+	8,   // 156: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	5,   // 157: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	58,  // 158: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
+	58,  // 159: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
+	56,  // 160: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
+	5,   // 161: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
+	31,  // 162: swarmbox.v1.Swarmbox.Pause:output_type -> swarmbox.v1.Sandbox
+	31,  // 163: swarmbox.v1.Swarmbox.Resume:output_type -> swarmbox.v1.Sandbox
+	73,  // 164: swarmbox.v1.Swarmbox.PauseRun:output_type -> swarmbox.v1.PauseRunResponse
+	73,  // 165: swarmbox.v1.Swarmbox.ResumeRun:output_type -> swarmbox.v1.PauseRunResponse
+	30,  // 166: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
+	30,  // 167: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
+	29,  // 168: swarmbox.v1.Swarmbox.ListSnapshots:output_type -> swarmbox.v1.ListSnapshotsResponse
+	68,  // 169: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	70,  // 170: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	75,  // 171: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
+	77,  // 172: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	77,  // 173: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	12,  // 174: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
+	15,  // 175: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	5,   // 176: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
+	21,  // 177: swarmbox.v1.Swarmbox.Build:output_type -> swarmbox.v1.BuildEvent
+	5,   // 178: swarmbox.v1.Swarmbox.UploadBuildPiece:output_type -> swarmbox.v1.Empty
+	79,  // 179: swarmbox.v1.Swarmbox.SetTenant:output_type -> swarmbox.v1.Tenant
+	5,   // 180: swarmbox.v1.Swarmbox.RemoveTenant:output_type -> swarmbox.v1.Empty
+	80,  // 181: swarmbox.v1.Swarmbox.ListTenants:output_type -> swarmbox.v1.Tenants
+	84,  // 182: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	5,   // 183: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	5,   // 184: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	142, // [142:185] is the sub-list for method output_type
+	99,  // [99:142] is the sub-list for method input_type
+	99,  // [99:99] is the sub-list for extension type_name
+	99,  // [99:99] is the sub-list for extension extendee
+	0,   // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_api_proto_init() }
@@ -8517,23 +8595,24 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[36].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[45].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[50].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[59].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[61].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[57].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[60].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[62].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[64].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[67].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[69].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[71].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[74].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[63].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[65].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[68].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[70].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[72].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[75].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[97].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[76].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[98].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_api_proto_rawDesc), len(file_api_v1_api_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   99,
+			NumMessages:   100,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

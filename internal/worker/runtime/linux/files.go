@@ -69,6 +69,11 @@ func (p *process) writeFileFrom(ctx context.Context, req *apiv1.WriteFileRequest
 	q.text(p.container.locate(req.File.GetPath()))
 	q.flag(req.File.GetExecutable())
 	q.number(int64(len(req.File.GetContent())))
+	if q.flag(req.Permissions != nil); req.Permissions != nil {
+		q.number(int64(req.Permissions.Mode))
+		q.number(int64(req.Permissions.Uid))
+		q.number(int64(req.Permissions.Gid))
+	}
 	go func() {
 		_, _ = io.Copy(content, source) // the visitor says why, if this fails
 		content.hangUp()

@@ -44,7 +44,7 @@ func (p *process) tryFreezing(ctx context.Context, tries int, attempt func(ctx c
 	}
 	_, lost := p.vouch()
 	if errors.Is(err, errNoFreezer) {
-		err = sandbox.BadRequest("the sandbox has processes, and %v", err)
+		err = sandbox.CannotFreeze()
 	}
 	return cmp.Or(lost, context.Cause(p.live), err)
 }

@@ -168,6 +168,15 @@ static void overwrite(const char *path, int old, bool executable, int source, si
     must(ftruncate(fd, size), path);
 }
 
+static void set_permissions(struct request *request, const char *path) {
+    mode_t mode = take_number(request) & ACCESSPERMS;
+    uid_t uid = take_number(request);
+    gid_t gid = take_number(request);
+    int fd = must(open_regular_file(path, O_RDONLY, 0, &(struct stat){0}), path);
+    must(fchmod(fd, mode), path);
+    must(fchown(fd, uid, gid), path);
+}
+
 void replace_file(struct request *request, int source) {
     char *path = take_string(request);
     bool executable = take_number(request);
@@ -177,7 +186,9 @@ void replace_file(struct request *request, int source) {
     int old = open_regular_file(path, O_RDONLY, 0, &(struct stat){0});
     if (old < 0 && errno != ENOENT) fail(path);
     if (old >= 0) must(syscall(SYS_faccessat2, old, "", W_OK, AT_EMPTY_PATH | AT_EACCESS), path);
-    if (write_by_rename(path, old, executable, source, size)) return;
-    if (old < 0 || only_host_causes(errno)) fail(path);
-    overwrite(path, old, executable, source, size);
+    if (!write_by_rename(path, old, executable, source, size)) {
+        if (old < 0 || only_host_causes(errno)) fail(path);
+        overwrite(path, old, executable, source, size);
+    }
+    if (take_number(request)) set_permissions(request, path);
 }
