@@ -70,10 +70,11 @@ func (s server) imageOf(ctx context.Context, name string) (image string, _ *apiv
 	if !isTemplateName(name) {
 		return name, nil, nil
 	}
-	known := s.templates.entry(name)
+	known, arrivedAt := s.templates.entry(name), time.Now()
 	known.Lock()
 	defer known.Unlock()
-	if now := time.Now(); now.Sub(known.askedAt) > sandbox.TagMovesWithin/2 {
+	mayBeNew := known.config == nil && !known.askedAt.After(arrivedAt) // a first build returns without waiting for any cache
+	if now := time.Now(); mayBeNew || now.Sub(known.askedAt) > sandbox.TagMovesWithin/2 {
 		found, err := s.client.PrepareImage(ctx, sandbox.TaggedName(name), nil)
 		if err != nil && !errors.Is(err, client.ErrNotFound) {
 			return "", nil, err
