@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import signal
 import time
 from collections.abc import AsyncIterator, Iterator
@@ -11,6 +12,7 @@ import pytest
 
 from swarmbox import Job, NotFound, SandboxLost
 from swarmbox._adapters import in_best_shell
+from swarmbox._directories import unpack
 from swarmbox._trial import Trial
 
 from .cluster import Cluster, eventually, up
@@ -219,3 +221,50 @@ async def test_no_program_spoils_its_trial_by_changing_a_files_kind(
             with pytest.raises(OSError, match="in the way"):
                 await call
         assert (await trial.exec(["true"])).ok
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+async def test_holes_take_no_room_without_tar_and_crowd_out_no_reward(
+    registry: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    archive_blocks = []
+
+    def measure(archive, *rest):
+        archive.flush()
+        archive_blocks.append(os.fstat(archive.fileno()).st_blocks)
+        return unpack(archive, *rest)
+
+    monkeypatch.setattr("swarmbox._file_by_file.unpack", measure)
+    monkeypatch.setattr("swarmbox._trial._MAX_DOWNLOAD_BYTES", 40 << 20)
+    dotted = "for i in {1..16}; do truncate -s ${i}M a; printf x >>a; done"
+    make = f"rm /usr/bin/tar; cd /logs; {dotted}; truncate -s 16M b c; echo 0 >reward"
+    async with started(f"{registry}/debian:test", "/logs") as trial:
+        assert (await trial.exec(["bash", "-ec", make])).ok
+        await trial.download_directory("/logs", tmp_path / "all")
+        await trial.download_file("/logs/a", tmp_path / "one")
+    assert sorted(os.listdir(tmp_path / "all")) == ["a", "b", "reward"]
+    assert (tmp_path / "all/reward").read_text() == "0\n"
+    copies = tmp_path / "all/a", tmp_path / "one"
+    assert all(copy.read_bytes()[1 << 20 :: 1 << 20] == b"x" * 16 for copy in copies)
+    assert max(*archive_blocks, *(copy.stat().st_blocks for copy in copies)) < 8192
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+async def test_an_upload_without_tar_replaces_what_is_in_its_way(
+    registry: str, tmp_path: Path
+) -> None:
+    names = "pipe", "null", "link", "empty", "file/in", "loose/in", "linked/in"
+    for name in names:
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).write_text("1")
+    make = (
+        "rm /usr/bin/tar; mkfifo pipe; ln -s /dev/null null; echo 0 >own; ln -s own link; "
+        "mkdir empty real; touch file; ln -s none loose; ln -s real linked"
+    )
+    async with started(f"{registry}/debian:test", "/tests") as trial:
+        assert (await trial.exec(["bash", "-ec", make], cwd="/tests")).ok
+        await trial.upload_directory(tmp_path, "/tests")
+        done = await trial.exec(["cat", *names, "real/in", "own"], cwd="/tests")
+    assert done.stdout == b"111111110\n"

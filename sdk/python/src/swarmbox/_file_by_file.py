@@ -11,14 +11,18 @@ import stat
 import tarfile
 import tempfile
 from pathlib import Path
+from typing import IO
 
 from ._adapters import check_scorable
 from ._directories import unpack
 from ._errors import BadRequest, Forbidden, NotFound, mentions
 from ._sandbox import AsyncSandbox
-from ._transfers import CopyFailed, check_size, explain, read_into
+from ._transfers import CopyFailed, check_size, explain, read_into, write_sparsely
 
 _MAX_LISTING_BYTES = 64 << 20
+_PIECE_BYTES = 1 << 20
+_SMALL_FILE_BYTES = 64 << 10  # such as a reward, which no large file may crowd out
+_PATHS_AT_ONCE = 200
 _KINDS = {b"d": tarfile.DIRTYPE, b"l": tarfile.SYMTYPE, b"other": tarfile.FIFOTYPE}
 # It prints each entry's kind, path and target. Only a link's target takes more than bash.
 _LIST = """
@@ -30,6 +34,13 @@ walk() { local f k t; for f in "$1"/*; do t=;
     printf '%s\\0' $k "$f" "$t"; [[ $k != d ]] || walk "$f";
 done; };
 walk .
+""".replace("\n", " ")
+# It removes what tar would replace. The path of a directory ends with a slash.
+_CLEAR = """
+for f; do case $f in
+    */) [[ -d $f ]] || rm -f -- "${f%/}";;
+    *) if [[ -L $f || -e $f && ! -f $f ]]; then rm -f -- "$f" || rmdir -- "$f"; fi;;
+esac; done
 """.replace("\n", " ")
 
 
@@ -47,29 +58,44 @@ async def download(
     streamed_bytes = 0 if await is_too_large(sandbox, source, user, max_bytes) else max_bytes
     fields = iter((await _run(sandbox, ["bash", "-c", _LIST, source], user)).split(b"\0"))
     with tempfile.TemporaryFile() as archive:
-        with tarfile.open(fileobj=archive, mode="w") as tar:
-            for kind, path, link in zip(fields, fields, fields, strict=False):
-                entry = tarfile.TarInfo(os.fsdecode(path))
-                entry.type, entry.linkname = _KINDS.get(kind, tarfile.REGTYPE), os.fsdecode(link)
-                entry.mode = 0o644 if kind == b"f" else 0o755
-                with tempfile.TemporaryFile() as content:
-                    try:
-                        if entry.isfile():
-                            inside = f"{source}/{entry.name}"
-                            await read_into(sandbox, inside, content, user, streamed_bytes)
-                            entry.size = content.tell()
-                    except (BadRequest, Forbidden, NotFound, CopyFailed, UnicodeError):
-                        entry.type = tarfile.FIFOTYPE  # so it is left out, and named
-                    content.seek(0)
-                    await asyncio.to_thread(tar.addfile, entry, content)
-                check_size(archive.tell(), max_bytes)
-        return await asyncio.to_thread(unpack, archive, target, max_bytes)
+        for kind, path, link in zip(fields, fields, fields, strict=False):
+            entry = tarfile.TarInfo(os.fsdecode(path))
+            entry.type, entry.linkname = _KINDS.get(kind, tarfile.REGTYPE), os.fsdecode(link)
+            entry.mode = 0o644 if kind == b"f" else 0o755
+            with tempfile.TemporaryFile() as content:
+                try:
+                    if entry.isfile():
+                        inside = f"{source}/{entry.name}"
+                        await read_into(sandbox, inside, content, user, streamed_bytes)
+                        room = max(max_bytes - archive.tell(), _SMALL_FILE_BYTES)
+                        check_size(content.tell(), room)
+                        entry.size = content.tell()
+                except (BadRequest, Forbidden, NotFound, CopyFailed, UnicodeError):
+                    entry.type = tarfile.FIFOTYPE  # so it is left out, and named
+                await asyncio.to_thread(_append, archive, entry, content)
+        archive.write(bytes(tarfile.RECORDSIZE))  # its end
+        return await asyncio.to_thread(unpack, archive, target, archive.tell())
+
+
+def _append(archive: IO[bytes], entry: tarfile.TarInfo, content: IO[bytes]) -> None:
+    """tarfile's own writer would fill the holes."""
+    archive.write(entry.tobuf())
+    content.seek(0)
+    while entry.size and (piece := content.read(_PIECE_BYTES)):
+        write_sparsely(archive, piece)
+    archive.write(bytes(-entry.size % tarfile.BLOCKSIZE))
 
 
 async def upload(sandbox: AsyncSandbox, source: Path, target: str, user: str) -> None:
     entries = await asyncio.to_thread(lambda: list(os.scandir(source)))
     if not any(entry.is_file(follow_symlinks=False) for entry in entries):  # a write makes it
         await _run(sandbox, ["mkdir", "-p", "--", target], user)
+    paths = [
+        posixpath.join(target, e.name) + "/" * e.is_dir(follow_symlinks=False) for e in entries
+    ]
+    for start in range(0, len(paths), _PATHS_AT_ONCE):
+        clear = ["bash", "-c", _CLEAR, "bash", *paths[start : start + _PATHS_AT_ONCE]]
+        await sandbox.exec(clear, user=user)  # if it fails, a write says what is in the way
     for entry in sorted(entries, key=lambda entry: entry.is_symlink()):
         inside = posixpath.join(target, entry.name)
         if entry.is_symlink():

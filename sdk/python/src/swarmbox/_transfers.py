@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 
 _PIECE_BYTES = 8 << 20
 _KEPT_ERROR_BYTES = 4096
+_HOLE = bytes(4096)
 # Its arguments are the target, the source's name and its mode. The rename leaves no torn file.
 _RECEIVE = """
 case $0 in /*) t=$0;; *) t=./$0;; esac; case $t in */) t=$t$1;; *) [ ! -d "$t" ] || t=$t/$1;; esac;
@@ -87,7 +88,7 @@ async def read_into(
 ) -> None:
     """`read_file` refuses pipes and devices, which could stream for ever, and so comes first."""
     try:
-        await asyncio.to_thread(file.write, await sandbox.read_file(source, user=user))
+        await asyncio.to_thread(write_sparsely, file, await sandbox.read_file(source, user=user))
         return
     except BadRequest as error:
         if not mentions(str(error), errno.EFBIG):
@@ -101,10 +102,15 @@ async def read_into(
 
 def write_sparsely(file: IO[bytes], piece: bytes) -> None:
     """Append to a file. Zeros take no room, or a sandbox's holes could fill this machine's disk."""
-    if piece == bytes(len(piece)):
-        file.truncate(file.seek(len(piece), os.SEEK_CUR))
-    else:
+    if _HOLE not in piece:
         file.write(piece)
+        return
+    for start in range(0, len(piece), len(_HOLE)):
+        if (block := piece[start : start + len(_HOLE)]) == _HOLE:
+            file.seek(len(block), os.SEEK_CUR)
+        else:
+            file.write(block)
+    file.truncate()
 
 
 def check_size(size: int, max_bytes: int) -> None:
