@@ -7,6 +7,7 @@ import signal
 import time
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
+from typing import IO
 
 import pytest
 
@@ -230,10 +231,10 @@ async def test_holes_take_no_room_without_tar_and_crowd_out_no_reward(
 ) -> None:
     archive_blocks = []
 
-    def measure(archive, *rest):
+    def measure(archive: IO[bytes], target: Path, max_bytes: int) -> list[str]:
         archive.flush()
         archive_blocks.append(os.fstat(archive.fileno()).st_blocks)
-        return unpack(archive, *rest)
+        return unpack(archive, target, max_bytes)
 
     monkeypatch.setattr("swarmbox._file_by_file.unpack", measure)
     monkeypatch.setattr("swarmbox._trial._MAX_DOWNLOAD_BYTES", 40 << 20)
