@@ -13,3 +13,6 @@
 **Cost.** One more rule in each firewall. A program that sets that TTL reaches its own loopback, and nothing more.
 
 **Not chosen.** `SO_MARK` needs a capability that the helper has given up by then.
+
+**A variant.** A model that tested the clients sent `/@types%2Fnode/^18`, and the server was asked for `/@types/node/%5E18`. Go keeps a path's escapes only if it has no raw `^`, `|` or the like.
+Those are now escaped first, in a `Location` too. `TestAnEscapedSlashStaysEscapedBesideARawCharacter` shows it.

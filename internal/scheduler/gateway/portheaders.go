@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/base64"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -94,9 +95,14 @@ func confineCookies(resp *http.Response, prefix string) {
 
 // confineRedirect keeps a redirect below the port's own path, and drops one that leads anywhere else.
 func confineRedirect(resp *http.Response, prefix string) {
-	to, err := resp.Location()
+	sent := resp.Header.Get("Location")
 	resp.Header.Del("Location")
-	if err != nil || to.Host != resp.Request.URL.Host || climbs.MatchString(to.Path) {
+	to, err := url.Parse(sent)
+	if sent == "" || err != nil {
+		return
+	}
+	to.RawPath = sentPath(to)
+	if to = resp.Request.URL.ResolveReference(to); to.Host != resp.Request.URL.Host || climbs.MatchString(to.Path) {
 		return
 	}
 	location := prefix + to.RequestURI()

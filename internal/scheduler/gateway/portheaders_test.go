@@ -137,3 +137,19 @@ func TestACookieCannotHideAPathInItsValue(t *testing.T) {
 	confineCookies(resp, "/port")
 	require.Equal(t, []string{`b="x, DOMAIN =example.com"`}, resp.Header.Values("Set-Cookie"))
 }
+
+func TestAnEscapedSlashStaysEscapedBesideARawCharacter(t *testing.T) {
+	const prefix = "/v1/sandboxes/a/ports/80"
+	address := serve(t, Config{DialPort: inSandbox(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Location", "/c%2Fd|e?f=|#g")
+		_, _ = io.WriteString(w, r.RequestURI)
+	})})
+	for sent, want := range map[string]string{"/a%2Fb/^1|é": "/a%2Fb/%5E1%7C%C3%A9", "/a%2Fb#c": "/a%2Fb%23c", "/%2F\xff": "/%2F%FF"} {
+		request, err := http.NewRequest(http.MethodGet, "http://"+address, nil)
+		require.NoError(t, err)
+		request.URL.Opaque = prefix + sent // which goes as it is
+		response, body := send(t, http.DefaultClient, request)
+		require.Equal(t, want, body)
+		require.Equal(t, prefix+"/c%2Fd%7Ce?f=|#g", response.Header.Get("Location"))
+	}
+}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -47,10 +48,18 @@ func (d door) servePorts(routes *http.ServeMux, dial PortDialer) {
 // belowPort divides an escaped path into a port's own, and the sandbox's.
 var belowPort = regexp.MustCompile(`^(/v1/sandboxes/[^/]+/ports/[^/]+)(/.*)$`)
 
+// notInPath finds what a path may hold only escaped, though browsers and curl send some of it raw.
+var notInPath = regexp.MustCompile(`[^\w.~!$&'()*+,;=:@\[\]%/-]`)
+
+// sentPath keeps each escape of a path. If it also has such a character, EscapedPath would turn %2F into a slash.
+func sentPath(u *url.URL) string {
+	return notInPath.ReplaceAllStringFunc(cmp.Or(u.RawPath, u.EscapedPath()), url.PathEscape)
+}
+
 // routedByPort hides the sandbox's part of a path from a ServeMux, which would clean it. The request's RequestURI keeps it.
 func routedByPort(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if parts := belowPort.FindStringSubmatch(r.URL.EscapedPath()); parts != nil {
+		if parts := belowPort.FindStringSubmatch(sentPath(r.URL)); parts != nil {
 			r.URL.RawPath = parts[1] + "/"
 			r.URL.Path, _ = url.PathUnescape(r.URL.RawPath) // the server has parsed it
 		}
@@ -175,7 +184,7 @@ func (h hijacked) CloseWrite() error {
 func proxyHTTP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 	const prefixSegments = 6                      // the empty one before the first slash too
 	asked, _ := url.ParseRequestURI(r.RequestURI) // as the server has
-	segments := strings.SplitN(asked.EscapedPath(), "/", prefixSegments+1)
+	segments := strings.SplitN(sentPath(asked), "/", prefixSegments+1)
 	prefix := strings.Join(segments[:prefixSegments], "/")
 	target, err := url.Parse("http://localhost:" + r.PathValue("port") + "/" + segments[prefixSegments])
 	if err != nil {
