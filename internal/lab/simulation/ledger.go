@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -52,6 +53,9 @@ type cell struct {
 	// startedAt is when each replica's process did, and heardWorkerAt when a join or a publish was last committed.
 	startedAt     [replicas]time.Duration
 	heardWorkerAt time.Duration
+	// lastPublisher is the incarnation that was heard last, and keptOutAt when a sound ledger has since refused its worker.
+	lastPublisher uint32
+	keptOutAt     time.Duration
 	oldDiskAtBase uint32
 	disowns       bool // the results of the next commit are to be refused
 
@@ -91,9 +95,17 @@ func (c *cell) config() state.Config {
 func (c *cell) disturbed() bool { return c.now < max(c.disturbedUntil, c.network.noisyUntil)+calmAfter }
 
 // lacksItsWorkers reports whether every replica has restarted since the cell last heard a worker, though some have not retired.
-// Only they can show that it has not been rolled back, so it must answer no read.
+// Only they can show that it has not been rolled back, so it must answer no read. That excuse ends once it has kept the last of them out.
 func (c *cell) lacksItsWorkers() bool {
-	return c.heardWorkerAt < slices.Min(c.startedAt[:]) && len(c.latest.Digest().Joined) > 0
+	return c.heardWorkerAt < slices.Min(c.startedAt[:]) && len(c.latest.Digest().Joined) > 0 && c.keptOutAt == 0
+}
+
+// refusedJoin is for a worker that has tried in vain for a whole fence, while the ledger had no fault.
+func (c *cell) refusedJoin(req *nodev1.JoinRequest, err error) {
+	serves := slices.ContainsFunc(c.latest.Digest().Joined, func(w *nodev1.WorkerInfo) bool { return w.Incarnation == req.Previous })
+	if serves && req.Previous == c.lastPublisher && c.latest.Signed(req.Receipt) && strings.Contains(err.Error(), "rolled back") {
+		c.keptOutAt = c.now
+	}
 }
 
 func (c *cell) commit(entry []byte) {
@@ -118,7 +130,12 @@ func (c *cell) applyToLatest(entry []byte) {
 	must(batch.UnmarshalVT(entry))
 	c.latest.Apply(&batch, time.Unix(0, int64(c.now)))
 	if slices.ContainsFunc(batch.Commands, func(c *ledgerv1.Command) bool { return c.Join != nil || c.Publish != nil }) {
-		c.heardWorkerAt = c.now
+		c.heardWorkerAt, c.keptOutAt = c.now, 0
+	}
+	for _, command := range batch.Commands {
+		if p := command.Publish; p != nil && p.LateMs == 0 && c.latest.WorkerOf(p.Request.Incarnation) != nil {
+			c.lastPublisher = p.Request.Incarnation
+		}
 	}
 }
 

@@ -170,8 +170,12 @@ func (w *worker) join() *incarnation {
 	w.keeper.Introduce(req)
 	for began := w.clock(); ; {
 		ctx, cancel := w.env.WithTimeout(forever, timing.FenceWithin)
+		wasDisturbed := w.host.cell.disturbed()
 		joined, err := renewal.Join(ctx, w.env, w.ledger, req, began)
 		cancel()
+		if err != nil && !wasDisturbed && !w.host.cell.disturbed() {
+			w.host.cell.refusedJoin(req, err)
+		}
 		if err == nil {
 			w.host.previous, w.life = joined.Incarnation, joined.Panel.Life
 			must(w.ledgers.Hear(joined.Map))
