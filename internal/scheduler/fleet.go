@@ -34,6 +34,7 @@ func (s *Scheduler) GetFleet(ctx context.Context, req *apiv1.GetFleetRequest) (*
 		cell.Ledgers, cell.Witnesses, cell.Epoch, cell.FastPath = s.directory.Members(int(number)), panel.SeatNames(), panel.GetEpoch(), panel.GetFast() && cell.Reachable
 		cell.KeyShare = float64(ranges[number]) / float64(len(homes.Homes))
 		cell.Retiring = int(number) < len(homes.Cells) && homes.Cells[number].Draining
+		cell.Drained = cell.Drained && cell.Retiring && cell.KeyShare == 0
 		if why, ok := s.watchErrors.Load(number); ok && !cell.Reachable {
 			cell.WhyUnreachable = why.(string)
 		}

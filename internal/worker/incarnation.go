@@ -84,10 +84,10 @@ func (w *worker) live(ctx context.Context) error {
 		}
 		switch {
 		case errors.Is(err, errDrained):
-			w.leave(inc)
+			w.leave(inc, !w.spool.HasRefused())
 			return err
 		case ctx.Err() != nil:
-			w.leave(inc)
+			w.leave(inc, false)
 			return nil
 		case errors.Is(err, errFenced) || errors.Is(err, runtime.ErrFenced):
 			fencesMetric.Inc()
@@ -335,13 +335,17 @@ func (w *worker) fence(inc *incarnation) error {
 }
 
 // leave ends the incarnation at once, as a courtesy. If it fails, the ledger's verdict does the same.
-func (w *worker) leave(inc *incarnation) {
+func (w *worker) leave(inc *incarnation, drained bool) {
 	for began := time.Now(); w.spool.Bytes() > 0 && time.Since(began) < leaveTimeout; {
 		time.Sleep(10 * time.Millisecond)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
+	timeout := leaveTimeout
+	if drained { // nothing else tells the ledger that its disk is not needed
+		timeout = timing.Lease
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	req := w.nextPublish(inc, inc.lease.Next)
-	req.Leaving = true
+	req.Leaving, req.Draining = true, drained
 	_, _ = ledgerclient.Call(ctx, w.ledger, nodev1.LedgerClient.Publish, req) // the answer is that the incarnation has ended
 }

@@ -27,18 +27,27 @@ func (c Console) Cells(cells []*apiv1.Fleet_Cell) {
 		} else if cell.KeyTrouble != "" && !c.JSON {
 			fmt.Fprintf(c.Out, "cell %d may take no new keys: %s\n", cell.Cell, cell.KeyTrouble)
 		}
+		if lacksWorkersToDrain(cell) && !c.JSON {
+			fmt.Fprintf(c.Out, "cell %d may still have results on these workers' disks, so start them again: %s\n", cell.Cell, strings.Join(cell.MissingWorkers, ", "))
+		}
 		if cell.ZoneRisk != "" && !c.JSON {
 			fmt.Fprintf(c.Out, "cell %d would not outlast the loss of a zone: %s\n", cell.Cell, cell.ZoneRisk)
 		}
 	}
 }
 
+func lacksWorkersToDrain(cell *apiv1.Fleet_Cell) bool {
+	return cell.Retiring && len(cell.MissingWorkers) > 0
+}
+
 func health(cell *apiv1.Fleet_Cell) string {
 	switch {
 	case !cell.Reachable:
 		return "unreachable"
-	case cell.Retiring && cell.KeyShare == 0 && cell.Workers == 0:
+	case cell.Drained:
 		return "drained"
+	case lacksWorkersToDrain(cell):
+		return "workers missing"
 	case cell.Workers == 0:
 		return "no workers"
 	case len(cell.Collectors) == 0:

@@ -27,6 +27,10 @@ func (s *State) noteRenewalGap(inc *incarnation, now time.Time) {
 // addHealth gives a digest what only operators need.
 func (s *State) addHealth(d *nodev1.Digest, serving []*incarnation) {
 	d.LeastLeaseMs = max(0, timing.Lease.Milliseconds()-max(s.renewalGaps.longestMs, s.renewalGaps.lastLongestMs))
+	if len(serving) == 0 {
+		d.MissingWorkers = s.missingWorkers()
+		d.Vacated = len(d.MissingWorkers) == 0 && !s.Recovering()
+	}
 	for _, inc := range serving {
 		d.BacklogAgeS = max(d.BacklogAgeS, int64(inc.Last.SpoolAgeS))
 		if inc.Last.Draining {

@@ -236,6 +236,7 @@ func (s *State) publish(c *ledgerv1.Command, now time.Time) {
 	inc.Last.Stalled, inc.Last.StartsLate = req.Stalled || p.ChangesDeferred, req.StartsLate || p.ChangesDeferred
 
 	s.hearWitness(inc)
+	s.noteDrained(inc)
 	switch {
 	case c.Retires && inc.hasOpenRecords():
 		s.retire(inc, now)

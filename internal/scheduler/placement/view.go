@@ -235,6 +235,7 @@ func (v *View) Describe(now time.Time, number uint32, withWorkers bool, seats []
 	}
 	if d := c.digest; cell.Reachable {
 		cell.Counts, cell.Backlog, cell.KeyTrouble, cell.ZoneRisk, cell.Draining = d.Counts, d.Backlog, d.KeyTrouble, d.ZoneRisk, d.Draining
+		cell.Drained, cell.MissingWorkers = d.Vacated, d.MissingWorkers
 		cell.LeastLeaseS, cell.BacklogAgeS = float64(d.LeastLeaseMs)/1000, float64(d.BacklogAgeS)
 	}
 	return cell, workers

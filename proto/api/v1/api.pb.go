@@ -7299,9 +7299,13 @@ type Fleet_Cell struct {
 	// It is being drained, or has been: its keys move to the other cells, and then its workers exit.
 	Retiring bool `protobuf:"varint,821,opt,name=retiring,proto3" json:"retiring,omitempty"`
 	// How many of its workers are draining.
-	Draining      uint32 `protobuf:"varint,643,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Draining uint32 `protobuf:"varint,643,opt,name=draining,proto3" json:"draining,omitempty"`
+	// It is retiring, its keys have moved, and every worker has drained, so their disks are not needed.
+	Drained bool `protobuf:"varint,822,opt,name=drained,proto3" json:"drained,omitempty"`
+	// If it has no worker: the first 64 names of those that stopped without draining. Their disks may hold results.
+	MissingWorkers []string `protobuf:"bytes,823,rep,name=missing_workers,json=missingWorkers,proto3" json:"missing_workers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Fleet_Cell) Reset() {
@@ -7479,6 +7483,20 @@ func (x *Fleet_Cell) GetDraining() uint32 {
 		return x.Draining
 	}
 	return 0
+}
+
+func (x *Fleet_Cell) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
+func (x *Fleet_Cell) GetMissingWorkers() []string {
+	if x != nil {
+		return x.MissingWorkers
+	}
+	return nil
 }
 
 var File_api_v1_api_proto protoreflect.FileDescriptor
@@ -8140,7 +8158,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x0funchanged_since\x18\x03 \x01(\x04R\x0eunchangedSince\"0\n" +
 	"\x0fGetFleetRequest\x12\x1d\n" +
 	"\n" +
-	"cells_only\x18\x01 \x01(\bR\tcellsOnly\"\xf5\b\n" +
+	"cells_only\x18\x01 \x01(\bR\tcellsOnly\"\xba\t\n" +
 	"\x05Fleet\x12-\n" +
 	"\x05cells\x18\x01 \x03(\v2\x17.swarmbox.v1.Fleet.CellR\x05cells\x123\n" +
 	"\aworkers\x18\x02 \x03(\v2\x19.swarmbox.v1.Fleet.WorkerR\aworkers\x1a\xde\x02\n" +
@@ -8156,7 +8174,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x03pid\x18\t \x01(\rR\x03pid\x12\x13\n" +
 	"\x04zone\x18\x80\x05 \x01(\tR\x04zone\x124\n" +
 	"\bshort_of\x18\xd8\x04 \x01(\x0e2\x13.swarmbox.v1.SupplyH\x00R\ashortOf\x88\x01\x01B\v\n" +
-	"\t_short_of\x1a\xa6\x05\n" +
+	"\t_short_of\x1a\xeb\x05\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x18\n" +
@@ -8182,7 +8200,9 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\rbacklog_age_s\x18\x82\x05 \x01(\x01R\vbacklogAgeS\x12\x1c\n" +
 	"\tkey_share\x18\xb4\x06 \x01(\x01R\bkeyShare\x12\x1b\n" +
 	"\bretiring\x18\xb5\x06 \x01(\bR\bretiring\x12\x1b\n" +
-	"\bdraining\x18\x83\x05 \x01(\rR\bdraining\"A\n" +
+	"\bdraining\x18\x83\x05 \x01(\rR\bdraining\x12\x19\n" +
+	"\adrained\x18\xb6\x06 \x01(\bR\adrained\x12(\n" +
+	"\x0fmissing_workers\x18\xb7\x06 \x03(\tR\x0emissingWorkers\"A\n" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x19\n" +
 	"\bbegan_us\x18\x02 \x01(\x03R\abeganUs\"E\n" +

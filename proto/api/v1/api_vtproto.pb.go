@@ -2296,6 +2296,7 @@ func (m *Fleet_Cell) CloneVT() *Fleet_Cell {
 	r.KeyShare = m.KeyShare
 	r.Retiring = m.Retiring
 	r.Draining = m.Draining
+	r.Drained = m.Drained
 	if rhs := m.Ledgers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2310,6 +2311,11 @@ func (m *Fleet_Cell) CloneVT() *Fleet_Cell {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Witnesses = tmpContainer
+	}
+	if rhs := m.MissingWorkers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MissingWorkers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -8702,6 +8708,29 @@ func (m *Fleet_Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MissingWorkers) > 0 {
+		for iNdEx := len(m.MissingWorkers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MissingWorkers[iNdEx])
+			copy(dAtA[i:], m.MissingWorkers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MissingWorkers[iNdEx])))
+			i--
+			dAtA[i] = 0x33
+			i--
+			dAtA[i] = 0xba
+		}
+	}
+	if m.Drained {
+		i--
+		if m.Drained {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Retiring {
 		i--
 		if m.Retiring {
@@ -11616,6 +11645,15 @@ func (m *Fleet_Cell) SizeVT() (n int) {
 	}
 	if m.Retiring {
 		n += 3
+	}
+	if m.Drained {
+		n += 3
+	}
+	if len(m.MissingWorkers) > 0 {
+		for _, s := range m.MissingWorkers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -29080,6 +29118,58 @@ func (m *Fleet_Cell) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Retiring = bool(v != 0)
+		case 822:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Drained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Drained = bool(v != 0)
+		case 823:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingWorkers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissingWorkers = append(m.MissingWorkers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -47391,6 +47481,62 @@ func (m *Fleet_Cell) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Retiring = bool(v != 0)
+		case 822:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Drained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Drained = bool(v != 0)
+		case 823:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingWorkers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.MissingWorkers = append(m.MissingWorkers, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

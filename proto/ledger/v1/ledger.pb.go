@@ -2536,6 +2536,8 @@ type Incarnation struct {
 	Previous uint32 `protobuf:"varint,420,opt,name=previous,proto3" json:"previous,omitempty"`
 	// A later one on its disk has had none of its results left to ship.
 	Shipped bool `protobuf:"varint,421,opt,name=shipped,proto3" json:"shipped,omitempty"`
+	// It has drained, or a later one of its name has, perhaps on another disk.
+	Drained bool `protobuf:"varint,426,opt,name=drained,proto3" json:"drained,omitempty"`
 	// It ended long ago, and is kept only in case results come. These sandboxes had records, and have had no result.
 	Tombstone bool       `protobuf:"varint,422,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
 	Unstored  *v1.SeqSet `protobuf:"bytes,423,opt,name=unstored,proto3" json:"unstored,omitempty"`
@@ -2802,6 +2804,13 @@ func (x *Incarnation) GetPrevious() uint32 {
 func (x *Incarnation) GetShipped() bool {
 	if x != nil {
 		return x.Shipped
+	}
+	return false
+}
+
+func (x *Incarnation) GetDrained() bool {
+	if x != nil {
+		return x.Drained
 	}
 	return false
 }
@@ -3526,7 +3535,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12\x18\n" +
-	"\arevived\x18\x04 \x01(\bR\arevivedJ\x04\b\x03\x10\x04\"\xbc\f\n" +
+	"\arevived\x18\x04 \x01(\bR\arevivedJ\x04\b\x03\x10\x04\"\xd7\f\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
@@ -3564,7 +3573,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bnoted_ms\x18k \x01(\x03H\x00R\anotedMs\x88\x01\x01\x12\x1b\n" +
 	"\tend_noted\x18l \x01(\bR\bendNoted\x12\x1b\n" +
 	"\bprevious\x18\xa4\x03 \x01(\rR\bprevious\x12\x19\n" +
-	"\ashipped\x18\xa5\x03 \x01(\bR\ashipped\x12\x1d\n" +
+	"\ashipped\x18\xa5\x03 \x01(\bR\ashipped\x12\x19\n" +
+	"\adrained\x18\xaa\x03 \x01(\bR\adrained\x12\x1d\n" +
 	"\ttombstone\x18\xa6\x03 \x01(\bR\ttombstone\x125\n" +
 	"\bunstored\x18\xa7\x03 \x01(\v2\x18.swarmbox.node.v1.SeqSetR\bunstored\x12:\n" +
 	"\vlosses_read\x18\xa8\x03 \x01(\v2\x18.swarmbox.node.v1.SeqSetR\n" +

@@ -594,7 +594,8 @@ type PublishRequest struct {
 	CatchingUp bool `protobuf:"varint,81,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	// How much of its witness's log is durable.
 	WitnessWritten int64 `protobuf:"varint,160,opt,name=witness_written,json=witnessWritten,proto3" json:"witness_written,omitempty"`
-	Draining       bool  `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
+	// With leaving: it has drained, and its disk is not needed.
+	Draining bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Its sandboxes are dead, and this ends the incarnation.
 	Leaving bool `protobuf:"varint,10,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The epoch in which its witness has settled.
@@ -1496,8 +1497,12 @@ type Digest struct {
 	Draining     uint32 `protobuf:"varint,643,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The cells for which it keeps kills.
 	KeepsKillsFor []uint32 `protobuf:"varint,644,rep,packed,name=keeps_kills_for,json=keepsKillsFor,proto3" json:"keeps_kills_for,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// It has no worker, and none has left results on its disk.
+	Vacated bool `protobuf:"varint,645,opt,name=vacated,proto3" json:"vacated,omitempty"`
+	// As in Fleet.Cell.
+	MissingWorkers []string `protobuf:"bytes,646,rep,name=missing_workers,json=missingWorkers,proto3" json:"missing_workers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Digest) Reset() {
@@ -1708,6 +1713,20 @@ func (x *Digest) GetDraining() uint32 {
 func (x *Digest) GetKeepsKillsFor() []uint32 {
 	if x != nil {
 		return x.KeepsKillsFor
+	}
+	return nil
+}
+
+func (x *Digest) GetVacated() bool {
+	if x != nil {
+		return x.Vacated
+	}
+	return false
+}
+
+func (x *Digest) GetMissingWorkers() []string {
+	if x != nil {
+		return x.MissingWorkers
 	}
 	return nil
 }
@@ -5131,7 +5150,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\",\n" +
 	"\fMeetResponse\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x1a\n" +
-	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x8b\n" +
+	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xd0\n" +
 	"\n" +
 	"\x06Digest\x124\n" +
 	"\x06joined\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06joined\x12\x12\n" +
@@ -5165,7 +5184,9 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x0eleast_lease_ms\x18\x81\x05 \x01(\x03R\fleastLeaseMs\x12#\n" +
 	"\rbacklog_age_s\x18\x82\x05 \x01(\x03R\vbacklogAgeS\x12\x1b\n" +
 	"\bdraining\x18\x83\x05 \x01(\rR\bdraining\x12'\n" +
-	"\x0fkeeps_kills_for\x18\x84\x05 \x03(\rR\rkeepsKillsFor\x1a6\n" +
+	"\x0fkeeps_kills_for\x18\x84\x05 \x03(\rR\rkeepsKillsFor\x12\x19\n" +
+	"\avacated\x18\x85\x05 \x01(\bR\avacated\x12(\n" +
+	"\x0fmissing_workers\x18\x86\x05 \x03(\tR\x0emissingWorkers\x1a6\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04unit\x18\x01 \x01(\x03R\x04unit\x12\x18\n" +
 	"\aamounts\x18\x02 \x03(\rR\aamounts\x1aN\n" +

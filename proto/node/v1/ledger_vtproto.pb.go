@@ -539,6 +539,7 @@ func (m *Digest) CloneVT() *Digest {
 	r.LeastLeaseMs = m.LeastLeaseMs
 	r.BacklogAgeS = m.BacklogAgeS
 	r.Draining = m.Draining
+	r.Vacated = m.Vacated
 	if rhs := m.Joined; rhs != nil {
 		tmpContainer := make([]*WorkerInfo, len(rhs))
 		for k, v := range rhs {
@@ -600,6 +601,11 @@ func (m *Digest) CloneVT() *Digest {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.KeepsKillsFor = tmpContainer
+	}
+	if rhs := m.MissingWorkers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MissingWorkers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3362,6 +3368,29 @@ func (m *Digest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if len(m.MissingWorkers) > 0 {
+		for iNdEx := len(m.MissingWorkers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MissingWorkers[iNdEx])
+			copy(dAtA[i:], m.MissingWorkers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MissingWorkers[iNdEx])))
+			i--
+			dAtA[i] = 0x28
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
+	if m.Vacated {
+		i--
+		if m.Vacated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.KeepsKillsFor) > 0 {
 		var pksize4 int
@@ -7409,6 +7438,15 @@ func (m *Digest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Vacated {
+		n += 3
+	}
+	if len(m.MissingWorkers) > 0 {
+		for _, s := range m.MissingWorkers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.Uses) > 0 {
 		for _, e := range m.Uses {
@@ -13318,6 +13356,58 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeepsKillsFor", wireType)
 			}
+		case 645:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vacated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Vacated = bool(v != 0)
+		case 646:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingWorkers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissingWorkers = append(m.MissingWorkers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 800:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Uses", wireType)
@@ -25588,6 +25678,62 @@ func (m *Digest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeepsKillsFor", wireType)
 			}
+		case 645:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vacated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Vacated = bool(v != 0)
+		case 646:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingWorkers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.MissingWorkers = append(m.MissingWorkers, stringValue)
+			iNdEx = postIndex
 		case 800:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Uses", wireType)

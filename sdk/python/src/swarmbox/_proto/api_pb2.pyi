@@ -1343,7 +1343,7 @@ class Fleet(_message.Message):
         short_of: Supply
         def __init__(self, name: _Optional[str] = ..., cell: _Optional[int] = ..., address: _Optional[str] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., roots: _Optional[_Iterable[str]] = ..., witness: bool = ..., runtime: _Optional[str] = ..., pid: _Optional[int] = ..., zone: _Optional[str] = ..., short_of: _Optional[_Union[Supply, str]] = ...) -> None: ...
     class Cell(_message.Message):
-        __slots__ = ("cell", "reachable", "ledgers", "leader", "collectors", "witnesses", "epoch", "fast_path", "workers", "capacity", "free", "counts", "backlog", "why_unreachable", "key_trouble", "zone_risk", "least_lease_s", "backlog_age_s", "key_share", "retiring", "draining")
+        __slots__ = ("cell", "reachable", "ledgers", "leader", "collectors", "witnesses", "epoch", "fast_path", "workers", "capacity", "free", "counts", "backlog", "why_unreachable", "key_trouble", "zone_risk", "least_lease_s", "backlog_age_s", "key_share", "retiring", "draining", "drained", "missing_workers")
         CELL_FIELD_NUMBER: _ClassVar[int]
         REACHABLE_FIELD_NUMBER: _ClassVar[int]
         LEDGERS_FIELD_NUMBER: _ClassVar[int]
@@ -1365,6 +1365,8 @@ class Fleet(_message.Message):
         KEY_SHARE_FIELD_NUMBER: _ClassVar[int]
         RETIRING_FIELD_NUMBER: _ClassVar[int]
         DRAINING_FIELD_NUMBER: _ClassVar[int]
+        DRAINED_FIELD_NUMBER: _ClassVar[int]
+        MISSING_WORKERS_FIELD_NUMBER: _ClassVar[int]
         cell: int
         reachable: bool
         ledgers: _containers.RepeatedScalarFieldContainer[str]
@@ -1386,7 +1388,9 @@ class Fleet(_message.Message):
         key_share: float
         retiring: bool
         draining: int
-        def __init__(self, cell: _Optional[int] = ..., reachable: bool = ..., ledgers: _Optional[_Iterable[str]] = ..., leader: _Optional[str] = ..., collectors: _Optional[_Iterable[str]] = ..., witnesses: _Optional[_Iterable[str]] = ..., epoch: _Optional[int] = ..., fast_path: bool = ..., workers: _Optional[int] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ..., backlog: _Optional[int] = ..., why_unreachable: _Optional[str] = ..., key_trouble: _Optional[str] = ..., zone_risk: _Optional[str] = ..., least_lease_s: _Optional[float] = ..., backlog_age_s: _Optional[float] = ..., key_share: _Optional[float] = ..., retiring: bool = ..., draining: _Optional[int] = ...) -> None: ...
+        drained: bool
+        missing_workers: _containers.RepeatedScalarFieldContainer[str]
+        def __init__(self, cell: _Optional[int] = ..., reachable: bool = ..., ledgers: _Optional[_Iterable[str]] = ..., leader: _Optional[str] = ..., collectors: _Optional[_Iterable[str]] = ..., witnesses: _Optional[_Iterable[str]] = ..., epoch: _Optional[int] = ..., fast_path: bool = ..., workers: _Optional[int] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ..., backlog: _Optional[int] = ..., why_unreachable: _Optional[str] = ..., key_trouble: _Optional[str] = ..., zone_risk: _Optional[str] = ..., least_lease_s: _Optional[float] = ..., backlog_age_s: _Optional[float] = ..., key_share: _Optional[float] = ..., retiring: bool = ..., draining: _Optional[int] = ..., drained: bool = ..., missing_workers: _Optional[_Iterable[str]] = ...) -> None: ...
     CELLS_FIELD_NUMBER: _ClassVar[int]
     WORKERS_FIELD_NUMBER: _ClassVar[int]
     cells: _containers.RepeatedCompositeFieldContainer[Fleet.Cell]
