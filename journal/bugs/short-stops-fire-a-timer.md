@@ -12,5 +12,17 @@
 
 **Cost.** Such a failure is run again.
 
-**Still open.** One freeze under 0.8 s, or a stall of under a third of the time: `short_freeze_fires_a_programs_own_timer`. Short pauses of a whole machine are not added up either.
-Any delay can fire a timer that is tight enough, and the kernel does not see a read of the clock. Lower bounds were not tried.
+## One short freeze
+
+One stop of 0.6 s also failed a sound test scorably. The bound of 0.8 s is a margin for the holder's clock, which cannot tell a short freeze from ordinary scheduling. Stops that the tracer or the worker has measured need no margin.
+
+**Fix.** An outcome that may have failed is `unscorable` after 0.1 s of stops by a program of the host. So it is after its user's own pauses or a snapshot, if those also took a tenth of its time. Without the tenth, a long command that spans routine snapshots could never be scored as failed.
+
+**Test.** `TestOneShortFreezeSpoilsAFailureButNoSuccess`, which fails without the fix. `TestAFailureAfterAFreezeInterruptedACallIsNotScored` now lets its wrong program live for twenty times the freeze.
+
+**Cost.** Such failures are run again.
+
+## Still open
+
+A pause or a snapshot of under a tenth of the time, a pause of a whole machine for under 0.8 s, or a stall of under a third of the time: `short_freeze_fires_a_programs_own_timer`.
+Any delay can fire a timer that is tight enough, and the kernel does not see a read of the clock.

@@ -8,6 +8,19 @@
 
 **Fix.** It also waits for one that has a named pipe as its stdin, or as the first file that it opened (`cat p`).
 
-**Test.** `TestAnExitWaitsForWhatCopiesANamedPipeToTheOutput`. The script says ok.
+**Test.** `TestAnExitWaitsForWhatCopiesAPipeToTheOutput`. The script says ok.
 
 **Cost.** `server <fifo &` returns after 2 s if the server keeps the command's output, as under Docker.
+
+## Filters that the first fix missed
+
+**Found by** a model that tested the clients, with `filter_in_a_function_loses_output`: a filter that is a grandchild, that reads another descriptor, or that follows 16 other leftovers.
+
+**Cause.** The helper read only its first 16 children, and two of their descriptors. Whatever it had not read, it took for no filter.
+
+**Fix.** It reads every process that has the command's output, and all of their descriptors. Any pipe counts, unless the process has both of its ends. Past 1,024 reads it waits.
+
+**Tests.** Five more cases, and `TestAnExitDoesNotWaitForAServerThatOnlyHoldsTheOutput`. The script says ok.
+The test needed its filter to get a CPU within 2 s. It now runs a case again if the exit waited for all of that, and fails at once if a shorter wait lost output.
+
+**Cost.** A command that leaves a process behind reads two links of each process in its sandbox. A server that keeps the command's output, and reads a pipe from its own child, returns after 2 s as under Docker.

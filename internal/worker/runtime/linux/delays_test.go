@@ -155,7 +155,8 @@ func TestAStarvedRunnerThatGivesUpOnATestIsNotScoredThoughItExitsWithZero(t *tes
 		"timeout 0.1 sleep 1000": true,
 		`python3 -S -c 'import subprocess; subprocess.run(["sleep", "1000"], timeout=0.1)'`: true,
 		`python3 -S -c 'import signal; signal.setitimer(0, 0.1); signal.pause()'`:           true,
-		"sleep 1000 & false": false,
+		"sh -c 'sleep 0.6; exit 1'": true,
+		"sleep 1000 & false":        false,
 	} {
 		script := "until [ -e go ]; do sleep 0.05; done; " + runner + " || echo FAILED"
 		job, agent := h.Begin(runtimetest.Shell(script)), h.Begin(&sandbox.Spec{Idle: true})
@@ -167,7 +168,7 @@ func TestAStarvedRunnerThatGivesUpOnATestIsNotScoredThoughItExitsWithZero(t *tes
 		}
 		for _, outcome := range []sandbox.Outcome{job.Wait(), exitOf(t, command)} {
 			require.Zero(t, outcome.GetExitCode())
-			require.Equal(t, unscorable, outcome.GetUnscorable() != "", runner)
+			require.Equal(t, unscorable, outcome.GetUnscorable() != "", "%s: %v", runner, outcome)
 		}
 		agent.Kill()
 		agent.Wait()

@@ -4,6 +4,7 @@ import (
 	goruntime "runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -79,9 +80,38 @@ func TestASandboxWithANetworkLooksOnlineAndReachesNoMore(t *testing.T) {
 	enclose(t, linux.Config{}).Output(spec)
 }
 
-func TestAnExitWaitsForWhatCopiesANamedPipeToTheOutput(t *testing.T) {
+// longestFilterWait is LONGEST_WAIT_US of helper/src/filters.c.
+const longestFilterWait = 2 * time.Second
+
+// outputInTime runs a script again until it takes less than the longest wait. A busy host can keep a filter from running for all of one.
+func outputInTime(t *testing.T, s *runtimetest.Sandbox, script string) string {
+	for first := time.Now(); ; {
+		began, output := time.Now(), s.Output(script)
+		if time.Since(began) < longestFilterWait {
+			return output
+		}
+		require.Less(t, time.Since(first), runtimetest.Patience, "each exit of %s waited in full", script)
+	}
+}
+
+func TestAnExitWaitsForWhatCopiesAPipeToTheOutput(t *testing.T) {
+	const slow = `sh -c 'read line; read end; sleep 0.05; echo $line'`
 	s := liveSandbox(t)
-	for _, filter := range []string{"tee log <p", "cat p", `sh -c 'read line; read end; sleep 0.05; echo $line' <p`} {
-		require.Equal(t, "last\n", s.Output("rm -f p; mkfifo p; "+filter+" & exec >p; sleep 0.1; echo last"), filter)
+	for _, filter := range []string{
+		"tee log <p", "cat p", slow + " <p",
+		"(" + slow + " <p; true)",
+		"(cat p | " + slow + ")",
+		"(read line <&9; read end <&9; sleep 0.05; echo $line) 9<p",
+		"(cat p | (exec 9<&0 </dev/null; read line <&9; read end <&9; sleep 0.05; echo $line))",
+		"for i in $(seq 20); do sleep 1000 >/dev/null 2>&1 & done; " + slow + " <p",
+	} {
+		require.Equal(t, "last\n", outputInTime(t, s, "rm -f p; mkfifo p; "+filter+" & exec >p; sleep 0.1; echo last"), filter)
+	}
+}
+
+func TestAnExitDoesNotWaitForAServerThatOnlyHoldsTheOutput(t *testing.T) {
+	s := liveSandbox(t)
+	for _, server := range []string{"sleep 1000", `python3 -Sc 'import os, time; os.pipe(); time.sleep(1000)'`} {
+		outputInTime(t, s, server+" & sleep 0.2")
 	}
 }

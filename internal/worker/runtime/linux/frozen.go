@@ -22,23 +22,27 @@ func (p *process) noteFreezesLocked(result *apiv1.Result, before delays) (stopsC
 	faults, hostFroze := p.hostFaults.traces.hostFaults(), !sandbox.Scorable(result.Usage)
 	stopped := faults.AllStops - p.hostFaults.ownStops - before.stopped
 	stoppedAlone := stopped - sandbox.Seconds(result.Usage.FrozenS)
-	longest := max(min(faults.LongestStop, stopped), p.hostFaults.paused-before.paused) // pauses can follow each other at once
+	age, held := p.enclosure.awake.now()-before.at, p.hostFaults.paused-before.paused // pauses can follow each other at once
+	for _, hold := range p.hostFaults.holds {
+		if hold.at > before.at {
+			held = max(held, hold.length)
+		}
+	}
+	longest := max(min(faults.LongestStop, stopped), held)
 	if p.wayOut.touched.Load() || p.needsWorker.Load() {
 		longest = max(longest, p.enclosure.awake.longestPauseAfter(before.pauses))
 		if result.Reason == apiv1.Reason_timeout {
 			longest = max(longest, p.briefPausesSince(before))
 		}
 	}
-	if sandbox.FailedByItself(result) && stopped > (p.enclosure.awake.now()-before.at)/10 { // its own timers add them up
+	if sandbox.FailedByItself(result) && stopped > age/10 { // its own timers add them up
 		longest = max(longest, stopped)
 	}
-	for _, hold := range p.hostFaults.holds {
-		if hold.at > before.at {
-			longest = max(longest, hold.length)
-		}
-	}
 	result.Usage.FrozenS = max(result.Usage.FrozenS, longest.Round(time.Millisecond).Seconds())
-	if p.hostFaults.interruptedAt > before.at && sandbox.FailedByItself(result) || p.hostFaults.hasLostAProcessLocked() {
+	// These are measured, so they need no margin for ordinary scheduling. A user's own pauses and snapshots are routine, and so have a tenth.
+	mayHaveFiredTimer := stopped > negligibleStall || held > max(negligibleStall, age/10)
+	wasInterrupted := p.hostFaults.interruptedAt > before.at && sandbox.FailedByItself(result)
+	if mayHaveFiredTimer && p.mayHaveFailedLocked(result, before) || wasInterrupted || p.hostFaults.hasLostAProcessLocked() {
 		result.Unscorable = sandbox.Frozen
 	}
 	return stoppedAlone > awakeTick && !hostFroze

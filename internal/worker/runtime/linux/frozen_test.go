@@ -213,6 +213,38 @@ func TestShortStopsAddUpForAFailure(t *testing.T) {
 	require.Equal(t, sandbox.Frozen, sandbox.WhyUnscorable(s.Wait()))
 }
 
+func TestOneShortFreezeSpoilsAFailureButNoSuccess(t *testing.T) {
+	needTracing(t)
+	t.Parallel()
+	const short = 200 * time.Millisecond
+	h := enclose(t, linux.Config{})
+	for name, hold := range map[string]func(s *runtimetest.Sandbox, pids []int, age time.Duration){
+		"a stop": func(_ *runtimetest.Sandbox, pids []int, _ time.Duration) {
+			signalAll(pids, syscall.SIGSTOP)
+			time.Sleep(short)
+			signalAll(pids, syscall.SIGCONT)
+		},
+		"a snapshot": func(s *runtimetest.Sandbox, _ []int, age time.Duration) {
+			require.NoError(t, linux.WhileFrozen(s.Process, func() { time.Sleep(max(short, age/2)) }))
+		},
+	} {
+		for ending, fails := range map[string]bool{"exit 1": true, "timeout 0.01 sleep 1000; true": true, "true": false} {
+			mark, began := marker(), time.Now()
+			s := h.Begin(runtimetest.Shell("sleep " + mark + " & " + untilGo + ending))
+			pids := awaitSleepers(t, mark, 1)
+			hold(s, pids, time.Since(began))
+			_ = s.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may end before the answer
+			result := s.Wait()
+			// A busy host can make the freeze long, or what follows it.
+			if !fails {
+				require.Equal(t, !sandbox.Scorable(result.Usage), sandbox.WhyUnscorable(result) == sandbox.Frozen, "%s: %v", name, result)
+			} else if name == "a stop" || time.Since(began) < 10*short {
+				require.Equal(t, sandbox.Frozen, sandbox.WhyUnscorable(result), "%s, and then %s", name, ending)
+			}
+		}
+	}
+}
+
 func TestACommandThatEndsAsItsHostThawsTellsOfTheFreeze(t *testing.T) {
 	needTracing(t)
 	t.Parallel()

@@ -130,7 +130,7 @@ type delays struct {
 	at          time.Duration // on the awake clock
 	stopped     time.Duration // by a program of the host; it is 0 at the sandbox's start
 	paused      time.Duration // by its user; likewise
-	alarms      int64         // its own, which a delay may set off; likewise
+	upsets      int64         // its own alarms and late failures, which a delay may cause; likewise
 }
 
 // A slow disk may be why a program timed out if it has taken so much of its time, and at least this fraction.
@@ -180,16 +180,22 @@ func (p *process) delaysBeforeCommand() delays {
 	p.hostFaults.mu.Lock()
 	defer p.hostFaults.mu.Unlock()
 	faults := p.hostFaults.traces.account.HostFaults()
-	d.stopped, d.alarms = faults.AllStops-p.hostFaults.ownStops, faults.Alarms
+	d.stopped, d.upsets = faults.AllStops-p.hostFaults.ownStops, faults.Alarms+faults.LateFailures
 	d.paused = p.hostFaults.paused
 	return d
+}
+
+// mayHaveFailedLocked reports whether a program that ended by itself shows any sign that a timer of its own has fired.
+// A test runner can exit with 0 though it has given up on a test, and so can a script whose runner has failed.
+func (p *process) mayHaveFailedLocked(result *apiv1.Result, before delays) bool {
+	faults := p.hostFaults.traces.hostFaults()
+	return result.Reason == apiv1.Reason_completed && (result.ExitCode != 0 || faults.Alarms+faults.LateFailures > before.upsets)
 }
 
 // doubtLocked loses a sandbox whose program or command has failed, if a shortage, or a delay that counted against its timeout, may be why.
 func (p *process) doubtLocked(result *apiv1.Result, before delays) {
 	stopsCounted := p.noteFreezesLocked(result, before)
-	// A test runner can exit with 0 though it has given up on a test.
-	if result.Usage.Starved && result.Reason == apiv1.Reason_completed && p.hostFaults.traces.hostFaults().Alarms > before.alarms {
+	if result.Usage.Starved && p.mayHaveFailedLocked(result, before) {
 		result.Unscorable = cmp.Or(sandbox.WhyUnscorable(result), sandbox.Starved)
 	}
 	var why error

@@ -1,7 +1,7 @@
 //go:build known
 
-// Known issue (Verdicts): A test runner that is starved is scored if it times its tests without a signal, and exits with 0 when they fail.
-// Check `usage.starved` for such a runner.
+// Known issue (Verdicts): A test runner that is starved is scored if it times its tests without a signal, and no process exits with an error when they fail.
+// Have such a runner exit with 1.
 
 package linux_test
 

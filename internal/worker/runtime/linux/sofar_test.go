@@ -96,8 +96,10 @@ exit(ctypes.CDLL(None).recv(ours.fileno(), b" ", 1, 0))' `+mark)
 	require.NoError(t, linux.WhileFrozen(s.Process, func() {}))
 	require.Equal(t, sandbox.Frozen, exitOf(t, receiver).Unscorable)
 
-	wrong := execute(t, s, "sleep 1; exit 1")
+	wrong, began := execute(t, s, "until [ -e over ]; do sleep 0.05; done; exit 1"), time.Now()
 	require.NoError(t, linux.WhileFrozen(s.Process, func() {}))
+	time.Sleep(max(time.Second, 20*time.Since(began))) // so that the freeze is a small part of its time
+	require.NoError(t, s.WriteFile(t.Context(), &apiv1.File{Path: "over"}))
 	require.Empty(t, exitOf(t, wrong).Unscorable)
 }
 

@@ -39,9 +39,9 @@ type account struct {
 
 	disksRead uint64 // a bit for each class
 
-	alarms int64
-	failed failedPids
-	ended  EndedTimes
+	alarms, lateFailures int64
+	failed               failedPids
+	ended                EndedTimes
 }
 
 // failedReads counts them for each class of disks.
@@ -64,7 +64,7 @@ func openHostTracer(kernel layout, sandboxes Sandboxes, hostDir string) (*hostTr
 		return nil, err
 	}
 	// The number changes with the programs, so that a worker never takes another version's.
-	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-11-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-13-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -117,6 +117,8 @@ func newHostTracer(kernel layout, sandboxes Sandboxes) (*hostTracer, error) {
 			m.links.attach("signal_generate", countSignals(kernel, sandboxes, accounts, stopped)),
 			m.links.attach("signal_generate", endStopsOfTheDead(kernel, sandboxes, accounts, stopped)),
 			m.links.attach("signal_generate", countAlarms(kernel, sandboxes, accounts)),
+			m.links.attach("signal_deliver", countHandledAlarms(kernel, sandboxes, accounts)),
+			m.links.attach("sched_process_exit", countFatalAlarms(kernel, sandboxes, accounts)),
 			m.links.attach("sched_process_exit", noteFailures(kernel, sandboxes, accounts)),
 			m.links.attach("sched_process_exit", countEndedTimes(kernel, sandboxes, accounts)),
 			m.links.attachForHolds(kernel, sandboxes, accounts, stopped),
@@ -212,15 +214,17 @@ type HostFaults struct {
 	BadDisk, BadLoopDevice bool
 	// LongestStop and AllStops measure the spells in which a program of the host had any of its processes stopped.
 	LongestStop, AllStops time.Duration
-	// Alarms counts the signals by which it may have given up on a part of itself, as it would after a delay.
+	// Alarms grows with each of the signals by which it may have given up on a part of itself, as it would after a delay.
 	Alarms int64
+	// LateFailures grows whenever one of its processes exits with a code other than 0, or aborts, after a life in which a timer of its own may have fired.
+	LateFailures int64
 }
 
 // HostFaults includes a stop that is still going on.
 func (a *Account) HostFaults() HostFaults {
 	now := a.read()
 	faults := HostFaults{Signalled: now.signals > 0, LongestStop: time.Duration(now.longestStopNs), AllStops: time.Duration(now.allStopsNs)}
-	faults.Alarms = now.alarms
+	faults.Alarms, faults.LateFailures = now.alarms, now.lateFailures
 	if now.stoppedSinceNs != 0 {
 		spell := sinceNs(now.stoppedSinceNs)
 		faults.LongestStop, faults.AllStops = max(faults.LongestStop, spell), faults.AllStops+spell

@@ -15,9 +15,13 @@ import (
 // failedPids has the last processes to fail, each at its remainder. The pids are those in the sandbox, since a worker may not see the host's.
 type failedPids [64]uint32
 
+// A process that fails within briefLife is taken for a step of a script, as a grep that finds nothing is.
+const briefLife = 500 * time.Millisecond
+
 // noteFailures keeps the processes that exit with a code other than 0, or abort.
 func noteFailures(kernel layout, sandboxes Sandboxes, accounts int) *program {
-	const signalMask, pid = 0x7f, 8 // the second is a register that helpers keep
+	const signalMask = 0x7f
+	const pid, born = 8, 9 // registers that helpers keep
 	p := newProgram(kernel)
 	p.call(helperCurrentTask)
 	p.readField("task_struct.exit_code", 4)
@@ -28,6 +32,17 @@ func noteFailures(kernel layout, sandboxes Sandboxes, accounts int) *program {
 	p.land(hasExited)
 	p.keepKeyOf(sandboxes, func() { p.call(helperCurrentTask) })
 	p.findAccount(accounts)
+
+	p.call(helperCurrentTask)
+	p.readField("task_struct.group_leader", 8)
+	p.readField("task_struct.start_time", 8)
+	p.emit(move, born, value, 0, 0)
+	p.call(helperMonotonicNs)
+	p.emit(unix.BPF_ALU64|unix.BPF_SUB|unix.BPF_X, value, born, 0, 0)
+	wasBrief := p.emit(unix.BPF_JMP|unix.BPF_JSLT, value, 0, 0, briefLife.Nanoseconds())
+	p.addTo(entry, int16(unsafe.Offsetof(account{}.lateFailures)), 1)
+	p.land(wasBrief)
+
 	p.call(helperCurrentTask)
 	p.readInnermostPid(pid)
 	p.emit(move, pid, value, 0, 0)

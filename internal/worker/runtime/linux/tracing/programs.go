@@ -87,6 +87,31 @@ func countAlarms(kernel layout, sandboxes Sandboxes, accounts int) *program {
 	return p.end()
 }
 
+// A timer's SIGALRM is sent from an interrupt, where countAlarms has been seen to miss about one in 10,000. So it is also counted
+// in its victim. These run as signal_deliver(signal), and as sched_process_exit.
+
+func countHandledAlarms(kernel layout, sandboxes Sandboxes, accounts int) *program {
+	p := newProgram(kernel)
+	p.argument(signal)
+	return p.countOwnAlarm(sandboxes, accounts)
+}
+
+func countFatalAlarms(kernel layout, sandboxes Sandboxes, accounts int) *program {
+	p := newProgram(kernel)
+	p.call(helperCurrentTask)
+	p.readField("task_struct.exit_code", 4)
+	return p.countOwnAlarm(sandboxes, accounts)
+}
+
+// countOwnAlarm takes the value for a signal that the current task has had.
+func (p *program) countOwnAlarm(sandboxes Sandboxes, accounts int) *program {
+	p.endIf(unix.BPF_JNE, uint32(unix.SIGALRM))
+	p.keepKeyOf(sandboxes, func() { p.call(helperCurrentTask) })
+	p.findAccount(accounts)
+	p.addTo(entry, alarmsField, 1)
+	return p.end()
+}
+
 // endStopsOfTheDead runs at each signal. A process that dies gets no SIGCONT, and sends its parent SIGCHLD. By then it has left
 // its namespace, so stopped has its account's key.
 func endStopsOfTheDead(kernel layout, sandboxes Sandboxes, accounts, stopped int) *program {

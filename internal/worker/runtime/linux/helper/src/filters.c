@@ -4,10 +4,17 @@
 
 // Docker waits as long for anything that holds a command's output.
 enum { LONGEST_WAIT_US = 2 * 1000 * 1000, LOOK_MS = 2 };
+// Looks grow further apart, up to this fraction of the wait so far.
+enum { LOOK_FRACTION = 32 };
 // A process that has run for less may have yet to set its descriptors up.
 enum { NEWBORN_NS = 10 * 1000 * 1000 };
-// The sandbox must not decide how long a look takes.
-enum { MOST_CHILDREN_READ = 16 };
+// The sandbox must not decide how long a look takes. Whatever lies beyond these may be a filter.
+enum { MOST_READ = 1024, MOST_PIPES = 64 };
+
+struct look {
+    ino_t outputs[2], commands_input;
+    int reads_left; // of processes and descriptors
+};
 
 // Returns 0 for anything but a pipe. Opening it could block: see output.c.
 static ino_t pipe_at(int process, const char *descriptor) {
@@ -37,31 +44,59 @@ static char *read_text(int directory, const char *name, char *text, size_t room)
     return text;
 }
 
-static bool may_be_filter(int process, struct output *output, ino_t commands_input) {
+// A pipe of which a process has both ends is one by which it wakes itself.
+static bool reads_pipe(int process, struct look *look) {
+    ino_t input = pipe_at(process, "fd/0"), ends[2][MOST_PIPES];
+    if ((input && input != look->commands_input) || is_named_pipe(process, "fd/0")) return true;
+    DIR *descriptors = open_directory(process, "fd");
+    if (!descriptors) return false;
+    int counts[2] = {0}; // of the ends that it reads, and of those that it writes
+    bool found = false;
+    for (int number; !found && (number = next_id(descriptors));) {
+        char name[32];
+        snprintf(name, sizeof name, "fd/%d", number);
+        struct stat link;
+        if (fstatat(process, name, &link, AT_SYMLINK_NOFOLLOW) < 0) continue;
+        bool only_writes = !(link.st_mode & S_IRUSR);
+        ino_t pipe = pipe_at(process, name);
+        if (pipe && pipe != look->commands_input) ends[only_writes][counts[only_writes]++] = pipe;
+        found = (!only_writes && is_named_pipe(process, name)) || counts[only_writes] == MOST_PIPES || --look->reads_left < 0;
+    }
+    closedir(descriptors);
+    for (int reader = 0; !found && reader < counts[0]; reader++) {
+        found = true;
+        for (int writer = 0; writer < counts[1]; writer++) found &= ends[0][reader] != ends[1][writer];
+    }
+    return found;
+}
+
+static bool is_newborn(int process) {
     char text[256];
     read_text(process, "status", text, sizeof text);
     bool is_awake = strstr(text, "\nState:\tR") || strstr(text, "\nState:\tD");
-    bool is_newborn = is_awake && atoll(read_text(process, "schedstat", text, sizeof text)) < NEWBORN_NS;
-    ino_t input = pipe_at(process, "fd/0");
-    // `cat fifo` has it as the first file that it opens.
-    bool reads_pipe = (input && input != commands_input) || is_named_pipe(process, "fd/0") || is_named_pipe(process, "fd/3");
-    if (!is_newborn && !reads_pipe) return false;
-    for (int stream = 0; stream < 2; stream++) {
-        ino_t ours = inode_of(output->pipes[stream]);
-        if (pipe_at(process, "fd/1") == ours || pipe_at(process, "fd/2") == ours) return true;
-    }
-    return false;
+    return is_awake && atoll(read_text(process, "schedstat", text, sizeof text)) < NEWBORN_NS;
 }
 
-// The command's orphans are our children.
+static bool writes_output(int process, const char *descriptor, struct look *look) {
+    ino_t pipe = pipe_at(process, descriptor);
+    return pipe && (pipe == look->outputs[0] || pipe == look->outputs[1]);
+}
+
+// A filter can be anywhere among the command's descendants.
 static bool has_filter(int proc, struct output *output, ino_t commands_input) {
-    char list[MOST_CHILDREN_READ * sizeof "4194304 "], *rest = read_text(proc, "thread-self/children", list, sizeof list);
+    struct look look = {{inode_of(output->pipes[0]), inode_of(output->pipes[1])}, commands_input, MOST_READ};
+    DIR *processes = open_directory(proc, ".");
+    if (!processes) return true;
     bool found = false;
-    for (int read = 0; !found && read < MOST_CHILDREN_READ && strchr(rest, ' '); read++) {
-        int process = openat(proc, strsep(&rest, " "), O_PATH | O_DIRECTORY | O_CLOEXEC);
-        found = may_be_filter(process, output, commands_input);
+    for (pid_t pid; !found && (pid = next_id(processes));) {
+        char name[16];
+        snprintf(name, sizeof name, "%d", pid);
+        int process = openat(proc, name, O_PATH | O_DIRECTORY | O_CLOEXEC);
+        bool holds_output = writes_output(process, "fd/1", &look) || writes_output(process, "fd/2", &look);
+        found = (holds_output && (is_newborn(process) || reads_pipe(process, &look))) || --look.reads_left < 0;
         close(process);
     }
+    closedir(processes);
     return found;
 }
 
@@ -73,7 +108,7 @@ void await_filters(struct program *command, ino_t input, bool (*tell_worker)(voi
     bool has_told = false;
     while (has_filter(proc, command->output, input) && program_time_us() < until_us && !is_draining() && !worker_has_hung_up()) {
         has_told = has_told || tell_worker();
-        usleep(LOOK_MS * 1000);
+        usleep(MAX(LOOK_MS * 1000, (program_time_us() - now) / LOOK_FRACTION));
     }
     close(proc);
 }

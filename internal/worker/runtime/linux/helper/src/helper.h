@@ -2,6 +2,7 @@
 // rules that they keep once a program is running. Each file calls only those declared above its own.
 #pragma once
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <poll.h>
@@ -403,6 +404,8 @@ int64_t watch_clerk(pid_t clerk, bool is_overdue);
 // ---- threads.c ----
 
 int open_proc(void); // the sandbox's, or -1
+DIR *open_directory(int parent, const char *path);
+pid_t next_id(DIR *); // the next entry that is a number above 0, or else 0
 void stop_programs(void);
 struct thread_times { int64_t ran_ns, waited_ns, runnable, waiting_for_io; } read_thread_times(void); // sums over the sandbox's
 

@@ -1,20 +1,18 @@
 // Walks over a sandbox's processes, mostly to see how long their threads have waited for a CPU. The worker reads that
 // itself while they live, unless it is paused or late. ../../unwatched.go is the other side.
 #include "helper.h"
-#include <dirent.h>
 
 // The sandbox must not decide how long this takes.
 enum { MOST_THREADS_READ = 256 };
 
-static DIR *open_directory(int parent, const char *path) {
+DIR *open_directory(int parent, const char *path) {
     int fd = openat(parent, path, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     DIR *directory = fdopendir(fd);
     if (!directory) close(fd);
     return directory;
 }
 
-// Returns the next entry that is a number, or 0.
-static pid_t next_id(DIR *directory) {
+pid_t next_id(DIR *directory) {
     for (struct dirent *entry; (entry = readdir(directory));)
         if (atoi(entry->d_name) > 0) return atoi(entry->d_name);
     return 0;
