@@ -184,7 +184,7 @@ class AsyncSandbox(Block):
         """Return where a scheduler passes HTTP and WebSockets on to a port inside the sandbox."""
         await self._transport.connect()
         await self._inside.settle(self.id)
-        return f"{self._transport.pool.pick().url}/v1/sandboxes/{self.id}/ports/{port}/"
+        return self._transport.pool.pick().url_of(self.id, port)
 
     async def set_timeout(self, timeout_s: float) -> None:
         """Move the sandbox's deadline to so long from now, which may be earlier or later."""

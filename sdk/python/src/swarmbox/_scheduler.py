@@ -122,6 +122,9 @@ class Scheduler:
         stub: Any = self._channel_for(how).unary_stream(_SERVICE + method, None, reply.FromString)
         return Stream(self, stub(request, metadata=self._metadata), how)
 
+    def url_of(self, sandbox_id: str, port: int) -> str:
+        return f"{self.url}/v1/sandboxes/{sandbox_id}/ports/{port}/"
+
     def date(self, good_for_s: float = CREATE_GOOD_FOR_S) -> pb.Date:
         """Return the date of a create that is about to be sent."""
         return pb.Date(sent_us=_now_us() + self._clock_ahead_us, good_for_s=good_for_s)

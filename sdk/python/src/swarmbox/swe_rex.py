@@ -6,15 +6,20 @@ import dataclasses
 import logging
 import os
 import secrets
+from collections.abc import Awaitable, Callable
+from functools import partial
+from http import HTTPStatus
 from typing import Any
 
+import aiohttp
 from swerex.deployment.abstract import AbstractDeployment
 from swerex.deployment.hooks.abstract import CombinedDeploymentHook, DeploymentHook
 from swerex.exceptions import DeploymentNotStartedError
 from swerex.runtime.abstract import IsAliveResponse
 from swerex.runtime.remote import RemoteRuntime
 
-from ._errors import Conflict
+from ._errors import Conflict, SandboxLost, SwarmboxError
+from ._port_route import PortRoute
 from ._sandbox import AsyncSandbox
 from ._trial import Trial
 from ._types import Job
@@ -102,16 +107,59 @@ class _Runtime(RemoteRuntime):  # type: ignore[misc]
         token = os.environ.get("SWARMBOX_TOKEN", "").strip()
         return {**super()._headers, **({"Swarmbox-Token": token} if token else {})}
 
+    async def is_alive(self, *, timeout: float | None = None) -> IsAliveResponse:  # noqa: ASYNC109
+        if self._trial.sandbox_id:
+            with contextlib.suppress(SwarmboxError, TimeoutError):  # the request then says so too
+                async with asyncio.timeout(self._get_timeout(timeout)):
+                    await self._choose_route(self._trial.sandbox)
+        return await super().is_alive(timeout=timeout)
+
+    async def upload(self, request: Any) -> Any:
+        return await self._call(partial(super().upload, request))
+
     async def _request(self, *args: Any, **kwargs: Any) -> Any:
+        return await self._call(partial(super()._request, *args, **kwargs))
+
+    async def _call(self, request: Callable[[], Awaitable[Any]]) -> Any:
         """The server keeps its own timers. A command beside it shows if the platform held it up."""
         async with self._trial.calling() as sandbox:
             beside = await sandbox.spawn(["cat"], open_stdin=True)
             failed = True
             try:
-                response = await super()._request(*args, **kwargs)
+                response = await self._send(sandbox, request)
                 failed = bool(getattr(response, "exit_code", 0))
                 return response
             finally:
                 with contextlib.suppress(Conflict):  # the agent has killed it
                     await beside.write(b"", close=True)
                 self._trial.check(dataclasses.replace(await beside.wait(), exit_code=int(failed)))
+
+    async def _choose_route(self, sandbox: AsyncSandbox) -> PortRoute:
+        """A request reads its host before it first waits, so those that overlap keep their own."""
+        route = await PortRoute.find(sandbox)
+        self._config.host = route.url(_PORT).rstrip("/")
+        return route
+
+    async def _send(self, sandbox: AsyncSandbox, request: Callable[[], Awaitable[Any]]) -> Any:
+        """A request that the platform broke may have run, so it is not sent again."""
+        route = await self._choose_route(sandbox)
+        watch = asyncio.create_task(route.watch())
+        try:
+            return await request()
+        except aiohttp.ClientError as error:
+            if _is_schedulers_failure(error) or await route.is_broken():
+                why = SandboxLost(f"the platform broke a request to SWE-ReX's server: {error}")
+                self._trial.mark.spoil(why)
+                raise why from error
+            raise
+        finally:
+            watch.cancel()
+
+
+def _is_schedulers_failure(error: aiohttp.ClientError) -> bool:
+    """The agent can cause its 404 and its 409, by killing the server."""
+    return (
+        isinstance(error, aiohttp.ClientResponseError)
+        and error.status in (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE)
+        and "Swarmbox-Source" not in (error.headers or {})
+    )

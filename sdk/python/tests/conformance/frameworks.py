@@ -1,5 +1,6 @@
 """The real packages give known rewards, and none when their worker is killed. See trainers/."""
 
+import json
 import os
 import subprocess
 from pathlib import Path
@@ -12,12 +13,14 @@ from ..registry import extend_debian
 PYTHON = REPOSITORY / ".tools/frameworks/bin/python"
 
 
-def train(name: str, image: str, directory: Path) -> None:
+def train(name: str, image: str, directory: Path, *flags: str) -> None:
     if not PYTHON.exists():
         pytest.xfail("it needs Python 3.12, which this machine lacks")
-    with up("--workers=1", "--permit-network=127.0.0.1:1024-65535") as cluster:
+    with up("--workers=1", "--permit-network=127.0.0.1:1024-65535", *flags) as cluster:
         env = {"SWARMBOX_URL": ",".join(cluster.urls), "HOME": str(directory)}
         env["PYTHONPATH"] = str(Path(__file__).parent)
+        pids = {node["url"].split("/")[2]: node["pid"] for node in cluster.nodes("scheduler")}
+        env["SCHEDULER_PIDS"] = json.dumps(pids)
         command = [
             str(PYTHON),
             "-m",
@@ -43,9 +46,17 @@ def test_nemo_gym(registry: str, tmp_path: Path) -> None:
     train("with_nemo_gym", f"{registry}/debian:test", tmp_path)
 
 
-def test_swe_rex_through_the_port_proxy(registry: str, tmp_path: Path) -> None:
+def with_swe_rex(registry: str) -> str:
     server = REPOSITORY / ".tools/swe-rex"
     files = {
         f"rex/{p.relative_to(server)}": p.read_bytes() for p in server.rglob("*") if p.is_file()
     }
-    train("with_swe_rex", extend_debian(registry, "swe-rex", files), tmp_path)
+    return extend_debian(registry, "swe-rex", files)
+
+
+def test_swe_rex_through_the_port_proxy(registry: str, tmp_path: Path) -> None:
+    train("with_swe_rex", with_swe_rex(registry), tmp_path)
+
+
+def test_swe_rex_and_its_schedulers_faults(registry: str, tmp_path: Path) -> None:
+    train("with_swe_rex_schedulers", with_swe_rex(registry), tmp_path, "--schedulers=2")

@@ -1,0 +1,15 @@
+# SWE-ReX scored a scheduler's fault
+
+**Found by** a model that tested the clients. Script: `swe_rex_scores_a_schedulers_fault`.
+
+**How it showed.** A stopped scheduler made a framework's timer cancel `true`, and the trial went on. After that scheduler's death every call failed, though another was up. `upload` worked in a spoiled trial.
+
+**Cause.** SWE-ReX sends its own HTTP, to one scheduler that was chosen at the start. The trial saw none of it.
+
+**Fix.** Each request goes through a scheduler that has just reached the sandbox. While it is open, that way is probed twice a second, and a silence counts as the trial's wait. A request that the platform broke spoils the trial. `upload` is a call like the others.
+
+**Test.** `test_swe_rex_and_its_schedulers_faults`.
+
+**Cost.** One `Inspect` before each request, and two a second during it.
+
+**Not chosen.** Sending a broken request again. The server remembers only its last finished one, so a command could run twice.
