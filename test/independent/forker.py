@@ -21,9 +21,12 @@ class Forker(Prober):
         if box:
             self.spawn(self.persist("DELETE", f"/v1/sandboxes/{box['id']}"))
 
+    def look(self, snapshot: dict, image: str) -> None:
+        self.spawn(self.persist("GET", f"/v1/snapshots/{image}", None, self.noting(snapshot, "get", lambda reply: reply["state"])))
+
     async def fork(self, snapshot: dict, image: str) -> dict | None:
         """Looks at a snapshot's state and at its files, and spoils the fork's copy. A fork that is itself lost says nothing."""
-        self.spawn(self.persist("GET", f"/v1/snapshots/{image}", None, self.noting(snapshot, "get", lambda reply: reply["state"])))
+        self.look(snapshot, image)
         snapshot = dict(snapshot)
         t0, note = now(), self.noting(snapshot, "fork", lambda file: base64.b64decode(file["content"]).decode())
         if box := await self.start(image, note):
@@ -38,6 +41,8 @@ class Forker(Prober):
         box = None
         while True:
             await asyncio.sleep(self.random.uniform(0.2, 1))
+            if not self.control["forking"]:
+                continue
             parent, box = box or await self.start(self.control["images"][0]), None
             if parent and parent["worker"] and await self.write(parent, 2, parent["id"]):
                 snapshot = {"id": parent["id"], "worker": parent["worker"], "want": parent["id"]}
@@ -52,8 +57,12 @@ class Forker(Prober):
             self.end(parent)
 
     async def revisit(self) -> None:
-        for snapshot, image in self.some(self.taken, 1):
-            self.end(await self.fork(snapshot, image))
+        if self.control["forking"]:
+            for snapshot, image in self.some(self.taken, 1):
+                self.end(await self.fork(snapshot, image))
+        else:
+            for snapshot, image in self.some(self.taken[-20:], 1):
+                self.look(snapshot, image)
 
     async def main(self) -> None:
         self.taken = []
