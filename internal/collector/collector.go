@@ -85,11 +85,13 @@ type collector struct {
 
 	mu        sync.Mutex
 	proof     *nodev1.StoreProof
-	stamped   chan struct{} // closed once the next stamp has been committed; nil if none is due
 	clockMs   int64
 	latest    *nodev1.AnnounceResponse // nil until the ledger has answered with a cell ID
 	heardIDAt time.Time
 	search    search
+	// ownStamp is the last that this collector has written in this life.
+	ownStamp    uint64
+	dueStamping *stamping
 	// drawUnder is the founding of a ledger that is being founded, and formerID the cell ID that a ledger has lost.
 	drawUnder uint64
 	formerID  string
@@ -223,7 +225,7 @@ func (c *collector) heard(resp *nodev1.AnnounceResponse) {
 		c.storeDown(errNotTried)
 	}
 	if c.server.Life.Swap(resp.Life) != resp.Life {
-		c.clockMs, c.proof = 0, nil
+		c.clockMs, c.proof, c.ownStamp = 0, nil, 0
 		go c.recallStamp(resp.Life)
 	}
 	c.proof = laterProof(c.proof, resp.StoreProof)

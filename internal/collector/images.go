@@ -70,6 +70,14 @@ func (s imageStore) Check(ctx context.Context) error {
 
 func (s imageStore) Changed(ctx context.Context) { s.collector.awaitStamp(ctx) }
 
+func (s imageStore) Stamp(ctx context.Context) (uint64, error) {
+	return s.collector.awaitWrittenStamp(ctx)
+}
+
+func (s imageStore) CheckStamp(ctx context.Context, stamp uint64) error {
+	return s.collector.checkHasStamp(ctx, stamp)
+}
+
 func (s imageStore) Unguarded() store.Store { return s.Store }
 
 // deleteOldImages deletes those that 0.4.0 kept in the cell's folder. It waits, in case the upgrade is undone.

@@ -17,6 +17,9 @@ const snapshotPrefix = "snapshot:"
 // MaxSnapshotKeep bounds keep_s.
 const MaxSnapshotKeep = 10 * 365 * 24 * time.Hour
 
+// ExpiredSnapshotKeptFor is how long the store keeps a snapshot that has expired, so that it can say so.
+const ExpiredSnapshotKeptFor = time.Hour
+
 // ErrNoImageToSnapshot is for a sandbox whose root is its host's, which no other host has.
 var ErrNoImageToSnapshot = BadRequest("a snapshot needs a sandbox that was created with an image")
 

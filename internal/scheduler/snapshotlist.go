@@ -82,7 +82,7 @@ func (s *Scheduler) removeSnapshot(ctx context.Context, name string) error {
 		return sandbox.Unavailable("%s can be deleted only once it has been stored", name)
 	}
 	id, _ := sandbox.ParseSnapshot(name) // it has been found
-	found, err = s.askStore(ctx, id.Cell, &nodev1.FindSnapshotRequest{Name: name, Abandoned: true, Remove: true})
+	found, err = s.askStore(ctx, id.Cell, &nodev1.FindSnapshotRequest{Name: name, Abandoned: true, Remove: true, Vouched: vouched(found)})
 	s.noteSnapshot(name, found, err)
 	if err == nil { // other schedulers go by its worker's word while the store is slow
 		ctx, cancel := context.WithTimeout(ctx, holderPatience)

@@ -73,12 +73,20 @@ func (s *Scheduler) confirm(ctx context.Context, name string, held *nodev1.Found
 		return held, nil
 	}
 	id, _ := sandbox.ParseSnapshot(name) // it has been found
-	stored, err := s.askStore(ctx, id.Cell, &nodev1.FindSnapshotRequest{Name: name, Abandoned: held.State == apiv1.Snapshot_stored})
+	stored, err := s.askStore(ctx, id.Cell, &nodev1.FindSnapshotRequest{Name: name, Abandoned: held.State == apiv1.Snapshot_stored, Vouched: vouched(held)})
 	if err != nil || !isTaken(stored) {
 		return held, err
 	}
 	stored.Fork = held.Fork
 	return stored, nil
+}
+
+// vouched returns nil unless a worker has said when it stored the snapshot.
+func vouched(held *nodev1.FoundSnapshot) *nodev1.FoundSnapshot {
+	if held.Stamp == 0 {
+		return nil
+	}
+	return &nodev1.FoundSnapshot{Image: held.Image, Stamp: held.Stamp}
 }
 
 // confirmWithin goes by a worker's word that a snapshot is stored if the store is slow or down, since that worker can run forks without it.
@@ -213,7 +221,7 @@ func (s *Scheduler) askHolderThenStore(ctx context.Context, id sandbox.ID, req *
 	case why.GetCode() == apiv1.Error_not_found: // a stranger's made-up names leave no tombstones
 		return &nodev1.FoundSnapshot{State: apiv1.Snapshot_pending}, nil
 	}
-	return s.askStore(ctx, id.Cell, &nodev1.FindSnapshotRequest{Name: req.Name, Abandoned: true})
+	return s.askStore(ctx, id.Cell, &nodev1.FindSnapshotRequest{Name: req.Name, Abandoned: true, Vouched: vouched(held)})
 }
 
 // askHolder asks the incarnation that took a snapshot. One that has ended knows nothing.

@@ -80,3 +80,16 @@ func TestNoCellGivesAnOldBuildFromAnOldCopyOfTheStore(t *testing.T) {
 	w.restartOn(t, w.cluster.DefaultStore())
 	require.Equal(t, "mended", w.output(t, shell("build:grader", "cat /f")))
 }
+
+func TestASnapshotThatItsWorkerRemembersOutlastsACopyThatLacksItsRecord(t *testing.T) {
+	l := start(t, workers(1, 2))
+	parent := l.open(t, &apiv1.CreateRequest{Image: l.busybox(t, "busybox", "note")})
+	parent.sh("echo saved >/note")
+	name := parent.snapshot("one").Image
+	require.Equal(t, apiv1.Snapshot_stored, l.stateOf(t, name)) // which waits for its worker to hear so
+	l.hide(t, "record-root-*")
+	require.Equal(t, apiv1.Snapshot_stored, l.stateOf(t, name))
+
+	l.restart(t, cluster.Worker, cluster.Scheduler)
+	require.Equal(t, "saved\n", l.output(t, shell(name, "cat /note")))
+}

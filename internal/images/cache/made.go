@@ -177,28 +177,31 @@ func (c *Cache) inheritNeeds(e *entry) {
 
 // Store puts the layers of an image in the store of the worker's cell, and then a root that keeps them there until some time.
 // It goes on trying until ctx ends, unless the request is at fault. It calls beforeRoot whenever the root is about to be written.
-func (c *Cache) Store(ctx context.Context, image *nodev1.Image, root string, until time.Time, beforeRoot func()) error {
+// It returns the stamp that followed the root.
+func (c *Cache) Store(ctx context.Context, image *nodev1.Image, root string, until time.Time, beforeRoot func()) (stamp uint64, _ error) {
 	req := &nodev1.KeepImageRequest{Root: root, Image: image, UntilS: until.Unix()}
 	patience := keepTimeout
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		began := time.Now()
-		err := c.callAny(ctx, c.cellCollectors(), sandbox.MaxTimeout, func(ctx context.Context, collector nodev1.CollectorClient) error {
-			return c.storeThrough(ctx, collector, req, patience, beforeRoot)
+		err := c.callAny(ctx, c.cellCollectors(), sandbox.MaxTimeout, func(ctx context.Context, collector nodev1.CollectorClient) (err error) {
+			stamp, err = c.storeThrough(ctx, collector, req, patience, beforeRoot)
+			return err
 		})
 		if time.Since(began) >= patience {
 			patience = min(2*patience, longestKeepTimeout)
 		}
 		if err == nil || codeOf(err) == apiv1.Error_bad_request || !ctxtime.Sleep(ctx, pause/2+rand.N(pause)) {
-			return err
+			return stamp, err
 		}
 	}
 }
 
-func (c *Cache) storeThrough(ctx context.Context, collector nodev1.CollectorClient, req *nodev1.KeepImageRequest, patience time.Duration, beforeRoot func()) error {
+func (c *Cache) storeThrough(ctx context.Context, collector nodev1.CollectorClient, req *nodev1.KeepImageRequest, patience time.Duration, beforeRoot func()) (stamp uint64, _ error) {
 	keep := func(dryRun bool) ([]*nodev1.ImageLayer, error) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		resp, err := collector.KeepImage(ctx, &nodev1.KeepImageRequest{Root: req.Root, Image: req.Image, UntilS: req.UntilS, DryRun: dryRun})
+		stamp = resp.GetStamp()
 		return resp.GetMissing(), err
 	}
 	missing, err := keep(true)
@@ -206,13 +209,13 @@ func (c *Cache) storeThrough(ctx context.Context, collector nodev1.CollectorClie
 		err = c.upload(ctx, collector, missing[i], req.Image, patience)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	beforeRoot()
 	if missing, err = keep(false); len(missing) > 0 {
-		return errors.New("the store lacks layers that it has taken")
+		return 0, errors.New("the store lacks layers that it has taken")
 	}
-	return err
+	return stamp, err
 }
 
 // upload first fetches whatever this worker lacks of the layer, which may be of a snapshot that another made.

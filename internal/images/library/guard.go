@@ -1,7 +1,9 @@
 package library
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"github.com/swarmbox/swarmbox/internal/store"
 )
@@ -15,6 +17,9 @@ type Guard interface {
 	Unguarded() store.Store
 	// Changed makes every copy of the store that was taken before the call an old one.
 	Changed(context.Context)
+	// Stamp is Changed for a caller that can try again. Every copy that was taken before it succeeds fails CheckStamp.
+	Stamp(context.Context) (uint64, error)
+	CheckStamp(context.Context, uint64) error
 }
 
 // inOneLook has reads that are believed only if the store was the right one before and after them. They must not write.
@@ -50,4 +55,27 @@ func (s *shelf) changed(ctx context.Context) {
 	if guard, ok := s.store.(Guard); ok {
 		guard.Changed(ctx)
 	}
+}
+
+// stampRecord follows writeCopies. It reads the record back, since an old copy may have taken the store's place before the stamp.
+func (s *shelf) stampRecord(ctx context.Context, name string) (uint64, error) {
+	guard, ok := s.store.(Guard)
+	if !ok {
+		return 0, nil
+	}
+	stamp, err := guard.Stamp(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if record, err := s.firstCopy(ctx, name, isAny); record == nil {
+		return 0, cmp.Or(err, errors.New("the store lacks a record that it has taken"))
+	}
+	return stamp, nil
+}
+
+func (s *shelf) checkStamp(ctx context.Context, stamp uint64) error {
+	if guard, ok := s.store.(Guard); ok {
+		return guard.CheckStamp(ctx, stamp)
+	}
+	return nil
 }

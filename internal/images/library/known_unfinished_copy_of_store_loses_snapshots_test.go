@@ -1,6 +1,7 @@
 //go:build known
 
-// Known issue (Images): A snapshot is lost for good if it is looked up in an unfinished copy of the store, which has the latest stamp and has yet to get the snapshot's records. Start no collector on a copy until it is whole.
+// Known issue (Images): A snapshot reads `lost`, until an operator [brings it back](operations.md#the-store), if it is looked up in an unfinished copy of the store that has the latest stamp.
+// That takes a copy which lacks one of its layers, or lacks its record after its worker has forgotten it. Start no collector on a copy until it is whole.
 
 package library
 

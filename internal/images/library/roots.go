@@ -142,15 +142,19 @@ func (l *Library) KeepImage(ctx context.Context, req *nodev1.KeepImageRequest) (
 		return nil, sandbox.BadRequest("the root %s has another image", req.Root)
 	}
 	missing, err := l.shelf.adopt(ctx, manifest.Layers)
-	if err == nil && len(missing) == 0 && !req.DryRun {
-		record := &nodev1.ImageRecord{Image: req.Image.CloneVT(), UntilS: req.UntilS}
-		if old != nil {
-			record.Image, record.UntilS = old, until.Unix()
-		}
-		record.Image.SourceCells = nil // this store has it all
-		err = l.shelf.writeAndStamp(ctx, rootPrefix+req.Root, record)
+	if err != nil || len(missing) > 0 || req.DryRun {
+		return &nodev1.KeepImageResponse{Missing: missing}, unavailable(err)
 	}
-	return &nodev1.KeepImageResponse{Missing: missing}, unavailable(err)
+	record := &nodev1.ImageRecord{Image: req.Image.CloneVT(), UntilS: req.UntilS}
+	if old != nil {
+		record.Image, record.UntilS = old, until.Unix()
+	}
+	record.Image.SourceCells = nil // this store has it all
+	if err := l.shelf.writeCopies(ctx, rootPrefix+req.Root, record); err != nil {
+		return nil, unavailable(err)
+	}
+	stamp, err := l.shelf.stampRecord(ctx, rootPrefix+req.Root)
+	return &nodev1.KeepImageResponse{Stamp: stamp}, unavailable(err)
 }
 
 func (s *shelf) writeCopies(ctx context.Context, name string, record *nodev1.ImageRecord) error {
@@ -175,6 +179,8 @@ func (s *shelf) writeAndStamp(ctx context.Context, name string, record *nodev1.I
 func (s *shelf) readCopies(ctx context.Context, name string) (*nodev1.ImageRecord, error) {
 	return s.firstCopy(ctx, name, isLive)
 }
+
+func isAny(*nodev1.ImageRecord) bool { return true }
 
 // firstCopy passes over a copy that the store cannot give only if the other is wanted.
 func (s *shelf) firstCopy(ctx context.Context, name string, wanted func(*nodev1.ImageRecord) bool) (*nodev1.ImageRecord, error) {

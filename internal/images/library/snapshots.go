@@ -83,6 +83,13 @@ func (l *Library) findSnapshot(ctx context.Context, req *nodev1.FindSnapshotRequ
 		return &nodev1.FoundSnapshot{State: apiv1.Snapshot_lost, Image: image, Error: tombstone.Error}, nil
 	case image == nil && !req.Abandoned:
 		return &nodev1.FoundSnapshot{}, nil
+	case image == nil && req.Vouched != nil:
+		if err := l.recordAgain(burying, root, req.Vouched); err != nil {
+			return nil, err
+		}
+		req = req.CloneVT()
+		req.Vouched = nil
+		return l.findSnapshot(burying, req, root)
 	case image == nil:
 		return l.buryUnlessStored(burying, root, sandbox.Lost("%s was lost with its worker, or the store has lost its record", req.Name))
 	case doubt != nil:
@@ -95,6 +102,17 @@ func (l *Library) findSnapshot(ctx context.Context, req *nodev1.FindSnapshotRequ
 		return l.bury(burying, root, image, sandbox.Lost("the store has lost a layer of %s", req.Name))
 	}
 	return &nodev1.FoundSnapshot{State: apiv1.Snapshot_stored, Image: image, NeedsMender: state == needsMender}, err
+}
+
+// recordAgain puts back the root of a snapshot that its worker remembers, if the store has all of its layers.
+// It fails if the store is a copy from before the snapshot.
+func (l *Library) recordAgain(ctx context.Context, root string, vouched *nodev1.FoundSnapshot) error {
+	if err := l.shelf.checkStamp(ctx, vouched.Stamp); err != nil || vouched.Image.GetFile() == nil {
+		return err
+	}
+	until := time.UnixMicro(vouched.Image.ExpiresUs).Add(sandbox.ExpiredSnapshotKeptFor)
+	_, err := l.KeepImage(ctx, &nodev1.KeepImageRequest{Root: root, Image: vouched.Image, UntilS: until.Unix()})
+	return err
 }
 
 func (l *Library) buryUnlessStored(ctx context.Context, root string, why *apiv1.Error) (*nodev1.FoundSnapshot, error) {

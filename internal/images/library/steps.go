@@ -107,7 +107,7 @@ func (l *Library) joinStep(req *nodev1.BuildStepRequest) (*step, error) {
 }
 
 func (l *Library) findStep(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev1.BuildStepResponse, error) {
-	record, err := l.shelf.firstCopy(ctx, rootPrefix+req.Root, func(*nodev1.ImageRecord) bool { return true })
+	record, err := l.shelf.firstCopy(ctx, rootPrefix+req.Root, isAny)
 	if record == nil {
 		return &nodev1.BuildStepResponse{}, unavailable(err)
 	}

@@ -68,6 +68,7 @@ type snapshot struct {
 	isPromised  bool // by a result
 	isTemplate  bool
 	mayBeStored atomic.Bool
+	stamp       atomic.Uint64 // in the store
 
 	state apiv1.Snapshot_State
 	image *nodev1.Image
@@ -79,7 +80,7 @@ func newSnapshot(name string, keep time.Duration) *snapshot {
 }
 
 func (s *snapshot) found() *nodev1.FoundSnapshot {
-	return &nodev1.FoundSnapshot{State: s.state, Image: s.image, Error: s.err, MayBeStored: s.mayBeStored.Load()}
+	return &nodev1.FoundSnapshot{State: s.state, Image: s.image, Error: s.err, MayBeStored: s.mayBeStored.Load(), Stamp: s.stamp.Load()}
 }
 
 // NewTable returns a table that works until ctx ends.

@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// expiredFor is how long the store keeps a snapshot that has expired, so that it can say so.
-	expiredFor = time.Hour
 	// A sandbox that has ended keeps its slot for at most so long while its files are read, which slows creates down to the pace of snapshots.
 	keepSlotFor = 2 * time.Second
 	// The image of a snapshot at exit is mounted so many times, with such pauses, before it is given up.
@@ -163,8 +161,9 @@ func (t *Table) take(s *snapshot, source *Source, read func(*Source) (newLayer, 
 		defer releaseParent()
 		defer pendingMetric.Dec()
 		defer release()
-		switch err := t.Images.Store(t.ctx, image, sandbox.SnapshotRoot(s.name), expires.Add(expiredFor), func() { s.mayBeStored.Store(true) }); {
+		switch stamp, err := t.Images.Store(t.ctx, image, sandbox.SnapshotRoot(s.name), expires.Add(sandbox.ExpiredSnapshotKeptFor), func() { s.mayBeStored.Store(true) }); {
 		case err == nil:
+			s.stamp.Store(stamp)
 			t.settle(s, nil)
 		case t.ctx.Err() == nil:
 			t.Logger.Warn("a snapshot is lost", "name", s.name, "because", err)

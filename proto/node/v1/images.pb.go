@@ -1328,7 +1328,9 @@ func (x *KeepImageRequest) GetDryRun() bool {
 type KeepImageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The layers that the store lacks. The root is written only if there are none.
-	Missing       []*ImageLayer `protobuf:"bytes,1,rep,name=missing,proto3" json:"missing,omitempty"`
+	Missing []*ImageLayer `protobuf:"bytes,1,rep,name=missing,proto3" json:"missing,omitempty"`
+	// The stamp that followed the root. The ledger may not know it yet.
+	Stamp         uint64 `protobuf:"fixed64,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1368,6 +1370,13 @@ func (x *KeepImageResponse) GetMissing() []*ImageLayer {
 		return x.Missing
 	}
 	return nil
+}
+
+func (x *KeepImageResponse) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
 }
 
 // ImageRecord is an object of the store that keeps layers from being collected.
@@ -1659,9 +1668,10 @@ const file_node_v1_images_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12-\n" +
 	"\x05image\x18\x02 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12\x17\n" +
 	"\auntil_s\x18\x03 \x01(\x03R\x06untilS\x12\x18\n" +
-	"\adry_run\x18\xf8\x05 \x01(\bR\x06dryRun\"K\n" +
+	"\adry_run\x18\xf8\x05 \x01(\bR\x06dryRun\"a\n" +
 	"\x11KeepImageResponse\x126\n" +
-	"\amissing\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.ImageLayerR\amissing\"\xbf\x01\n" +
+	"\amissing\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.ImageLayerR\amissing\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\"\xbf\x01\n" +
 	"\vImageRecord\x12-\n" +
 	"\x05image\x18\x01 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12\x15\n" +
 	"\x06used_s\x18\x02 \x01(\x03R\x05usedS\x12\x17\n" +

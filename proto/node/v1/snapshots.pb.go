@@ -32,7 +32,9 @@ type FindSnapshotRequest struct {
 	// For a collector: no other can convert its first image again, so with a damaged layer it is lost for good.
 	NoOtherMender bool `protobuf:"varint,3,opt,name=no_other_mender,json=noOtherMender,proto3" json:"no_other_mender,omitempty"`
 	// For a collector: delete it, if it is stored. For its worker: it has been deleted.
-	Remove        bool `protobuf:"varint,4,opt,name=remove,proto3" json:"remove,omitempty"`
+	Remove bool `protobuf:"varint,4,opt,name=remove,proto3" json:"remove,omitempty"`
+	// With abandoned: its worker's word that it is stored, if that has a stamp.
+	Vouched       *FoundSnapshot `protobuf:"bytes,5,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,6 +97,13 @@ func (x *FindSnapshotRequest) GetRemove() bool {
 	return false
 }
 
+func (x *FindSnapshotRequest) GetVouched() *FoundSnapshot {
+	if x != nil {
+		return x.Vouched
+	}
+	return nil
+}
+
 // FoundSnapshot has no state if the node knows nothing of the snapshot.
 type FoundSnapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -108,7 +117,9 @@ type FoundSnapshot struct {
 	// With stored: a layer of its first image is damaged, and this collector knows no name by which to convert that again.
 	NeedsMender bool `protobuf:"varint,5,opt,name=needs_mender,json=needsMender,proto3" json:"needs_mender,omitempty"`
 	// With pending: its worker has asked for its record to be written, so others may have seen it stored.
-	MayBeStored   bool `protobuf:"varint,6,opt,name=may_be_stored,json=mayBeStored,proto3" json:"may_be_stored,omitempty"`
+	MayBeStored bool `protobuf:"varint,6,opt,name=may_be_stored,json=mayBeStored,proto3" json:"may_be_stored,omitempty"`
+	// With stored, from its worker: as in KeepImageResponse.
+	Stamp         uint64 `protobuf:"fixed64,7,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +194,13 @@ func (x *FoundSnapshot) GetMayBeStored() bool {
 		return x.MayBeStored
 	}
 	return false
+}
+
+func (x *FoundSnapshot) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
 }
 
 // StoredSnapshotsRequest is the API's ListSnapshotsRequest, for the snapshots of one cell's sandboxes.
@@ -305,19 +323,21 @@ var File_node_v1_snapshots_proto protoreflect.FileDescriptor
 
 const file_node_v1_snapshots_proto_rawDesc = "" +
 	"\n" +
-	"\x17node/v1/snapshots.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x14node/v1/images.proto\"\x87\x01\n" +
+	"\x17node/v1/snapshots.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x14node/v1/images.proto\"\xc2\x01\n" +
 	"\x13FindSnapshotRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tabandoned\x18\x02 \x01(\bR\tabandoned\x12&\n" +
 	"\x0fno_other_mender\x18\x03 \x01(\bR\rnoOtherMender\x12\x16\n" +
-	"\x06remove\x18\x04 \x01(\bR\x06remove\"\x92\x02\n" +
+	"\x06remove\x18\x04 \x01(\bR\x06remove\x129\n" +
+	"\avouched\x18\x05 \x01(\v2\x1f.swarmbox.node.v1.FoundSnapshotR\avouched\"\xa8\x02\n" +
 	"\rFoundSnapshot\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.swarmbox.v1.Snapshot.StateR\x05state\x12-\n" +
 	"\x05image\x18\x02 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12.\n" +
 	"\x04fork\x18\x04 \x01(\v2\x1a.swarmbox.v1.CreateRequestR\x04fork\x12!\n" +
 	"\fneeds_mender\x18\x05 \x01(\bR\vneedsMender\x12\"\n" +
-	"\rmay_be_stored\x18\x06 \x01(\bR\vmayBeStored\"s\n" +
+	"\rmay_be_stored\x18\x06 \x01(\bR\vmayBeStored\x12\x14\n" +
+	"\x05stamp\x18\a \x01(\x06R\x05stamp\"s\n" +
 	"\x16StoredSnapshotsRequest\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1d\n" +
 	"\n" +
@@ -356,17 +376,18 @@ var file_node_v1_snapshots_proto_goTypes = []any{
 	(*v1.CreateRequest)(nil),       // 8: swarmbox.v1.CreateRequest
 }
 var file_node_v1_snapshots_proto_depIdxs = []int32{
-	5, // 0: swarmbox.node.v1.FoundSnapshot.state:type_name -> swarmbox.v1.Snapshot.State
-	6, // 1: swarmbox.node.v1.FoundSnapshot.image:type_name -> swarmbox.node.v1.Image
-	7, // 2: swarmbox.node.v1.FoundSnapshot.error:type_name -> swarmbox.v1.Error
-	8, // 3: swarmbox.node.v1.FoundSnapshot.fork:type_name -> swarmbox.v1.CreateRequest
-	4, // 4: swarmbox.node.v1.StoredSnapshots.images:type_name -> swarmbox.node.v1.StoredSnapshots.ImagesEntry
-	6, // 5: swarmbox.node.v1.StoredSnapshots.ImagesEntry.value:type_name -> swarmbox.node.v1.Image
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1, // 0: swarmbox.node.v1.FindSnapshotRequest.vouched:type_name -> swarmbox.node.v1.FoundSnapshot
+	5, // 1: swarmbox.node.v1.FoundSnapshot.state:type_name -> swarmbox.v1.Snapshot.State
+	6, // 2: swarmbox.node.v1.FoundSnapshot.image:type_name -> swarmbox.node.v1.Image
+	7, // 3: swarmbox.node.v1.FoundSnapshot.error:type_name -> swarmbox.v1.Error
+	8, // 4: swarmbox.node.v1.FoundSnapshot.fork:type_name -> swarmbox.v1.CreateRequest
+	4, // 5: swarmbox.node.v1.StoredSnapshots.images:type_name -> swarmbox.node.v1.StoredSnapshots.ImagesEntry
+	6, // 6: swarmbox.node.v1.StoredSnapshots.ImagesEntry.value:type_name -> swarmbox.node.v1.Image
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_snapshots_proto_init() }
