@@ -87,6 +87,7 @@ type Library struct {
 	tracker            tracker
 	damage             damage
 	steps              steps
+	unwritten          unwritten
 
 	mu         sync.Mutex
 	names      map[sandbox.ImageKey]*name

@@ -14,7 +14,7 @@ func referencesTo(pinnedRecord string) string { return "reference-" + pinnedReco
 // Remove forgets a name.
 func (l *Library) Remove(ctx context.Context, req *apiv1.RemoveImageRequest) error {
 	own := l.recordOfName(req.Image, req.RegistryAuth)
-	return l.shelf.once(ctx, own, req.Key, func() error { return l.removeRecords(ctx, own, req) })
+	return l.once(ctx, own, req.Key, func() error { return l.removeRecords(ctx, own, req) })
 }
 
 // removeRecords deletes those that a pull of a name wrote, unless another name needs them. The name's own goes last, so that

@@ -2,6 +2,7 @@ package library
 
 import (
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -45,7 +46,7 @@ const tagRoot = "built-tag"
 
 // setTag removes the tag if the image is nil.
 func setTag(t *testing.T, s *shelf, image *nodev1.Image, key string) {
-	_, err := (&Library{shelf: s}).BuildStep(t.Context(), &nodev1.BuildStepRequest{Root: tagRoot, Replace: true, Parent: image, Key: key})
+	_, err := (&Library{ctx: t.Context(), shelf: s}).BuildStep(t.Context(), &nodev1.BuildStepRequest{Root: tagRoot, Replace: true, Parent: image, Key: key})
 	require.NoError(t, err)
 }
 
@@ -100,5 +101,32 @@ func TestARemovalFromAFullStoreSucceeds(t *testing.T) {
 		})
 		setTag(t, full, nil, "removal")
 		require.Nil(t, findTag(t, full))
+	})
+}
+
+func TestALateCopyOfARemovalFromAFullStoreUndoesNoLaterBuild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFull atomic.Bool
+		s := shelfOn(&sync.Map{}, func(call, _ string) error {
+			if call == "put" && isFull.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		first := &Library{ctx: t.Context(), shelf: s}
+		remove := func() {
+			_, err := first.BuildStep(t.Context(), &nodev1.BuildStepRequest{Root: tagRoot, Replace: true, Key: "removal"})
+			require.NoError(t, err)
+		}
+		isFull.Store(true)
+		remove()
+		time.Sleep(time.Hour)
+		isFull.Store(false)
+		setTag(t, s, imageFor("later"), "build")
+		remove()
+		require.NotNil(t, findTag(t, s), "through the same collector")
+		time.Sleep(2 * recordAgainAfter)
+		setTag(t, s, nil, "removal")
+		require.NotNil(t, findTag(t, s), "through another")
 	})
 }

@@ -52,7 +52,7 @@ func (l *Library) BuildStep(ctx context.Context, req *nodev1.BuildStepRequest) (
 	case err != nil:
 		return nil, err
 	case s == nil && req.Replace:
-		return &nodev1.BuildStepResponse{}, l.shelf.once(ctx, req.Root, req.Key, func() error { return l.DropRoots(ctx, req.Root) })
+		return &nodev1.BuildStepResponse{}, l.once(ctx, req.Root, req.Key, func() error { return l.DropRoots(ctx, req.Root) })
 	case s == nil:
 		return l.findStep(ctx, req)
 	}
@@ -65,7 +65,7 @@ func (l *Library) BuildStep(ctx context.Context, req *nodev1.BuildStepRequest) (
 }
 
 func (l *Library) replaceStep(ctx context.Context, req *nodev1.BuildStepRequest) (resp *nodev1.BuildStepResponse, err error) {
-	err = l.shelf.once(ctx, req.Root, req.Key, func() (err error) {
+	err = l.once(ctx, req.Root, req.Key, func() (err error) {
 		resp, err = l.makeStep(ctx, req)
 		return err
 	})
