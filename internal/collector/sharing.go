@@ -17,8 +17,8 @@ import (
 const (
 	movedName = "moved"
 	movedText = "This cell has gone on in another store, so other cells do not answer for it from this one.\n"
-	// followEvery is how often a collector asks one other cell.
-	followEvery = time.Second
+	// followEvery is how often a collector asks one other cell. It looks for a stamp again after lookAgainAfter, since the store can change too.
+	followEvery, lookAgainAfter = time.Second, 10 * time.Second
 )
 
 // checkSharesStore gives not_found if the cell has another store.
@@ -48,7 +48,7 @@ func (c *collector) hasText(ctx context.Context, folder, name string) (bool, err
 }
 
 func (c *collector) followOtherCellsLoop() {
-	followed := map[int]uint64{}
+	followed, followedAt := map[int]uint64{}, map[int]time.Time{}
 	for cell := c.Cell; ctxtime.Sleep(c.ctx, followEvery); {
 		cells := c.cells.Cells()
 		if cell = (cell + 1) % len(cells); cell == c.Cell {
@@ -60,8 +60,12 @@ func (c *collector) followOtherCellsLoop() {
 		ctx, cancel := context.WithTimeout(c.ctx, announceTimeout)
 		replica, _ := ledgerclient.Call(ctx, cells[cell], nodev1.LedgerClient.Identify, &apiv1.Empty{})
 		cancel()
-		if stamp := replica.GetImageStamp(); stamp != 0 && stamp != followed[cell] && c.followStamp(cell, stamp) == nil {
-			followed[cell] = stamp
+		stamp := replica.GetImageStamp()
+		if stamp == 0 || replica.WhyNotReady != "" { // one that is cut off may have a stamp from before the move
+			continue
+		}
+		if (stamp != followed[cell] || time.Since(followedAt[cell]) > lookAgainAfter) && c.followStamp(cell, stamp) == nil {
+			followed[cell], followedAt[cell] = stamp, time.Now()
 		}
 	}
 }

@@ -11,3 +11,6 @@
 **Test.** `TestNoCellAnswersForAnotherFromAStoreThatItHasLeft`.
 
 **Cost.** Each collector makes one call a second to another cell, and two reads if its stamp has changed. A move is unseen if the cell goes down within about a second for each cell of its first change.
+
+**A bug that this brought,** found by a model that read the code. A collector looked for each stamp only once, so a mark that was wrong, or had been deleted, stayed so until that cell's next change.
+It now looks again every 10 s, and ignores a replica that is not ready, whose stamp may be old (`TestACellIsNoLongerMarkedAsMovedOnceItsStampIsBack`; the second part has no test). That costs two reads in 10 s for each other cell, and a listing if it has its own store.

@@ -175,6 +175,21 @@ func TestNoCellAnswersForAnotherFromAStoreThatItHasLeft(t *testing.T) {
 	})
 }
 
+func TestACellIsNoLongerMarkedAsMovedOnceItsStampIsBack(t *testing.T) {
+	l := start(t, twoCells())
+	name := l.openInEachCell(t, l.busybox(t, "busybox", "note"))[1].storedSnapshot("one").Image
+	other, marks := l.copyStore(t), func() int { return len(files(t, l.cluster.DefaultStore(), "moved")) }
+	restartWith(t, l.nodesOf(1, cluster.Collector), "--store", other)
+	require.NoError(t, l.RemoveImage(t.Context(), name, nil))
+	within(t, "the first cell to notice", func() bool { return marks() > 0 })
+	within(t, "the mark to go", func() bool {
+		for _, stamp := range files(t, other, "stamp-1-*") {
+			require.NoError(t, os.WriteFile(filepath.Join(l.cluster.DefaultStore(), "images", filepath.Base(stamp)), []byte("\n"), 0o600))
+		}
+		return marks() == 0
+	})
+}
+
 func TestASnapshotWhoseFirstImageNoCellCanMendIsLost(t *testing.T) {
 	l := start(t, twoCells())
 	parents := l.openInEachCell(t, l.busybox(t, "busybox", "note"))
