@@ -1,6 +1,6 @@
 # A removal from a full store forgot its key
 
-**Found by** a model that checked a record of clients' requests, by reading. Its script is `late_removal_undoes_a_pull_after_a_full_store`.
+**Found by** a model that checked a record of clients' requests, by reading. Its script, `late_removal_undoes_a_pull_after_a_full_store`, shows it once it reads every page of the list.
 
 **How it showed.** An image was removed while the store refused writes, and was pulled again later. A late copy of the removal then removed it once more.
 
