@@ -112,7 +112,7 @@ func (b *builder) ask(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev
 }
 
 // editRules is in the key of every edit. Change it when an edit comes to give other files, so that the cache gives none of the old.
-const editRules = "3 "
+const editRules = "4 "
 
 // editStep has a collector change the files of parent. Where an edit copies from another step, sources has that at its index.
 func (b *builder) editStep(at instruction, parent *step, edits []*nodev1.ImageEdit, sources []*step) *step {

@@ -158,6 +158,11 @@ func TestDockerfiles(t *testing.T) {
 				"cat /run/secrets/s /own >>/f && ! cat /other",
 			script: "cat /f", want: "400:0:0\n440:7:9\nsesamesesame",
 		},
+		"a new directory inherits from one that is setgid": {
+			files:      []string{"in/f", ""},
+			dockerfile: "RUN mkdir /a; chown 0:9 /a; chmod 2775 /a\nWORKDIR /a/w/x\nCOPY --chown=ann in /a/d",
+			script:     "stat -c %a:%u:%g /a/w /a/w/x /a/d", want: "2755:0:9\n2755:0:9\n2755:7:8\n",
+		},
 		"an outer mount comes first": {
 			files:      []string{"outer/in/f", "stale", "inner/f", "fresh"},
 			dockerfile: "RUN --mount=source=inner,target=/m/in --mount=source=outer,target=/m cp /m/in/f /f", script: "cat /f; test ! -e /m", want: "fresh",

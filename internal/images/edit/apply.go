@@ -134,6 +134,11 @@ func (c *copier) makeDirectories(dir string, mode int64) error {
 	if err != nil {
 		return err
 	}
+	if above := path.Dir(dir); c.Stat(above).GetMode()&unix.S_ISGID != 0 { // as with mkdir
+		if mode |= unix.S_ISGID; c.edit.Chown == "" {
+			of.gid = c.Open(above).GID
+		}
+	}
 	return c.Add(&tar.Header{Name: dir, Typeflag: tar.TypeDir, Mode: mode, Uid: of.uid, Gid: of.gid, ModTime: time.Now()}, nil)
 }
 
