@@ -8,7 +8,9 @@
 
 **Fix.** Each request goes through a scheduler that has just reached the sandbox. While it is open, that way is probed twice a second, and a silence counts as the trial's wait. A request that the platform broke spoils the trial. `upload` is a call like the others.
 
-**Test.** `test_swe_rex_and_its_schedulers_faults`.
+**What failed.** At first a probe had a deadline, which a trainer's blocked event loop let pass, so sound trials were spoiled. The same model found that (`swe_rex_blames_the_platform_for_a_busy_loop`). Silence is now counted in the loop's own ticks.
+
+**Tests.** `test_swe_rex_and_its_schedulers_faults` and `test_a_blocked_loop_is_not_a_broken_route`.
 
 **Cost.** One `Inspect` before each request, and two a second during it.
 

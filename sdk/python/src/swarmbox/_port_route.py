@@ -9,7 +9,7 @@ from ._scheduler import Scheduler
 from ._transport import QUICK
 from ._types import MAX_FROZEN_S
 
-_LOOK_EVERY_S = 0.5
+_LOOK_EVERY_S, _TICK_S, _NO_DEADLINE_S = 0.5, 0.05, 24 * 3600
 
 
 class PortRoute:
@@ -33,8 +33,17 @@ class PortRoute:
         return self._scheduler.url_of(self._sandbox.id, port)
 
     async def is_broken(self) -> bool:
+        """Silence is counted in ticks, since a deadline also passes while the loop is blocked."""
         within_s = MAX_FROZEN_S + 4 * self._sandbox._transport.pool.round_trip_s
-        return await self._scheduler.reaches(self._sandbox.id, within_s) is False
+        probe = asyncio.create_task(self._scheduler.reaches(self._sandbox.id, _NO_DEADLINE_S))
+        try:
+            for _ in range(round(within_s / _TICK_S)):
+                await asyncio.wait([probe], timeout=_TICK_S)
+                if probe.done():
+                    return probe.result() is False
+            return True
+        finally:
+            probe.cancel()
 
     async def watch(self) -> None:
         """Until this is cancelled, count the time for which it is broken as the client's wait."""
