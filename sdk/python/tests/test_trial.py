@@ -14,6 +14,7 @@ import pytest
 from swarmbox import Job, NotFound, SandboxLost
 from swarmbox._adapters import in_best_shell
 from swarmbox._directories import unpack
+from swarmbox._port_route import PortRoute
 from swarmbox._trial import Trial
 
 from .cluster import Cluster, eventually, up
@@ -253,6 +254,18 @@ async def test_holes_take_no_room_without_tar_and_crowd_out_no_reward(
 
 @pytest.mark.anyio
 @pytest.mark.usefixtures("shared")
+async def test_hard_links_stay_links_without_tar(registry: str, tmp_path: Path) -> None:
+    make = "rm /usr/bin/tar; cd /logs; seq 9999 >a; cp a b; ln a c; mkdir d; ln b d/e"
+    async with started(f"{registry}/debian:test", "/logs") as trial:
+        assert (await trial.exec(["bash", "-ec", make])).ok
+        await trial.download_directory("/logs", tmp_path)
+    a, b, c, e = ((tmp_path / name).stat().st_ino for name in ("a", "b", "c", "d/e"))
+    assert a == c != b == e
+    assert (tmp_path / "d/e").read_text().endswith("\n9999\n")
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
 async def test_an_upload_without_tar_replaces_what_is_in_its_way(
     registry: str, tmp_path: Path
 ) -> None:
@@ -269,3 +282,14 @@ async def test_an_upload_without_tar_replaces_what_is_in_its_way(
         await trial.upload_directory(tmp_path, "/tests")
         done = await trial.exec(["cat", *names, "real/in", "own"], cwd="/tests")
     assert done.stdout == b"111111110\n"
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+async def test_a_blocked_loop_is_not_a_broken_route(registry: str) -> None:
+    async with started(f"{registry}/busybox:test") as trial:
+        look = asyncio.create_task((await PortRoute.find(trial.sandbox)).is_broken())
+        while not look.done():
+            time.sleep(1)  # noqa: ASYNC251
+            await asyncio.sleep(0)
+        assert not look.result()

@@ -5,11 +5,14 @@ They take a call for each file, so they are for a sandbox in which tar has faile
 
 import asyncio
 import errno
+import hashlib
 import os
 import posixpath
 import stat
 import tarfile
 import tempfile
+from collections import defaultdict
+from io import BufferedIOBase
 from pathlib import Path
 from typing import IO
 
@@ -22,7 +25,7 @@ from ._transfers import CopyFailed, check_size, explain, read_into, write_sparse
 _MAX_LISTING_BYTES = 64 << 20
 _PIECE_BYTES = 1 << 20
 _SMALL_FILE_BYTES = 64 << 10  # such as a reward, which no large file may crowd out
-_PATHS_AT_ONCE = 200
+_BLOCK_BYTES, _PATHS_AT_ONCE = 4096, 200
 _KINDS = {b"d": tarfile.DIRTYPE, b"l": tarfile.SYMTYPE, b"other": tarfile.FIFOTYPE}
 # It prints each entry's kind, path and target. Only a link's target takes more than bash.
 _LIST = """
@@ -35,6 +38,7 @@ walk() { local f k t; for f in "$1"/*; do t=;
 done; };
 walk .
 """.replace("\n", " ")
+_FIND_SAME = 'for f in "${@:2}"; do [[ $0/$1 -ef $0/$f ]] && printf %s "$f" && break; done'
 # It removes what tar would replace. The path of a directory ends with a slash.
 _CLEAR = """
 for f; do case $f in
@@ -57,6 +61,7 @@ async def download(
     """Return the names that were left out. If it is too large, so are its files of over 100 MiB."""
     streamed_bytes = 0 if await is_too_large(sandbox, source, user, max_bytes) else max_bytes
     fields = iter((await _run(sandbox, ["bash", "-c", _LIST, source], user)).split(b"\0"))
+    copies = _Copies(sandbox, source, user)
     with tempfile.TemporaryFile() as archive:
         for kind, path, link in zip(fields, fields, fields, strict=False):
             entry = tarfile.TarInfo(os.fsdecode(path))
@@ -67,14 +72,41 @@ async def download(
                     if entry.isfile():
                         inside = f"{source}/{entry.name}"
                         await read_into(sandbox, inside, content, user, streamed_bytes)
-                        room = max(max_bytes - archive.tell(), _SMALL_FILE_BYTES)
-                        check_size(content.tell(), room)
-                        entry.size = content.tell()
+                        size = content.tell()
+                        check_size(size, max(max_bytes - archive.tell(), _SMALL_FILE_BYTES))
+                        if size > _BLOCK_BYTES and (
+                            first := await copies.link(entry.name, content)
+                        ):
+                            entry.type, entry.linkname = tarfile.LNKTYPE, first
+                        else:
+                            entry.size = size
                 except (BadRequest, Forbidden, NotFound, CopyFailed, UnicodeError):
                     entry.type = tarfile.FIFOTYPE  # so it is left out, and named
                 await asyncio.to_thread(_append, archive, entry, content)
         archive.write(bytes(tarfile.RECORDSIZE))  # its end
         return await asyncio.to_thread(unpack, archive, target, archive.tell())
+
+
+class _Copies:
+    """Finds hard links, so that one file's many names take no more room here than there."""
+
+    def __init__(self, sandbox: AsyncSandbox, source: str, user: str) -> None:
+        self._sandbox, self._source, self._user = sandbox, source, user
+        self._names = defaultdict[bytes, list[str]](list)  # of different files, by their hash
+
+    async def link(self, name: str, content: BufferedIOBase) -> str:
+        """Return an earlier name of the same file, if it has one."""
+        content.seek(0)
+        digest = await asyncio.to_thread(hashlib.file_digest, content, "sha256")
+        equals = self._names[digest.digest()]
+        for start in range(0, len(equals), _PATHS_AT_ONCE):
+            some = equals[start : start + _PATHS_AT_ONCE]
+            find = ["bash", "-c", _FIND_SAME, self._source, name, *some]
+            found = os.fsdecode((await self._sandbox.exec(find, user=self._user)).stdout)
+            if found in some:
+                return found
+        equals.append(name)
+        return ""
 
 
 def _append(archive: IO[bytes], entry: tarfile.TarInfo, content: IO[bytes]) -> None:
