@@ -5,10 +5,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/swarmbox/swarmbox/internal/lab/simulated"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/wal/waltest"
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/spool"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -27,5 +31,31 @@ func TestAWorkerReceivesNoFileThatItsHostHasNoRoomFor(t *testing.T) {
 	require.False(t, isReceived(16))
 	for range 2 { // each gives its room back
 		require.Eventually(t, func() bool { return isReceived(12) }, time.Minute, 10*time.Millisecond)
+	}
+}
+
+func TestSeveralLargeRequestsTakeNoMemoryThatHasBeenPromised(t *testing.T) {
+	results, err := spool.Open(waltest.NewDisk(1), "/spool")
+	require.NoError(t, err)
+	defer results.Close()
+	// The simulated host has memory free, but none to promise. So it lends only the 128 MiB of its margin.
+	w := &worker{desk: admission.New(admission.Config{}), spool: results, runtime: simulated.New(nil, 0)}
+	w.requests.inMargin = semaphore.NewWeighted(marginRequestBytes)
+	for range 2 { // each gives its room back
+		alone := w.holdRequest(sandbox.MaxFileBytes)
+		require.NotNil(t, alone)
+		small := w.holdRequest(10 << 20)
+		require.NotNil(t, small, "a long call with a large request must not keep out every file")
+		require.Nil(t, w.holdRequest(2<<20))
+		small()
+		alone()
+
+		first, second := w.holdRequest(20<<20), w.holdRequest(20<<20)
+		require.NotNil(t, second)
+		require.Nil(t, w.holdRequest(20<<20))
+		first()
+		second()
+		require.True(t, w.Borrow(admission.Supplies{MemoryMiB: 128}))
+		w.Repay(admission.Supplies{MemoryMiB: 128})
 	}
 }

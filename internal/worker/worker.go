@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/async/env"
@@ -110,8 +111,8 @@ type worker struct {
 	lateReservations atomic.Int64 // see reserveDisk
 	drainIsOverdue   atomic.Bool
 
-	requestBytes atomic.Int64 // see holdRequest
-	collections  rate.Sometimes
+	requests    heldRequests
+	collections rate.Sometimes
 
 	// mu guards what follows, and the incarnation with its lease and sandboxes. It is never held
 	// over I/O.
@@ -219,7 +220,7 @@ func openRuntime(ctx context.Context, cfg Config) (runtime.Runtime, error) {
 func (w *worker) serve(ctx context.Context) error {
 	w.startedAt = time.Now()
 	w.server = w.cfg.Network.NewServer(w.cfg.Cell)
-	w.server.HoldLarge = w.holdRequest
+	w.requests.inMargin, w.server.HoldLarge = semaphore.NewWeighted(marginRequestBytes), w.holdRequest
 	nodev1.RegisterWorkerServer(w.server, w)
 	nodev1.RegisterWitnessServer(w.server, w.keeper)
 	metrics.SetReadiness(w.ready)
