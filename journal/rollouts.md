@@ -102,3 +102,14 @@ All had four workers, on a machine that others used. None had a baseline. The fi
 - **A missing verdict** is probably a grader that truly failed, but was starved all three times. The trainer now logs each such try.
 - **Sending forks to their snapshot's worker first** is on the branch `tried/forks-to-maker`, and was in the last run. It should spare a second worker from fetching a snapshot that it then does not run.
   Its gain was not measured alone, and it gathers a group on one worker, so it was left out.
+
+## Two gates that failed for the set-up
+
+At 32 live on 4 cores, with every fault, `commands.errors` counted 16 errors and the two gates of `pause.spanning` were not measured. Neither was the product's doing.
+
+- **The errors were the trainer's reads of `/metrics`.** Each node served them on loopback, inside its own network namespace. They now use the node's own address (`TestANodeWithAHostOfItsOwnServesItsMetricsThere`).
+  The same run then had no error, and workers fetched 0.59 times what was read.
+- **No command spanned the pause.** The trainer is killed first, so only a command that outlasts the pause's arrival can. The median took 0.23 s, each rollout sends one in 4 s, and the last clock stopped after 0.9 s.
+  A run of 16 live with commands of 2 s and no faults had one. It completed, with a `frozen_s` of 35, and both gates passed.
+
+That run of 32 passed 17 of 25 gates, on a machine that others loaded. It failed those two, the baseline, the upgrade, three on speed, and `verdicts.evicted`: 3 of 128 rollouts, all at a peak above their request.
