@@ -37,7 +37,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K30 | a replaced ledger process counts again | not settled | tenures are still not on disk (raftlog/core/tenure.go); not reproduced |
 | K31 | `stored` turns `lost` after a late tombstone or a flipped bit | not settled |  |
 | K32 | a fork splits hard links | not settled | snapshots.md states it, as Docker's behaviour |
-| K33 | line ends in builds; a RUN above its tenant's cap | not settled | [line ends are fixed](bugs/line-ends-change-a-build.md); the cap was not checked |
+| K33 | line ends in builds; a RUN above its tenant's cap | fixed | [line ends](bugs/line-ends-change-a-build.md); [a create's 400](bugs/cluster-refusal-blamed-on-a-line.md), which the cap gives too, though no test has a cap |
 | K34 | a shell with an EXIT trap | fixed | [bug](bugs/shell-forgets-state.md) |
 | K35 | brokered calls differ from the kernel's | not settled | not checked |
 | K36 | a short lack of threads reads as the program's | not settled | not checked |
@@ -54,7 +54,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K47 | the map cannot change while cell 0 is down | not settled | still so, by design: that log orders the map. It gives 503, and operations.md says so |
 | K48 | no verdict while all replicas keep restarting | open | [test](../internal/ledger/state/known_restarting_replicas_give_no_verdict_test.go) |
 | K49 | a store far over its quota is never swept | not settled |  |
-| K50 | keyed runs wait for a missing cell | not settled | not checked |
+| K50 | keyed runs wait for a missing cell | open | [test](../test/known/clients/sdk_new_run_waits_for_missing_cell.py), [why](bugs/new-run-waits-for-a-missing-cell.md) |
 | K51 | two untraced deaths in raftlog's tests | not settled | not looked into |
 | K52 | revoked tokens are served | fixed | [bug](bugs/revoked-token-is-served.md). A cut-off scheduler goes by its last tokens for 15 s, since promise 10 has it serve through short cuts |
 | K53 | a namesake gets a removed tenant's work | fixed | [bug](bugs/new-tenant-gets-a-removed-ones-work.md) |
@@ -147,8 +147,8 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | D15 | a stranger learns a snapshot's state | fixed | [bug](bugs/stranger-learns-of-a-deleted-snapshot.md) |
 | D16 | made-up snapshots fill the store | fixed | [bug](bugs/made-up-snapshots-fill-the-store.md), for strangers; a sandbox's own tenant still leaves tombstones |
 | D17 | a grown cluster has no `keys_kept_s` | fixed | [bug](bugs/cluster-of-one-cell-forgets-the-others.md) |
-| D18 | an evicted RUN reruns with the same request | not settled | by reading it still does |
-| D19 | a worker's 400 reads as the Dockerfile's failure | not settled | by reading, blame still takes every 400 so |
+| D18 | an evicted RUN reruns with the same request | fixed | [bug](bugs/evicted-run-is-rerun-as-it-was.md); tested only with a fake cluster |
+| D19 | a worker's 400 reads as the Dockerfile's failure | fixed | [bug](bugs/cluster-refusal-blamed-on-a-line.md) |
 | D20 | E2B scores an operator's kill | fixed | [bug](bugs/e2b-scores-an-operators-kill.md) |
 | D21 | Inspect forgets a spoiled command | fixed | [bug](bugs/trial-is-scored-though-spoiled.md) |
 | D22 | a look-up brings a tag back | fixed | `TestALookUpThatRenewsATagUndoesNoChangeToIt` |
@@ -159,36 +159,36 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | A1 | a parent's ARGs | fixed | [bug](bugs/stage-forgets-args.md) |
 | A2 | a dressed source of COPY | fixed | [bug](bugs/source-of-copy-is-dressed.md) |
 | A3 | an archive's hosts file | fixed | [bug](bugs/source-of-copy-is-dressed.md) |
-| A4 | a mount is undone by a copy | not settled | sockets, links and holes were not checked |
+| A4 | a mount is undone by a copy | open | [test](../test/known/images/sdk_mount_splits_hard_links.py), [a design that was not built](bugs/mount-splits-hard-links.md) |
 | A5 | chmod of an archive | fixed | [bug](bugs/copy-gives-wrong-modes.md) |
-| A6 | a secret's mode and owner | not settled | by reading they are still ignored, with no test |
+| A6 | a secret's mode and owner | fixed | [bug](bugs/secret-ignores-its-mode.md); a step that is not root's can still read a secret that names no mode or owner |
 | A7 | chown to an unknown name | fixed | [bug](bugs/copy-gives-wrong-modes.md) |
 | A8 | TARGETSTAGE | fixed | internal/build/plan.go sets it |
 | A9 | stray directories in an E2B copy | fixed | [bug](bugs/e2b-copy-matches-twice.md) |
 | A10 | patterns in an E2B copy | fixed | [bug](bugs/e2b-copy-matches-twice.md) |
 | A11 | large uids in an E2B copy | fixed | [bug](bugs/e2b-copy-matches-twice.md) |
 | A12 | links in an E2B copy | fixed | [bug](bugs/e2b-copy-matches-twice.md) |
-| A13 | from_dockerfile with a CMD | not settled | still refused, as docs/e2b.md now says |
+| A13 | from_dockerfile with a CMD | not settled | refused with an error, as docs/e2b.md says. Serving a start command would be a feature |
 | A14 | NeMo Gym needs bash | fixed | [bug](bugs/nemo-gym-needs-bash.md) |
-| A15 | NeMo Gym runs the entrypoint | not settled | it still does; not compared with the pinned release |
-| A16 | NeMo Gym has no default timeout | not settled | still none; not compared with the pinned release |
+| A15 | NeMo Gym runs the entrypoint | fixed | [bug](bugs/nemo-gym-refuses-an-entrypoint-that-ends.md) |
+| A16 | NeMo Gym has no default timeout | does not happen | in 0.4.0 `AsyncSandbox.exec` itself defaults to 180 s. Only an explicit `None` means no limit |
 | A17 | a new working directory is root's | fixed | [bug](bugs/new-workdir-is-roots.md) |
 | A18 | verifiers' default directory | fixed | [bug](bugs/verifiers-runs-outside-app.md) |
 | A19 | Inspect's 512 MiB | fixed | [bug](bugs/trial-is-scored-though-spoiled.md) |
 | A20 | mini-swe-agent's settings | fixed | `test_dockers_settings_are_served_or_refused` |
-| A21 | upload_file's mode, and a directory as its target | not settled | not checked |
+| A21 | upload_file's mode, and a directory as its target | fixed | sdk/python/tests/test_trial.py uploads a file of mode 0600 into a directory |
 | A22 | a copy fails inside a 200 | fixed | [bug](bugs/s3-failures-with-no-error.md) |
 | A23 | a listing that is cut short looks whole | fixed | [bug](bugs/s3-failures-with-no-error.md) |
 | A24 | a freeze gives `EINTR`, which is scored | fixed | [bug](bugs/short-freeze-interrupts-a-call.md), [in a container](bugs/eintr-death-is-missed-in-a-container.md) |
 | A25 | attributes of 4,001 to 4,064 bytes | open | [test](../test/known/images/large_attribute_refuses_a_snapshot.py) |
-| builds lead 1 | a second proxy denies a new template for 1 s | not settled | not checked |
+| builds lead 1 | a second proxy denies a new template for 1 s | fixed | [bug](bugs/proxy-denies-a-new-template.md) |
 | builds lead 2 | a URL with brackets | fixed | internal/build/copy.go gives curl -g |
 | cells lead 1 | `status` says `drained` while the last worker is only down | not settled | still so, by reading (cli/console/fleet.go) |
 | cells lead 2 | an added cell's only worker dies before it joins | not settled | still so, by reading: 503 until any worker joins, as limits.md says |
 | clients lead 1 | output through tee | fixed | `test_output_that_is_logged_through_tee_or_proc_arrives` |
-| clients lead 2 | run -o of a file that was not made | not settled | not checked |
+| clients lead 2 | run -o of a file that was not made | fixed | [bug](bugs/run-hides-a-missing-output-file.md) |
 | clients lead 3 | download of a hard link to a link | fixed | `test_links_survive_an_upload_and_fail_no_download` |
-| clients lead 4 | SWE-ReX's cat, Harbor's mean, the SWE-bench runner | not settled | [the runner is fixed](bugs/swe-bench-runner-scores-a-lost-sandbox.md); the others were not checked |
+| clients lead 4 | SWE-ReX's cat, Harbor's mean, the SWE-bench runner | not settled | [the runner is fixed](bugs/swe-bench-runner-scores-a-lost-sandbox.md). By reading, a freeze now shows without SWE-ReX's `cat`, and an agent that stops it holds up only its own call. Harbor's mean was not checked |
 | core lead 1 | a killed run wakes on a slow link | fixed | [bug](bugs/killed-run-wakes-on-a-slow-link.md) |
 | core lead 2 | an empty page is `caught_up` with gaps untried | fixed | [bug](bugs/partial-page-skips-untried-gaps.md) |
 | core lead 3 | one machine's large shipments wait for each other | not settled | not tried with dozens of workers |

@@ -1,6 +1,7 @@
 """A sandbox provider for NeMo Gym, which finds it by the name `swarmbox`."""
 
 import asyncio
+import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -13,7 +14,7 @@ from nemo_gym.sandbox.providers.base import (
 )
 
 from ._adapters import in_best_shell
-from ._errors import SandboxLost, SwarmboxError
+from ._errors import Conflict, SandboxLost, SwarmboxError
 from ._trial import Trial, as_text
 from ._types import Job, Reason, State
 
@@ -63,7 +64,8 @@ class SwarmboxProvider:
                     quiet = ["sh", "-c", 'exec "$@" >/dev/null 2>&1', "sh"]
                     await trial.sandbox.spawn([*quiet, *spec.entrypoint])
                 else:
-                    await trial.sandbox.run_entrypoint()
+                    with contextlib.suppress(Conflict):  # NeMo Gym's own providers need none
+                        await trial.sandbox.run_entrypoint()
         except BaseException as error:
             await trial.stop()
             if isinstance(error, SwarmboxError | OSError):

@@ -46,6 +46,11 @@ def test_nemo_gym(registry: str, tmp_path: Path) -> None:
     train("with_nemo_gym", f"{registry}/debian:test", tmp_path)
 
 
+def test_nemo_gym_in_an_image_whose_entrypoint_ends(registry: str, tmp_path: Path) -> None:
+    image = extend_debian(registry, "in-bash", {}, Entrypoint=["bash"])
+    train("with_nemo_gym_entrypoint", image, tmp_path)
+
+
 def with_swe_rex(registry: str) -> str:
     server = REPOSITORY / ".tools/swe-rex"
     files = {

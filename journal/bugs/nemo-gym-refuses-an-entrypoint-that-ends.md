@@ -1,0 +1,13 @@
+# NeMo Gym could not use an image whose entrypoint ends
+
+**Found by** a model that compared the adapters with their frameworks' source.
+
+**How it showed.** An image with `ENTRYPOINT ["bash"]` raised `SandboxCreateError`.
+
+**Cause.** The adapter failed as a container would. NeMo Gym 0.4.0's own providers never ask for the image's entrypoint.
+
+**Fix.** It is still started, as the manual had promised, and its end is no error.
+
+**Test.** `test_nemo_gym_in_an_image_whose_entrypoint_ends`.
+
+**Cost.** An entrypoint that fails goes unreported there.
