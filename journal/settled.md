@@ -11,11 +11,11 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K4 | a paused worker loses a sandbox within its request | open | [its test](../internal/worker/runtime/linux/known_paused_worker_loses_a_sandbox_within_its_request_test.go) |
 | K5 | a cut of 5 s fences workers of a crowded host | not settled | not tried |
 | K6 | leases lost on slow disks with a replica out of reach, or a leader's death on 650 ms links | not settled | hung disks on slow links are [fixed](bugs/hung-disks-on-slow-links-lose-a-cell.md). limits.md still admits the leader's death; no known test |
-| K7 | 128 waiting reads hold up an image's other sandboxes | not settled | a start now [outlasts an outage](bugs/start-and-file-call-give-up-on-the-store.md), but images.md still admits the loss |
+| K7 | 128 waiting reads hold up an image's other sandboxes | open | [test](../test/known/images/waiting_reads_hold_up_an_image.py); [no fix was built](bugs/waiting-reads-hold-up-an-image.md). The loss of a start, which images.md admits, was not reproduced |
 | K8 | a restore forgets sandboxes silently | fixed | [idle backup](bugs/restore-forgets-the-last-results.md), [cut-off worker](bugs/cut-off-worker-vouches-for-a-backup.md), which names what remains |
 | K9 | an expiring gap skips kept results | fixed | [bug](bugs/expiring-gap-skips-kept-results.md) |
 | K10 | a result is confirmed into an old copy | fixed | [bug](bugs/results-are-confirmed-into-an-old-copy.md); not tested behind a balancer |
-| K11 | results refused a week after a repair with no notes | open | [test](../internal/ledger/state/known_result_is_refused_a_week_after_a_repair_test.go); the fix was weighed, not built: it could give results twice |
+| K11 | results refused a week after a repair with no notes | no fix exists | [why](bugs/result-is-refused-a-week-after-a-repair.md), with its [test](../internal/ledger/state/known_result_is_refused_a_week_after_a_repair_test.go). The results stay on the worker's disk |
 | K12 | stolen CPU reads `timeout` | fixed | [bug](bugs/stolen-cpu-reads-timeout.md) |
 | K13 | unreaped children escape `cpu_time_s` | fixed | [bug](bugs/unreaped-children-escape-cpu-time.md) |
 | K14 | a warm job needs no import | open | [test](../test/known/verdicts/sdk_warm_job_needs_no_import.py) |
@@ -35,7 +35,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K28 | a cloned machine runs sandboxes twice | no fix exists | nothing of ours runs between the cloning and the second run: [bug](bugs/clone-of-a-running-machine.md). The mismatch of exit codes has no known test |
 | K29 | false losses from a very old disk, after an earlier repair | not settled | [the rest is fixed](tombstones.md#a-very-old-backup); this case has no test |
 | K30 | a replaced ledger process counts again | not settled | tenures are still not on disk (raftlog/core/tenure.go); not reproduced |
-| K31 | `stored` turns `lost` after a late tombstone or a flipped bit | not settled |  |
+| K31 | `stored` turns `lost` after a late tombstone or a flipped bit | open | [the late tombstone](bugs/late-tombstone-loses-a-stored-snapshot.md) has a test. A flipped bit is found only by a read, and snapshots.md allows `lost` then |
 | K32 | a fork splits hard links | not settled | snapshots.md states it, as Docker's behaviour |
 | K33 | line ends in builds; a RUN above its tenant's cap | fixed | [line ends](bugs/line-ends-change-a-build.md); [a create's 400](bugs/cluster-refusal-blamed-on-a-line.md), which the cap gives too, though no test has a cap |
 | K34 | a shell with an EXIT trap | fixed | [bug](bugs/shell-forgets-state.md) |
@@ -53,7 +53,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K46 | a stalled kernel with no cgroups | open | [its test](../test/known/verdicts/stall_without_cgroups_keeps_sandbox_accepted.py) |
 | K47 | the map cannot change while cell 0 is down | not settled | still so, by design: that log orders the map. It gives 503, and operations.md says so |
 | K48 | no verdict while all replicas keep restarting | open | [test](../internal/ledger/state/known_restarting_replicas_give_no_verdict_test.go) |
-| K49 | a store far over its quota is never swept | not settled |  |
+| K49 | a store far over its quota is never swept | no fix exists | to delete with no note makes a restored ledger wait or say `result_lost` ([options](marks.md#no-segment-is-deleted-before-its-expiry-is-noted)), and any ballast can be exceeded. `TestNoSegmentIsDeletedBeforeItsExpiryIsNoted` holds it to the error that it logs |
 | K50 | keyed runs wait for a missing cell | open | [test](../test/known/clients/sdk_new_run_waits_for_missing_cell.py), [why](bugs/new-run-waits-for-a-missing-cell.md) |
 | K51 | two untraced deaths in raftlog's tests | not settled | not looked into |
 | K52 | revoked tokens are served | fixed | [bug](bugs/revoked-token-is-served.md). A cut-off scheduler goes by its last tokens for 15 s, since promise 10 has it serve through short cuts |
@@ -82,7 +82,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K77 | a status is refused just before a verdict | open | [test](../internal/ledger/state/known_status_is_refused_just_before_a_verdict_test.go); dating state by the heard clock [gave wrong answers](bugs/status-refused-before-a-verdict.md), and was not tried again |
 | K78 | `List` gets 503 just after `cell add` | not settled | still so, by reading: the new cell refuses reads until it has its map and a worker. No known test |
 | K79 | more evictions than needed | not settled | not checked |
-| K80 | waits by ID make many segments | not settled |  |
+| K80 | waits by ID make many segments | not settled | still so, by reading: `collector/packer.go` trades up to 50 segments a second for those waits. Nothing is lost, and it was not measured again |
 | K81 | neighbours hold the worker's descriptors | not settled | not checked |
 | K82 | untraced stalls on loaded hosts | not settled | not checked |
 | K83 | cgroup v2 and swap | not settled | not run |
@@ -204,8 +204,8 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | operator lead 1 | the sweep frees nothing after restarts | fixed | [bug](bugs/sweep-frees-nothing.md) |
 | operator lead 2 | a collector lists another cluster's images | fixed | by reading: every listing checks the store before and after (`inOneLook`) |
 | operator lead 3 | a directory's `Put` truncates first | fixed | [bug](bugs/directory-store-truncates-first.md) |
-| snapshots lead 1 | pending snapshots' retries saturate a store | not settled |  |
-| snapshots lead 2 | a removed working directory gives 127 | not settled |  |
+| snapshots lead 1 | pending snapshots' retries saturate a store | not settled | by reading, each still retries about once a second. Not run on a faster store |
+| snapshots lead 2 | a removed working directory gives 127 | no fix exists | snapshots.md promises that deletions are kept, and the case "with no working directory" of `TestSnapshots` holds a fork to that. Not compared with Docker |
 | snapshots lead 3 | a pending snapshot's parent layer is evicted | fixed | [bug](bugs/nothing-reserved-for-promised-snapshots.md) |
 | snapshots lead 4 | the same as A25 | open | [test](../test/known/images/large_attribute_refuses_a_snapshot.py) |
 | snapshots lead 5 | sweeps were only read | fixed | [bug](bugs/sweep-frees-nothing.md) |

@@ -8,3 +8,6 @@
 
 **Considered, and not built.** A join could make a [tombstone](../tombstones.md) for the unknown incarnation that it names. But one that was shipped whole and then forgotten looks the same, so an old copy of a worker's disk would put results in their feeds twice.
 To tell them apart, a ledger would have to keep every incarnation of every earlier life for good. A worker that had been taken over could also use earlier lives' IDs with no limit of time.
+
+**Even that would not do.** An incarnation whose segments had expired before the repair is named only in the notes. Without them, an old copy of its disk looks just like a worker that has shipped nothing.
+One must be refused and the other taken, so no fix exists that keeps each result in its feed once.

@@ -1,0 +1,10 @@
+# A late tombstone loses a snapshot that has read stored (open)
+
+**Found by** the model that [made `lost` final](../snapshots.md#making-lost-final). `late_tombstone_loses_a_stored_snapshot` shows it, and is expected to fail. It has not been seen on a cluster.
+
+**How it shows.** A snapshot's record arrives after its worker is lost, just as a collector is writing its tombstone. The store holds that write until the doubt has lapsed. The snapshot reads `stored`, and then `lost`.
+
+**Cause.** A doubt lasts for a minute, and the store has no conditional write.
+
+**Weighed, and not built.** A doubt that never lapses gives 503 for ever if its collector dies. To bury whatever has a lapsed doubt would lose snapshots that had read `stored` before it.
+Sweeps now [leave the snapshot's objects for 7 days](unfinished-copy-of-store-loses-snapshots.md), so an operator can bring it back.
