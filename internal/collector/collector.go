@@ -98,14 +98,15 @@ type collector struct {
 	// The foundings that were marked in the store when the founding listedUnder was first heard.
 	foundings   []uint64
 	listedUnder uint64
-	// The latest receipt from the ledger, and the one that was in the store when this collector started.
-	receipt, storedReceipt []byte
-	receiptReadAt          time.Time
-	lastCommit             *nodev1.CommitResponse
-	packer                 packer
-	due                    *time.Timer // calls the packer again
-	storeErr               error       // why the store is taken to be down
-	probing                bool
+	// The latest announcement's answer whose receipt is kept, and the receipts that were last read from the store.
+	receipt        *nodev1.AnnounceResponse
+	storedReceipts [][]byte
+	receiptReadAt  time.Time
+	lastCommit     *nodev1.CommitResponse
+	packer         packer
+	due            *time.Timer // calls the packer again
+	storeErr       error       // why the store is taken to be down
+	probing        bool
 }
 
 // Run serves until ctx ends. It starts, and announces itself, whether or not the store is up.
@@ -216,7 +217,7 @@ func (c *collector) heard(resp *nodev1.AnnounceResponse) {
 	}
 	// Until then there is nothing to vouch for, and the ledger may be a restored one whose latest disks will yet come back.
 	if len(resp.Receipt) > 0 && c.hasCommitted.Load() {
-		c.receipt = resp.Receipt
+		c.receipt = resp
 	}
 	if time.Since(c.heardIDAt) > relistAfter {
 		c.listedUnder = 0

@@ -190,10 +190,7 @@ func TestAReceiptOutlivesItsCollectorInTheStore(t *testing.T) {
 	c := newCell(t)
 	first := c.start(t).await(true)
 	require.NoError(t, first.ship("a"))
-	require.Eventually(t, func() bool {
-		stored, _ := os.ReadFile(filepath.Join(c.dir, "cell-0", receiptName))
-		return string(stored) == "receipt 1"
-	}, patience, poll)
+	require.Equal(t, []string{"receipt 1"}, c.storedReceipts())
 	first.kill()
 	c.mu.Lock()
 	c.shown = nil

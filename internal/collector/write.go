@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -171,7 +172,7 @@ func (c *collector) putSmall(name string, data []byte) error {
 func (c *collector) put(ctx context.Context, name string, data []byte) error {
 	began := time.Now()
 	err := c.store.Put(ctx, c.folder(), name, data)
-	if err == nil && name != probeName && name != receiptName { // which another collector may be writing too
+	if err == nil && name != probeName && !strings.HasPrefix(name, receiptPrefix) { // which another collector may have replaced
 		if readErr := c.store.readBack(ctx, name); readErr != nil {
 			err = fmt.Errorf("reading %s back: %w", name, readErr)
 		}

@@ -32,5 +32,4 @@ The timer now only makes up for a failed write or a lost answer, and the ledger 
 | Store the receipt only while some worker is silent | A cut shows only after a second. |
 | Pass the receipt to the worker | It does nothing if another worker is the one that comes back. |
 
-**What remains.** A restored ledger for which such a worker vouches serves until a collector has read the store. Two collectors' writes can cross, so a backup from between two commits of the same moment can pass.
-While the object `receipt` fails, results are acknowledged without it.
+**What remains.** A restored ledger for which such a worker vouches serves until a collector has read the store. Crossed and failed writes of the receipt were [mended later](refused-or-late-receipt-hides-a-restore.md).
