@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,4 +53,25 @@ func TestARepairedCellDoesNotWaitForOneThatIsBeingAdded(t *testing.T) {
 	require.True(t, l.isRecoveringMaps())
 	require.NoError(t, l.recoverMaps(t.Context()))
 	require.False(t, l.isRecoveringMaps())
+}
+
+func TestACellThatHasJustBeenAddedAnswersBeforeAWorkerHasJoined(t *testing.T) {
+	for _, sawItBegin := range []bool{true, false} {
+		ledgers := topology.Ledgers{{"a:1"}, {"b:1"}}
+		cfg := Config{Cell: 1, Ledgers: ledgers, AddedCells: 1, Logger: slog.New(slog.DiscardHandler)}
+		l := newLedger(t.Context(), cfg, func(m raftlog.Machine) Log { return &loneLog{machine: m} })
+		defer l.cells.Close()
+		if sawItBegin {
+			l.state.CaughtUp(time.Now())
+		}
+		l.state.Apply(&ledgerv1.Batch{Commands: []*ledgerv1.Command{
+			l.state.Founding(newID, false, 1, 1), {Map: ledgers.FirstMap([]string{earlierID, newID})},
+		}}, time.Now())
+		l.state.CaughtUp(time.Now())
+		if err := l.refusal(nodev1.Ledger_List_FullMethodName); sawItBegin {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "no worker has joined", "its disk may be a copy from before one did")
+		}
+	}
 }

@@ -135,7 +135,9 @@ var readsOfHistory = map[string]bool{
 
 // whyHistoryIsInDoubt returns nil once a worker or the store has had the chance to show that this log lacks some of the cell's history.
 func (l *ledger) whyHistoryIsInDoubt() error {
-	if peek(l, func(s *state.State) bool { return !s.HasHadWorkers() && !s.FollowsALoss() }) {
+	// A cell is added only once a worker has asked to join it, and a replica that saw it begin has no old disk.
+	justAdded := l.cfg.Cell >= len(l.cfg.firstLedgers()) && peek(l, (*state.State).SawLifeBegin)
+	if !justAdded && peek(l, func(s *state.State) bool { return !s.HasHadWorkers() && !s.FollowsALoss() }) {
 		return sandbox.Unavailable("no worker has joined cell %d yet. If this is not its first start, its ledger's disks and its store are both missing", l.cfg.Cell)
 	}
 	return l.whyMayBeRolledBack()

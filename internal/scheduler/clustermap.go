@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,6 +21,8 @@ import (
 
 // confirmedFor is less than it takes a new cell to get its map, its workers and a sandbox.
 const confirmedFor = 100 * time.Millisecond
+
+var errNewCell = sandbox.Unavailable("this scheduler has only just heard of a new cell; send the call again")
 
 // knownCells is the cells that every part of the scheduler has been told of.
 type knownCells struct {
@@ -121,30 +124,42 @@ func (s *Scheduler) checkCellsLater(ctx context.Context) (hadAll func() error) {
 	return func() error {
 		err := s.confirmCells(ctx)
 		if err == nil && len(s.ledgers()) > had {
-			return sandbox.Unavailable("this scheduler has only just heard of a new cell; send the call again")
+			return errNewCell
 		}
 		return err
 	}
 }
 
 // checkCellsOfFeed lets a page that need not be up to date go by the digests, which bring each new map.
-func (s *Scheduler) checkCellsOfFeed(ctx context.Context, catchUp bool) (hadAll func() error) {
+func (s *Scheduler) checkCellsOfFeed(catchUp bool) func(context.Context) (hadAll func() error) {
 	if !catchUp && s.view.HearsAny(time.Now()) {
-		return func() error { return nil }
+		return func(context.Context) func() error { return func() error { return nil } }
 	}
-	return s.checkCells(ctx)
+	return s.checkCells
 }
 
-// withAllCells withholds the answer of a call that left out a cell without knowing it.
-func withAllCells[Req, Resp any](ctx context.Context, hadAll func() error, call func(context.Context, Req) (*Resp, error), req Req) (*Resp, error) {
-	resp, err := call(ctx, req)
-	if err == nil {
-		err = hadAll()
-	}
+// withAllCells withholds the answer of a call that left out a cell without knowing it, and makes the call again.
+func withAllCells[Req, Resp any](ctx context.Context, check func(context.Context) (hadAll func() error), call func(context.Context, Req) (*Resp, error), req Req) (resp *Resp, _ error) {
+	err := againForNewCells(func() (err error) {
+		hadAll := check(ctx)
+		if resp, err = call(ctx, req); err != nil {
+			return err
+		}
+		return hadAll()
+	})
 	if err != nil {
 		return nil, err
 	}
 	return resp, nil
+}
+
+// againForNewCells repeats a call as its client would, once for each time that the cluster grows under it.
+func againForNewCells(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, errNewCell) {
+			return err
+		}
+	}
 }
 
 // checkCellOf returns nil if the scheduler knows a sandbox's cell, or has just come to.

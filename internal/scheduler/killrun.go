@@ -33,7 +33,8 @@ func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 	if err := s.checkCaller(ctx); err != nil {
 		return nil, err
 	}
-	return withAllCells(ctx, s.checkCellsLater(ctx), s.killRun, req)
+	req.Key = cmp.Or(req.Key, rand.Text()) // so that to repeat it is no second call
+	return withAllCells(ctx, s.checkCellsLater, s.killRun, req)
 }
 
 func (s *Scheduler) killRun(ctx context.Context, req *apiv1.KillRunRequest) (*apiv1.KillRunResponse, error) {

@@ -90,7 +90,6 @@ func (s *Scheduler) awaitStatus(ctx context.Context, sb *apiv1.Sandbox) (state a
 	return state
 }
 
-// setRunPaused changes no cell unless all have answered, or the caller can do without some. ledger/state/pause.go says why it is safe.
 func (s *Scheduler) setRunPaused(ctx context.Context, req *apiv1.PauseRunRequest, paused bool) (*apiv1.PauseRunResponse, error) {
 	if err := sandbox.CheckRun(req.Run); err != nil {
 		return nil, err
@@ -99,7 +98,14 @@ func (s *Scheduler) setRunPaused(ctx context.Context, req *apiv1.PauseRunRequest
 	if err != nil {
 		return nil, err
 	}
-	stillHadAll := s.checkCellsLater(ctx)
+	attempt := func(ctx context.Context, req *apiv1.PauseRunRequest) (*apiv1.PauseRunResponse, error) {
+		return s.setRunPausedInCells(ctx, req, call)
+	}
+	return withAllCells(ctx, s.checkCellsLater, attempt, req)
+}
+
+// setRunPausedInCells changes no cell unless all have answered, or the caller can do without some. ledger/state/pause.go says why it is safe.
+func (s *Scheduler) setRunPausedInCells(ctx context.Context, req *apiv1.PauseRunRequest, call *nodev1.SetRunPausedRequest) (*apiv1.PauseRunResponse, error) {
 	hadAll := s.checkCells(ctx)
 	order, dates := ledgerclient.NewPauseOrder(time.Now()), make([]*nodev1.PauseDate, len(s.ledgers()))
 	missing, err := s.inCells(len(dates), req.Partial, func(cell uint32) (err error) {
@@ -127,9 +133,6 @@ func (s *Scheduler) setRunPaused(ctx context.Context, req *apiv1.PauseRunRequest
 		}
 		return sendInOrder(ctx, s.ledgers()[cell], order, call, dates[cell])
 	})
-	if err == nil {
-		err = stillHadAll()
-	}
 	return &apiv1.PauseRunResponse{Missing: missing}, err
 }
 

@@ -18,7 +18,7 @@ const defaultListLimit, maxListLimit = 1000, 10_000
 
 // ListRuns goes in order of name, so its cursor is just the last name.
 func (s *Scheduler) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*apiv1.ListRunsResponse, error) {
-	return withAllCells(ctx, s.checkCells(ctx), s.listRuns, req)
+	return withAllCells(ctx, s.checkCells, s.listRuns, req)
 }
 
 func (s *Scheduler) listRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*apiv1.ListRunsResponse, error) {
@@ -101,7 +101,7 @@ func sumRuns(cells []*apiv1.ListRunsResponse) map[string]*apiv1.Run {
 
 // List goes in order of ID, so its cursor is just the last ID.
 func (s *Scheduler) List(ctx context.Context, req *apiv1.ListRequest) (*apiv1.ListResponse, error) {
-	return withAllCells(ctx, s.checkCells(ctx), s.list, req)
+	return withAllCells(ctx, s.checkCells, s.list, req)
 }
 
 func (s *Scheduler) list(ctx context.Context, req *apiv1.ListRequest) (*apiv1.ListResponse, error) {
@@ -180,16 +180,18 @@ func (s *Scheduler) list(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 }
 
 func (s *Scheduler) ReadFeed(ctx context.Context, req *apiv1.ReadFeedRequest) (*apiv1.ReadFeedResponse, error) {
-	return withAllCells(ctx, s.checkCellsOfFeed(ctx, req.CatchUp), s.feed.Read, req)
+	return withAllCells(ctx, s.checkCellsOfFeed(req.CatchUp), s.feed.Read, req)
 }
 
 // ReadFeedStream implements the API.
 func (s *Scheduler) ReadFeedStream(req *apiv1.ReadFeedRequest, stream apiv1.Swarmbox_ReadFeedStreamServer) error {
-	hadAll := s.checkCellsOfFeed(stream.Context(), req.CatchUp)
-	return s.feed.Stream(stream.Context(), req, func(page *apiv1.ReadFeedResponse) error {
-		if err := hadAll(); err != nil {
-			return err
-		}
-		return stream.Send(page)
+	return againForNewCells(func() error {
+		hadAll := s.checkCellsOfFeed(req.CatchUp)(stream.Context()) // it gives one answer, so it fails before any page is sent
+		return s.feed.Stream(stream.Context(), req, func(page *apiv1.ReadFeedResponse) error {
+			if err := hadAll(); err != nil {
+				return err
+			}
+			return stream.Send(page)
+		})
 	})
 }

@@ -64,7 +64,7 @@ func (s *Scheduler) RemoveTenant(ctx context.Context, req *apiv1.RemoveTenantReq
 	tenant, recorded := tenants.LastRemoved(cmp.Or(changed, read), req.Name)
 	if err = s.killListedRuns(ctx, tenant); err == nil && recorded {
 		// Workers kill the tenant's sandboxes once they have the map. This waits for that, even for those that were never published.
-		_, err = withAllCells(ctx, s.checkCellsLater(ctx), s.killRun, &apiv1.KillRunRequest{Run: sandbox.AllRunsOf(tenant)})
+		_, err = withAllCells(ctx, s.checkCellsLater, s.killRun, &apiv1.KillRunRequest{Run: sandbox.AllRunsOf(tenant)})
 	}
 	return &apiv1.Empty{}, err
 }

@@ -26,7 +26,7 @@ func (s *State) noteDrained(inc *incarnation) {
 // missingWorkers names those whose disks may have results. It is for a cell in which none is serving.
 func (s *State) missingWorkers() (names []string) {
 	for _, inc := range s.incarnations {
-		if !inc.Drained && !inc.Shipped && !inc.saidDrained() && inc.Worker.Name != "" { // 0.4.0 marked none
+		if !inc.Drained && !inc.Shipped && !inc.saidDrained() && inc.Worker.Name != "" { // earlier versions marked none
 			names = append(names, inc.Worker.Name)
 		}
 	}
