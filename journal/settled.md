@@ -39,8 +39,8 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K32 | a fork splits hard links | not settled | snapshots.md states it, as Docker's behaviour |
 | K33 | line ends in builds; a RUN above its tenant's cap | fixed | [line ends](bugs/line-ends-change-a-build.md); [a create's 400](bugs/cluster-refusal-blamed-on-a-line.md), which the cap gives too, though no test has a cap |
 | K34 | a shell with an EXIT trap | fixed | [bug](bugs/shell-forgets-state.md) |
-| K35 | brokered calls differ from the kernel's | not settled | not checked |
-| K36 | a short lack of threads reads as the program's | not settled | not checked |
+| K35 | brokered calls differ from the kernel's | open | [its test](../test/known/verdicts/stop_interrupts_a_threaded_splice.py). Whether `sendfile` drops a reset was not checked |
+| K36 | a short lack of threads reads as the program's | not settled | by reading it still does: `threads-max` is looked at once a second. A test would have to change that setting of the host |
 | K37 | a move in the freezer, or a debugger, is a stop that never ends | not settled | Only [a neighbour's tidying](bugs/freeze-never-ends.md) is fixed. |
 | K38 | a paused sandbox reads `lost` only at its resume | not settled |  |
 | K39 | a cookie of bare JSON is dropped | fixed | [bug](bugs/port-proxy-drops-a-json-cookie.md) |
@@ -70,7 +70,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K63 | a stranger learns a worker's name | fixed | [bug](bugs/revoked-token-is-served.md) |
 | K64 | a host named `public` | fixed | the changelog has the upgrade step |
 | K65 | starts wait for the lock on cgroups | open | [its test](../test/known/stalls/removed_cgroups_hold_up_starts.py) |
-| K66 | the rollouts never passed | not settled | At 32 live, in 170 s, 14 of 25 gates passed. No verdict was wrong or missing, and nothing was lost on a live machine |
+| K66 | the rollouts never passed | not settled | At 32 live, in 170 s, [17 of 25 gates pass](rollouts.md#two-gates-that-failed-for-the-set-up). No command erred, no verdict was wrong or missing, and nothing was lost on a live machine. It was not run larger |
 | K67 | a slow host starts late | open | [its test](../test/known/stalls/slow_host_starts_accepted_sandboxes_late.py) |
 | K69 | a tenant gets 82% of its share | open | [test](../internal/scheduler/shares/known_swinging_hosts_are_shared_unfairly_test.go), [attempts](bugs/swinging-hosts-are-shared-unfairly.md) |
 | K70 | one tenant takes schedulers, bandwidth and the store | open | [test](../test/known/holes/tenant_fills_the_store_for_all.py), for the store only |
@@ -81,7 +81,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K76 | lists lag in a burst on slow links | open | [test](../test/known/leases/exits_in_a_burst_are_late_on_slow_link.py); admitting by bytes of news was not tried |
 | K77 | a status is refused just before a verdict | open | [test](../internal/ledger/state/known_status_is_refused_just_before_a_verdict_test.go); dating state by the heard clock [gave wrong answers](bugs/status-refused-before-a-verdict.md), and was not tried again |
 | K78 | `List` gets 503 just after `cell add` | not settled | still so, by reading: the new cell refuses reads until it has its map and a worker. No known test |
-| K79 | more evictions than needed | not settled | not checked |
+| K79 | more evictions than needed | not settled | not measured again. Each of those sandboxes is above its request, so none is promised its life. [One needless eviction](bugs/ended-program-is-evicted.md) is fixed |
 | K80 | waits by ID make many segments | not settled | still so, by reading: `collector/packer.go` trades up to 50 segments a second for those waits. Nothing is lost, and it was not measured again |
 | K81 | neighbours hold the worker's descriptors | not settled | not checked |
 | K82 | untraced stalls on loaded hosts | not settled | not checked |
@@ -103,8 +103,8 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | W12 | a lean command's wait for cgroups; a start behind hung reads | not settled | By reading, `join.c` now covers lean sandboxes. [Starts](bugs/start-and-file-call-give-up-on-the-store.md) outlast an outage. |
 | W13 | a relay before the E2B proxy; slow links | not settled | both are still only in docs/e2b.md |
 | W15 | the test of moved replicas skipped some | fixed | `TestEveryReplicaMovesUnderALiveSandbox` requires every old replica to refuse |
-| W16 | two tests of eviction were loosened | not settled | not checked |
-| W17 | no cluster stops beside a load | not settled | not checked |
+| W16 | two tests of eviction were loosened | not settled | both are still in the quiet step, and the program is as it was loosened |
+| W17 | no cluster stops beside a load | open | [the stall's test](../test/known/stalls/removed_cgroups_hold_up_starts.py). No scenario stops workers beside another cluster's load |
 | W18 | a failure in a worker's pause has only `frozen_s` | fixed | It is `unscorable`: `TestAnOutcomeSaysHowLongItWasFrozen`, test_frozen.py |
 | W19 | HumanEval's reruns are not counted | fixed | `test_nothing_is_run_again_for_any_cause_on_a_host_with_cores_to_spare`. The test that oversells still counts only losses. |
 | W20 | the judge asked for 80% | fixed | `test/independent/judge.py` asks for 90% |
@@ -112,7 +112,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | W23 | two tests can pass without their fault | fixed in part | the test of cgroups requires a removal. The one of a paused worker can still pass without its fault |
 | W24 | test_commands tries five times | fixed in part | `test_commands` has one try, and `TestACommandThatIsSlowToReadGetsAllItsInput` is back. A large write over a slow link still has no test in the proxy |
 | W25 | P9's excuses, and the independent judge's | not settled | a bound on P9's excuse is written, and finds a planted bug, but is not yet in. The judge's excuse stays |
-| W26 | a worker's stop is not timed | not settled | By reading, `Node.Stop` kills a worker after 10 s, even while it removes cgroups |
+| W26 | a worker's stop is not timed | not settled | four workers with 400 slots stopped in 0.9 s at SIGINT, and left no cgroup. Nor did a drain, or a kill and one later worker. No test times it, and `Node.Stop` still kills after 10 s, which leaves the rest to the host's next worker |
 | W27 | limits followed the design | not settled | not checked |
 | W28 | the independent check in CI | not settled | the self-test passes, but make test runs neither it nor a plan |
 | W29 | cgroup v2 in CI | not settled | not tried |
@@ -125,7 +125,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | W36 | a slow store fires a test's own timer | open | A long wait sets `starved`, so what is left is W2's [test](../internal/worker/runtime/linux/known_starved_runner_without_a_signal_is_scored_test.go). |
 | W37 | pending snapshots are not bounded in bytes | fixed | [bug](bugs/nothing-reserved-for-promised-snapshots.md) |
 | W38 | builds reach private hosts | fixed | [bug](bugs/build-reaches-private-hosts.md), and K53 |
-| W39 | a new hard link loses a root's readers | not settled |  |
+| W39 | a new hard link loses a root's readers | open | [its test](../test/known/host/new_hard_link_loses_a_roots_readers.py). A write in place during a flood of opens has none |
 | W40 | counters pass between runs | fixed | as K61 |
 | W41 | sandboxes exhaust threads or ports | not settled | not checked |
 | W42 | a store that does not fsync; a key with no date | no fix exists | S3 has no such request, and a required date breaks documented programs: [bug](bugs/store-that-does-not-fsync.md) |
@@ -197,9 +197,9 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | faults lead 2 | `WaitResult` gives up in an outage | fixed | [bug](bugs/wait-for-a-stored-result-gives-up.md) |
 | faults lead 3 | a false call for consent in `init` | not settled | not checked |
 | host lead 1 | steal, a freeze and `KillRun` together | not settled | not tried |
-| host lead 2 | `Enclose` holds up the lease | not settled | not checked |
-| host lead 3 | a waiting start is forgotten after 3 s | not settled | `Host.Idle` still looks only at recent ticks |
-| host lead 4 | new workers make cgroups all at once | not settled | not checked |
+| host lead 2 | `Enclose` holds up the lease | not settled | by reading it still does, but only before an incarnation's first sandbox, so a second fence costs time and loses none |
+| host lead 3 | a waiting start is forgotten after 3 s | does not happen | by reading: each publish counts a worker's stuck starts again (`Desk.Report`), and its own oldest start closes it (`longestWait`) |
+| host lead 4 | new workers make cgroups all at once | open | they still do (`stockUp`). It is the stall of [this test](../test/known/stalls/removed_cgroups_hold_up_starts.py) |
 | host lead 5 | a quota for each slot after a wave of exits | not settled | not checked |
 | operator lead 1 | the sweep frees nothing after restarts | fixed | [bug](bugs/sweep-frees-nothing.md) |
 | operator lead 2 | a collector lists another cluster's images | fixed | by reading: every listing checks the store before and after (`inOneLook`) |
