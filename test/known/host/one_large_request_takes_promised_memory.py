@@ -7,25 +7,18 @@ import base64
 import time
 
 from _host import memory_host, states
-from rig import CONTROL, background, need, small_cluster, until, verdict
+from rig import CONTROL, background, small_cluster, verdict
 
-HOST_MIB, MARGIN_MIB, READER_MIB = 2048, 256, 16
+HOST_MIB, MARGIN_MIB, READER_MIB, SLOTS = 2048, 256, 16, 4
 LARGE_MIB = HOST_MIB - MARGIN_MIB - 2 * READER_MIB
 
-cluster = small_cluster(workers=2, slots=8)
+cluster = small_cluster(workers=2, slots=SLOTS)
 memory_host(HOST_MIB).holds(*cluster.of("worker"))
 api = cluster.up().api
-readers = {}  # by worker
-
-
-def each_worker_has_a_reader():
-    box = api.create_running(idle=True, memory_mib=READER_MIB)
-    if readers.setdefault(api.call("GET", f"/v1/sandboxes/{box}")[1]["worker"], box) != box:
-        api.call("DELETE", f"/v1/sandboxes/{box}")
-    return len(readers) == 2
-
-
-need(until(each_worker_has_a_reader, 20), "one worker took every sandbox")
+boxes = [api.create_running(idle=True, memory_mib=READER_MIB, cpu_millis=100) for _ in range(SLOTS + 1)]  # too many for one worker
+readers = {api.call("GET", f"/v1/sandboxes/{box}")[1]["worker"]: box for box in boxes}
+for box in set(boxes) - set(readers.values()):
+    api.call("DELETE", f"/v1/sandboxes/{box}")
 large = api.create_running(idle=True, memory_mib=LARGE_MIB)
 
 stdin = base64.b64encode(bytes(1 if CONTROL else 90 << 20)).decode()
