@@ -12,6 +12,8 @@ neither marked nor shipped, and reads `drained` only if there are none. A repair
 **Test.** `TestACellIsVacatedOnlyOnceEveryWorkerHasDrained`, `TestARepairedCellIsNotVacatedWhileAWorkerIsAway`, `TestAGoodbyeSaysDrainingOnlyIfTheDrainIsComplete`, `TestStatusSaysDrainedOnlyOfAVacatedCell`.
 
 **Cost.** `Fleet.Cell` has two more fields, and a drained worker tries its goodbye for up to 8.4 s. A cell reads `workers missing`, though nothing is at risk, if a goodbye was lost, if a worker died with an empty spool, or after a rebuild, since notes lack the mark.
-To start the named workers once clears that. A worker of 0.4.0 that is interrupted as it drains still counts as drained.
+To start the named workers once clears that.
+
+**What failed.** A model that tested the fix found that an earlier version's worker says `draining` when it is interrupted too. So the ledger does not believe a goodbye that leaves a published result unstored.
 
 **Wrong guess.** The fix was first put off because a machine that is gone for good seemed to need a new command. A worker of its name on an empty directory does that, as it already did for a lost disk.

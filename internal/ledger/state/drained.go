@@ -7,15 +7,17 @@ import "slices"
 // maxMissingWorkers bounds a digest.
 const maxMissingWorkers = 64
 
-func (inc *incarnation) saidDrained() bool { return inc.Last.Leaving && inc.Last.Draining }
+// saidDrained is false if it left sandboxes or results behind. A worker of an earlier version says draining all the same.
+func (inc *incarnation) saidDrained() bool {
+	return inc.Last.Leaving && inc.Last.Draining && !inc.Retired && !inc.Last.EarlierNews
+}
 
-// noteDrained follows each publish. A worker that drains speaks for the earlier ones of its name, which is how
+// noteDrained follows a goodbye. A worker that drains speaks for the earlier ones of its name, which is how
 // an operator gives up a disk that is gone.
 func (s *State) noteDrained(inc *incarnation) {
 	if !s.head.Upgraded || !inc.saidDrained() {
 		return
 	}
-	inc.Drained = true
 	for _, earlier := range s.incarnations {
 		if (earlier.Ended || earlier.Retired) && earlier.Worker.Name == inc.Worker.Name {
 			earlier.Drained = true

@@ -9,7 +9,7 @@ import (
 )
 
 func (w *testWorker) sayGoodbye(drained bool) {
-	w.next.Leaving, w.next.Draining, w.silent = true, drained, true
+	w.next.Leaving, w.next.Draining, w.next.EarlierNews, w.silent = true, drained, false, true
 	w.publish()
 }
 
@@ -18,7 +18,8 @@ func TestACellIsVacatedOnlyOnceEveryWorkerHasDrained(t *testing.T) {
 		then    func(c *testCell, w *testWorker)
 		missing []string
 	}{
-		"it drains":                  {func(_ *testCell, w *testWorker) { w.sayGoodbye(true) }, nil},
+		"it drains": {func(_ *testCell, w *testWorker) { w.ship(2, 2, 3); w.sayGoodbye(true) }, nil},
+		"an earlier version is stopped as it drains": {func(_ *testCell, w *testWorker) { w.sayGoodbye(true) }, []string{"w1"}},
 		"it is down":                 {func(*testCell, *testWorker) {}, []string{"w1"}},
 		"it goes down as it drains":  {func(_ *testCell, w *testWorker) { w.next.Draining = true; w.publish() }, []string{"w1"}},
 		"it is stopped":              {func(_ *testCell, w *testWorker) { w.sayGoodbye(false) }, []string{"w1"}},
@@ -30,6 +31,7 @@ func TestACellIsVacatedOnlyOnceEveryWorkerHasDrained(t *testing.T) {
 			c.joinAs(w.info.Name, "a").sayGoodbye(true)
 		}, nil},
 		"it drains, is started again and goes down": {func(c *testCell, w *testWorker) {
+			w.ship(2, 2, 3)
 			w.sayGoodbye(true)
 			c.joinAs(w.info.Name, "a").silent = true
 		}, []string{"w1"}},

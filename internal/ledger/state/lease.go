@@ -236,12 +236,12 @@ func (s *State) publish(c *ledgerv1.Command, now time.Time) {
 	inc.Last.Stalled, inc.Last.StartsLate = req.Stalled || p.ChangesDeferred, req.StartsLate || p.ChangesDeferred
 
 	s.hearWitness(inc)
-	s.noteDrained(inc)
 	switch {
 	case c.Retires && inc.hasOpenRecords():
 		s.retire(inc, now)
 	case req.Leaving:
 		s.end(inc)
+		s.noteDrained(inc)
 	}
 }
 
