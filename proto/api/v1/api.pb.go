@@ -3493,7 +3493,7 @@ type Usage struct {
 	// so above 0.8 s the outcome says nothing about the program, whatever its exit code. Do not score it.
 	FrozenS float64 `protobuf:"fixed64,4,opt,name=frozen_s,json=frozenS,proto3" json:"frozen_s,omitempty"`
 	// For some stretch it was stalled for a third of the time and half a second more, so its own timers may have fired.
-	// If it then exited with a code other than 0, do not score it: run it again with its requests equal to its limits.
+	// If it may then have failed, it is unscorable: run it again with its requests equal to its limits.
 	Starved       bool `protobuf:"varint,600,opt,name=starved,proto3" json:"starved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3846,7 +3846,7 @@ func (x *Terminal) GetColumns() uint32 {
 //
 // A sandbox keeps output up to 1/16 of its memory_mib, and at least 4 MiB. Beyond that its oldest output
 // is dropped, and reading there gives expired. Output of a running command that has not been sent to any
-// reader is never dropped: the command waits instead, as it would for a full pipe.
+// reader is never dropped, unless it has drop_unread or was sent signal 9: the command waits instead, as it would for a full pipe.
 type ExecEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In an event that has both, stdout comes before stderr.

@@ -78,7 +78,7 @@ enum { START_WAIT_MS = 200 };
 enum { MIN_START_LIMIT_US = 30 * 1000 * 1000 };
 // A clock that stands still just before the deadline must not make us spin.
 enum { MIN_WAIT_US = 1000 };
-// A program that ends within this time cannot have been starved: see starvedAfter in ../../stalls.go.
+// A program that ends within this time cannot have been starved: see starvedAfter in ../../timeouts.go.
 enum { BRIEF_US = 500 * 1000 };
 // A host that stalls a program makes its worker late too. So a deadline waits this long for an extension that may be owed.
 enum { GRACE_US = 2 * 1000 * 1000 };
