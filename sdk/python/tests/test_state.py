@@ -397,6 +397,23 @@ def test_a_starved_failure_is_run_again_with_its_limits_reserved(rejection: pb.E
     assert story.state.jobs.open == story.state.offers.unanswered == 0
 
 
+def test_jobs_that_starve_each_other_twice_are_run_a_few_at_a_time() -> None:
+    keys = [f"k{number}" for number in range(128)]
+    story = Story(*keys, max_reruns=2)
+    crowds: list[int] = []
+    while story.state.jobs.open:
+        live = [request.key for request in story.sent[sum(crowds) :]]
+        assert live, "the jobs that wait are never sent"
+        crowds.append(len(live))
+        for key in live:
+            story.accept(key, key)
+        usage = pb.Usage(starved=len(live) > 8)
+        for key in live:
+            story.page(pb.Result(id=key, reason=pb.completed, exit_code=1, usage=usage))
+    assert crowds == [128, 128, *[8] * 16]
+    assert story.outcomes() == ", ".join(f"Result {key}~rerun2" for key in keys)
+
+
 @pytest.mark.parametrize(("reason", "request_mib"), [(pb.evicted, 0), (pb.reason_unspecified, 64)])
 def test_only_an_eviction_raises_a_lost_jobs_requests(reason: pb.Reason, request_mib: int) -> None:
     story = Story(max_reruns=1)

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from ._errors import Conflict, SandboxLost
-from ._types import MAX_FROZEN_S, ExecResult, Exit, Reason, Usage
+from ._types import MAX_FROZEN_S, ExecResult, Exit, Reason
 
 _MAX_ARGUMENT_BYTES = 1 << 20  # more than Linux takes, and less than the platform does
 _FAILED_TO_START_CODE = 127
@@ -44,10 +44,11 @@ def check_scorable(done: Exit) -> None:
     if done.reason is Reason.KILLED:
         raise Conflict("the command was killed from outside its sandbox, or the sandbox has ended")
     if not done.scorable:
-        raise delayed(done.usage)
+        raise delayed(done)
 
 
-def delayed(usage: Usage) -> SandboxLost:
-    if usage.frozen_s > MAX_FROZEN_S:
+def delayed(done: Exit) -> SandboxLost:
+    usage = done.usage
+    if usage.frozen_s > MAX_FROZEN_S or done.unscorable == "frozen":
         return SandboxLost(f"the platform froze the command for {usage.frozen_s:.1f} s")
     return SandboxLost(f"the command was starved of a CPU or a disk for {usage.stalled_s:.1f} s")

@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from ._crowd import Crowd
 from ._errors import BadRequest, Conflict, SandboxLost, SwarmboxError
 from ._proto import api_pb2 as pb
 from ._request import Request, Sealer, fingerprint, key_of_try
@@ -37,6 +38,7 @@ class OpenJob:
     """After the first."""
     losses: int = 0
     kills: int = 0
+    was_starved: bool = False
     earlier_ids: tuple[str, ...] = ()
     """Of its earlier tries."""
     key_may_be_gone: bool = False
@@ -62,6 +64,7 @@ class Jobs:
         self._shelf = shelf
         self._sealer = sealer
         self._offer = offer
+        self._starved = Crowd(offer)
         self._by_key: dict[str, OpenJob] = {}  # of every try
         self._by_fingerprint: dict[bytes, OpenJob | None] = {}  # None once it has its outcome
         self._used_keys: set[str] = set()  # only the trainer's, so that an endless run stays small
@@ -186,19 +189,24 @@ class Jobs:
         else:
             if cause != "killed":
                 self.reruns[cause] += 1
-            self.try_again(job, reserve_limits=cause in ("starved", "evicted"))
+            self.try_again(job, cause)
 
-    def try_again(self, job: OpenJob, *, reserve_limits: bool = False) -> None:
+    def try_again(self, job: OpenJob, cause: LossCause | None = None) -> None:
         self.tried_again = True
+        self._starved.leave(job)
         self.by_id.pop(job.sandbox_id, None)
         job.request.withdrawn = True
         job.earlier_ids += (job.sandbox_id,)
         job.sandbox_id, job.ended = "", False
         job.tries += 1
         job.request = job.request.as_try(job.key, job.tries)
-        job.request.reserves_limits |= reserve_limits
+        job.request.reserves_limits |= cause in ("starved", "evicted")
         self._by_key[job.request.key] = job
-        self._offer(job.request)
+        if cause == "starved":
+            self._starved.join(job, job.request, again=job.was_starved)
+            job.was_starved = True
+        else:
+            self._offer(job.request)
         self._take_candidate(job)
 
     def _match(self, result: pb.Result) -> OpenJob | None:
@@ -216,6 +224,7 @@ class Jobs:
     def _close(self, job: OpenJob, outcome: Ready | None) -> None:
         self.open -= 1
         self._passed.discard(job)
+        self._starved.leave(job)
         job.request.withdrawn = True
         self.by_id.pop(job.sandbox_id, None)
         del self._by_key[job.key]

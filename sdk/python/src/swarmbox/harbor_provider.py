@@ -170,7 +170,7 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
                 user="" if user is None else str(user),
             )
             if done.usage.starved and _VERIFIER_LOGS in command:  # it exits with 0 if tests fail
-                trial.mark.spoil(delayed(done.usage))
+                trial.mark.spoil(delayed(done))
                 trial.mark.check()
         if done.reason is Reason.TIMEOUT:
             raise RuntimeError(f"Command timed out after {timeout_sec} seconds")  # as with Docker
