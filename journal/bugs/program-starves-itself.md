@@ -27,3 +27,6 @@ Spreading the third tries over up to 10 s left that at 2 of 3, and was dropped.
 The intervals before the first look that found a thread runnable stayed in doubt for good. And a look during a handover found two threads, which halved the stall.
 Now that first look clears the earlier intervals too. Threads whose times fit one after another are not doubted if no more are runnable than two, or than their CPUs.
 `TestAPoolIsStarvedWhicheverLooksFindItAwake` has both. The script then scored none of 24, and one of 8 just before the fix.
+
+**That still missed a pool with several tasks at a time**, as a model that tested the clients found (`starved_pool_with_two_tasks_is_scored`). Three runnable threads on two CPUs divided the stall by three.
+Threads whose times fit one after another are now doubted only if over half of them are runnable. The same test has that case.

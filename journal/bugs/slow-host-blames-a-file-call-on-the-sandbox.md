@@ -12,4 +12,10 @@
 
 **Cost.** One more read of the tracer's account for each call.
 
-**Left.** A wait for one of the kernel's locks is no stall, so a sandbox that has a program is still blamed for it.
+## A stopped helper, or one of the kernel's locks
+
+**Found by** a model that tested the clients, with `stopped_init_is_blamed_on_the_sandbox`. Neither wait is a stall or a traced stop, so a sandbox whose only program was `sleep` got the 409.
+
+**Fix.** The 409 also needs a thread of the sandbox that is runnable, or is in `splice` or `sendfile`. The test has that case, and the script says ok.
+
+**Still open.** A sandbox that computes during such a wait is blamed for it: `busy_sandbox_is_blamed_for_a_stopped_init`.

@@ -18,9 +18,10 @@
 
 **Cause.** The helper read only its first 16 children, and two of their descriptors. Whatever it had not read, it took for no filter.
 
-**Fix.** It reads every process that has the command's output, and all of their descriptors. Any pipe counts, unless the process has both of its ends. Past 1,024 reads it waits.
+**Fix.** It reads all the descriptors of every process that is newer than the command. Any pipe counts, unless the process has both of its ends. Past 4,096 reads it waits.
+A first version looked for the command's output only as stdout or stderr, and the same model broke it with `filter_that_writes_to_fd_3_loses_output`.
 
-**Tests.** Five more cases, and `TestAnExitDoesNotWaitForAServerThatOnlyHoldsTheOutput`. The script says ok.
+**Tests.** Six more cases, and `TestAnExitDoesNotWaitForAServerThatOnlyHoldsTheOutput`. Both scripts say ok.
 The test needed its filter to get a CPU within 2 s. It now runs a case again if the exit waited for all of that, and fails at once if a shorter wait lost output.
 
 **Cost.** A command that leaves a process behind reads two links of each process in its sandbox. A server that keeps the command's output, and reads a pipe from its own child, returns after 2 s as under Docker.

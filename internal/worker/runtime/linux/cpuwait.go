@@ -132,7 +132,8 @@ func (i cpuInterval) surestStall(earlier *runnableCounts, countRunnable func() i
 	} else if earlier.looks > 0 && i.mayHaveTakenTurns() {
 		together = earlier.threads / earlier.looks
 	}
-	if together < len(i.threads) && together <= max(cpus, inAHandover) && i.mayHaveTakenTurns() {
+	// A pool has a few of its threads awake at a time, and a crowd has most.
+	if together < len(i.threads) && together <= max(cpus, inAHandover, len(i.threads)/2) && i.mayHaveTakenTurns() {
 		together = 1
 	}
 	stall, _ := i.stallIfAwakeTogether(together)

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
@@ -196,21 +198,29 @@ os.execlp("sleep", "sleep", "%s")'`, child, first))
 func TestAFileCallThatRunsOutOfTimeIsBlamedOnlyOnASandboxThatHadThatTime(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	h := enclose(t, linux.Config{})
+	const busy = "while :; do :; done"
+	h, mark := enclose(t, linux.Config{}), marker()
 	for name, test := range map[string]struct {
 		program      string
 		all, stalled time.Duration
 		code         apiv1.Error_Code
 	}{
-		"it had the time":       {"sleep 1000", time.Hour, 0, apiv1.Error_conflict},
-		"it was stalled":        {"sleep 1000", time.Hour, time.Hour, apiv1.Error_unavailable},
-		"its worker was paused": {"sleep 1000", 0, 0, apiv1.Error_unavailable},
+		"it had the time":       {busy, time.Hour, 0, apiv1.Error_conflict},
+		"it was stalled":        {busy, time.Hour, time.Hour, apiv1.Error_unavailable},
+		"its worker was paused": {busy, 0, 0, apiv1.Error_unavailable},
+		"it only sleeps":        {"sleep " + mark, time.Hour, 0, apiv1.Error_unavailable},
 		"it has no program":     {"", time.Hour, 0, apiv1.Error_unavailable},
 	} {
 		s := h.Begin(&sandbox.Spec{Idle: true})
 		require.NoError(t, s.WriteFile(t.Context(), &apiv1.File{Path: "file", Content: make([]byte, 4<<20)}))
 		if test.program != "" {
 			s.Output(test.program + " >/dev/null 2>&1 &")
+		}
+		if name == "it only sleeps" {
+			pid := awaitSleepers(t, mark, 1)[0]
+			require.Eventually(t, func() bool {
+				return strings.HasPrefix(procFile(pid, "syscall"), fmt.Sprint(unix.SYS_CLOCK_NANOSLEEP, " "))
+			}, runtimetest.Patience, pollInterval)
 		}
 		ctx, timeIsUp := context.WithCancelCause(t.Context())
 		err := s.Process.ReadFile(ctx, &apiv1.ReadFileRequest{Path: "file"}, func(*nodev1.FilePiece) error {

@@ -103,6 +103,7 @@ func TestAnExitWaitsForWhatCopiesAPipeToTheOutput(t *testing.T) {
 		"(cat p | " + slow + ")",
 		"(read line <&9; read end <&9; sleep 0.05; echo $line) 9<p",
 		"(cat p | (exec 9<&0 </dev/null; read line <&9; read end <&9; sleep 0.05; echo $line))",
+		"(exec 3>&1 >/dev/null 2>&1; read line; read end; sleep 0.05; echo $line >&3) <p",
 		"for i in $(seq 20); do sleep 1000 >/dev/null 2>&1 & done; " + slow + " <p",
 	} {
 		require.Equal(t, "last\n", outputInTime(t, s, "rm -f p; mkfifo p; "+filter+" & exec >p; sleep 0.1; echo last"), filter)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -112,7 +113,7 @@ func (p *process) visitFile(ctx context.Context, q *request, handle func(frame) 
 		f, err := v.next()
 		if err != nil || f.kind == frameOK {
 			err = p.explainHoldUp(err, delaysBefore, p.container.imageWaited()-imageWaitedBefore)
-			if errors.Is(err, errHeldUp) && (p.ownTime()-ownTimeBefore-passingOn < fileTime*3/4 || !p.hasPrograms()) {
+			if errors.Is(err, errHeldUp) && (p.ownTime()-ownTimeBefore-passingOn < fileTime*3/4 || !p.mayHoldUpFiles()) {
 				err = sandbox.Unavailable("the worker's host, or the link to the caller, held up the call for %v", fileTime)
 			}
 			return p.fileError(err, killsBefore)
@@ -123,6 +124,18 @@ func (p *process) visitFile(ctx context.Context, q *request, handle func(frame) 
 		}
 		passingOn += time.Since(began)
 	}
+}
+
+// mayHoldUpFiles reports whether one of the sandbox's threads wants a CPU, or is in a call that keeps a lock while it sleeps.
+// Otherwise a call has been waiting for its host, as for a helper that is stopped or one of the kernel's own locks.
+func (p *process) mayHoldUpFiles() bool {
+	if !p.hasPrograms() {
+		return false
+	}
+	return p.slot.cgroups == nil || slices.ContainsFunc(p.slot.cgroups.threads(), func(tid int) bool {
+		call, _ := systemCallOf(tid)
+		return isInState(tid, "R") || call == unix.SYS_SPLICE || call == unix.SYS_SENDFILE
+	})
 }
 
 // ownTime is a clock that stands still while the sandbox is stopped or stalled, or its worker is.

@@ -142,6 +142,7 @@ func TestAPoolIsStarvedWhicheverLooksFindItAwake(t *testing.T) {
 	}{
 		"only late ones":              {[9]int{6: 1}, true},
 		"some, during a handover":     {[9]int{1, 2, 0, 2, 0, 2}, true},
+		"all, with four tasks each":   {[9]int{5, 5, 5, 5, 5, 5, 5, 5, 5}, true},
 		"none":                        {[9]int{}, false},
 		"one, with all of it at once": {[9]int{6: 16}, false},
 	} {

@@ -110,12 +110,7 @@ func (s *hostFaults) forgetDeaths(visitorPid uint32) {
 // isInterrupted reports whether a frozen thread is in a system call that the kernel will not restart.
 func isInterrupted(tid int) bool {
 	const epollWaitOnAMD64 = 232
-	var call int
-	var fd uint64
-	text, _ := readStart(fmt.Sprint("/proc/", tid, "/syscall"))
-	if _, err := fmt.Sscan(text, &call, &fd); err != nil {
-		return false // it is running, or has ended
-	}
+	call, fd := systemCallOf(tid)
 	switch call {
 	case unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2, unix.SYS_SEMOP, unix.SYS_SEMTIMEDOP, unix.SYS_RT_SIGTIMEDWAIT:
 		return true
@@ -126,4 +121,13 @@ func isInterrupted(tid int) bool {
 		return strings.HasPrefix(target, "socket:")
 	}
 	return call == epollWaitOnAMD64 && goruntime.GOARCH == "amd64"
+}
+
+// systemCallOf returns the call in which a thread waits, and its first argument. The call is -1 if there is none.
+func systemCallOf(tid int) (call int, first uint64) {
+	text, _ := readStart(fmt.Sprint("/proc/", tid, "/syscall"))
+	if _, err := fmt.Sscan(text, &call, &first); err != nil {
+		return -1, 0 // it is running, or has ended
+	}
+	return call, first
 }

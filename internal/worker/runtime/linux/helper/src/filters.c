@@ -9,7 +9,7 @@ enum { LOOK_FRACTION = 32 };
 // A process that has run for less may have yet to set its descriptors up.
 enum { NEWBORN_NS = 10 * 1000 * 1000 };
 // The sandbox must not decide how long a look takes. Whatever lies beyond these may be a filter.
-enum { MOST_READ = 1024, MOST_PIPES = 64 };
+enum { MOST_READ = 4096, MOST_PIPES = 64 };
 
 struct look {
     ino_t outputs[2], commands_input;
@@ -44,32 +44,6 @@ static char *read_text(int directory, const char *name, char *text, size_t room)
     return text;
 }
 
-// A pipe of which a process has both ends is one by which it wakes itself.
-static bool reads_pipe(int process, struct look *look) {
-    ino_t input = pipe_at(process, "fd/0"), ends[2][MOST_PIPES];
-    if ((input && input != look->commands_input) || is_named_pipe(process, "fd/0")) return true;
-    DIR *descriptors = open_directory(process, "fd");
-    if (!descriptors) return false;
-    int counts[2] = {0}; // of the ends that it reads, and of those that it writes
-    bool found = false;
-    for (int number; !found && (number = next_id(descriptors));) {
-        char name[32];
-        snprintf(name, sizeof name, "fd/%d", number);
-        struct stat link;
-        if (fstatat(process, name, &link, AT_SYMLINK_NOFOLLOW) < 0) continue;
-        bool only_writes = !(link.st_mode & S_IRUSR);
-        ino_t pipe = pipe_at(process, name);
-        if (pipe && pipe != look->commands_input) ends[only_writes][counts[only_writes]++] = pipe;
-        found = (!only_writes && is_named_pipe(process, name)) || counts[only_writes] == MOST_PIPES || --look->reads_left < 0;
-    }
-    closedir(descriptors);
-    for (int reader = 0; !found && reader < counts[0]; reader++) {
-        found = true;
-        for (int writer = 0; writer < counts[1]; writer++) found &= ends[0][reader] != ends[1][writer];
-    }
-    return found;
-}
-
 static bool is_newborn(int process) {
     char text[256];
     read_text(process, "status", text, sizeof text);
@@ -77,14 +51,39 @@ static bool is_newborn(int process) {
     return is_awake && atoll(read_text(process, "schedstat", text, sizeof text)) < NEWBORN_NS;
 }
 
-static bool writes_output(int process, const char *descriptor, struct look *look) {
-    ino_t pipe = pipe_at(process, descriptor);
-    return pipe && (pipe == look->outputs[0] || pipe == look->outputs[1]);
+static bool is_output(ino_t pipe, struct look *look) { return pipe && (pipe == look->outputs[0] || pipe == look->outputs[1]); }
+
+static bool may_be_filter(int process, struct look *look) {
+    bool was_newborn = is_newborn(process); // before its descriptors are read, or it could set them up and sleep meanwhile
+    ino_t input = pipe_at(process, "fd/0"), ends[2][MOST_PIPES];
+    bool has_output = false, reads_pipe = (input && input != look->commands_input) || is_named_pipe(process, "fd/0");
+    DIR *descriptors = open_directory(process, "fd");
+    if (!descriptors) return false;
+    int counts[2] = {0}; // of the ends that it reads, and of those that it writes
+    for (int number; (number = next_id(descriptors)) && --look->reads_left >= 0;) {
+        char name[32];
+        snprintf(name, sizeof name, "fd/%d", number);
+        struct stat link;
+        if (fstatat(process, name, &link, AT_SYMLINK_NOFOLLOW) < 0) continue;
+        bool only_writes = !(link.st_mode & S_IRUSR);
+        ino_t pipe = pipe_at(process, name);
+        if (is_output(pipe, look)) has_output = true;
+        else if (!pipe) reads_pipe |= !only_writes && is_named_pipe(process, name);
+        else if (counts[only_writes] == MOST_PIPES) reads_pipe = true;
+        else if (pipe != look->commands_input) ends[only_writes][counts[only_writes]++] = pipe;
+    }
+    closedir(descriptors);
+    // A pipe of which a process has both ends is one by which it wakes itself.
+    for (int reader = 0; !reads_pipe && reader < counts[0]; reader++) {
+        reads_pipe = true;
+        for (int writer = 0; writer < counts[1]; writer++) reads_pipe &= ends[0][reader] != ends[1][writer];
+    }
+    return has_output && (was_newborn || reads_pipe);
 }
 
-// A filter can be anywhere among the command's descendants.
-static bool has_filter(int proc, struct output *output, ino_t commands_input) {
-    struct look look = {{inode_of(output->pipes[0]), inode_of(output->pipes[1])}, commands_input, MOST_READ};
+// A filter can be anywhere among the command's descendants. Their pids follow its own, unless those have wrapped around.
+static bool has_filter(int proc, struct program *command, ino_t commands_input) {
+    struct look look = {{inode_of(command->output->pipes[0]), inode_of(command->output->pipes[1])}, commands_input, MOST_READ};
     DIR *processes = open_directory(proc, ".");
     if (!processes) return true;
     bool found = false;
@@ -92,8 +91,8 @@ static bool has_filter(int proc, struct output *output, ino_t commands_input) {
         char name[16];
         snprintf(name, sizeof name, "%d", pid);
         int process = openat(proc, name, O_PATH | O_DIRECTORY | O_CLOEXEC);
-        bool holds_output = writes_output(process, "fd/1", &look) || writes_output(process, "fd/2", &look);
-        found = (holds_output && (is_newborn(process) || reads_pipe(process, &look))) || --look.reads_left < 0;
+        bool may_descend = pid > command->children.first || is_output(pipe_at(process, "fd/1"), &look) || is_output(pipe_at(process, "fd/2"), &look);
+        found = (may_descend && pid != getpid() && may_be_filter(process, &look)) || --look.reads_left < 0;
         close(process);
     }
     closedir(processes);
@@ -106,7 +105,7 @@ void await_filters(struct program *command, ino_t input, bool (*tell_worker)(voi
     int64_t now = program_time_us(), until_us = now + MIN(LONGEST_WAIT_US, (command->deadline_us - now) / 2);
     int proc = open_proc();
     bool has_told = false;
-    while (has_filter(proc, command->output, input) && program_time_us() < until_us && !is_draining() && !worker_has_hung_up()) {
+    while (has_filter(proc, command, input) && program_time_us() < until_us && !is_draining() && !worker_has_hung_up()) {
         has_told = has_told || tell_worker();
         usleep(MAX(LOOK_MS * 1000, (program_time_us() - now) / LOOK_FRACTION));
     }
