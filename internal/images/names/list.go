@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -88,6 +89,7 @@ func Hedge[Req, Resp any](ctx context.Context, c *Cache, peers []*nodev1.Peer, p
 	defer cancel()
 	answers, failures := make(chan *Resp, len(peers)), make(chan error, len(peers))
 	var err error = sandbox.Unavailable("no collector is known")
+	isOwn := false
 	for waiting := 0; waiting+len(peers) > 0; {
 		if len(peers) > 0 {
 			peer := peers[0]
@@ -107,8 +109,12 @@ func Hedge[Req, Resp any](ctx context.Context, c *Cache, peers []*nodev1.Peer, p
 		select {
 		case resp := <-answers:
 			return resp, nil
-		case err = <-failures:
+		case failure := <-failures:
 			waiting--
+			// Only a collector's own error has details, and it says more than a failure to reach another.
+			if hasDetails := len(status.Convert(failure).Details()) > 0; hasDetails || !isOwn {
+				err, isOwn = failure, hasDetails
+			}
 		case <-time.After(patience):
 		}
 	}

@@ -12,7 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -71,5 +74,26 @@ func TestACallThatASlowStoreProlongsGetsThrough(t *testing.T) {
 			time.Sleep(2 * storeTimeout)
 			return ctx.Err()
 		}))
+	})
+}
+
+type failing struct {
+	nodev1.CollectorClient
+	err error
+}
+
+func (f failing) BuildStep(context.Context, *nodev1.BuildStepRequest, ...grpc.CallOption) (*nodev1.BuildStepResponse, error) {
+	return nil, f.err
+}
+
+func TestADeadCollectorDoesNotHideWhyAnotherRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		errs := map[string]error{"live": sandbox.Unavailable("an old copy"), "dead": status.Error(codes.Unavailable, "connection refused")}
+		cache := New(Fleet{Dial: func(_ uint32, address string) nodev1.CollectorClient { return failing{err: errs[address]} }})
+		live, dead := &nodev1.Peer{Address: "live"}, &nodev1.Peer{Address: "dead"}
+		for _, peers := range [][]*nodev1.Peer{{live, dead}, {dead, live}} {
+			_, err := Hedge(t.Context(), cache, peers, readPatience, nodev1.CollectorClient.BuildStep, &nodev1.BuildStepRequest{})
+			require.ErrorContains(t, err, "an old copy")
+		}
 	})
 }
