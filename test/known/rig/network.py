@@ -86,7 +86,8 @@ def delay(some, others, seconds):
 
 
 def heal():
-    sh("nft flush ruleset")
+    # Connections stay tracked. One that was dialled during a cut and completed unseen would pass through the next.
+    sh("nft -f -", "flush ruleset; table inet faults { chain tracking { ct state new; }; }")
 
 
 def _add_rules(hook, *rules):
