@@ -21,8 +21,8 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K14 | a warm job needs no import | open | [test](../test/known/verdicts/sdk_warm_job_needs_no_import.py) |
 | K15 | warm jobs share a hash seed | open | [test](../test/known/verdicts/sdk_warm_jobs_share_a_hash_seed.py). Shared times and `.pth` files have none. |
 | K16 | a failed write is judged only at the end | fixed | [bug](bugs/evicted-within-its-disk-request.md) |
-| K17 | a short freeze fires a program's own timer | open | [test](../test/known/verdicts/short_freeze_fires_a_programs_own_timer.py). [Repeated stops](bugs/short-stops-fire-a-timer.md) now add up. |
-| K18 | a true failure escapes as `starved` | open | [A program no longer starves itself](bugs/program-starves-itself.md), but [reruns starve each other](bugs/reruns-starve-each-other.md). |
+| K17 | a short freeze fires a program's own timer | open | [test](../test/known/verdicts/short_freeze_fires_a_programs_own_timer.py). [Stops by a program of the host](bugs/short-stops-fire-a-timer.md) are fixed. |
+| K18 | a true failure escapes as `starved` | fixed | [A program no longer starves itself](bugs/program-starves-itself.md), and [reruns take turns](bugs/reruns-starve-each-other.md). A job that other runs starve on every try is still `Lost`. |
 | K19 | inode numbers collide in Node.js | open | [test](../test/known/images/inode_numbers_collide_in_javascript.py) |
 | K20 | a file that the host removed from a root | open | [test](../test/known/verdicts/root_loses_a_file_unseen.py) |
 | K21 | a fault in an E2B command's last moment | open | [sdk_e2b_last_moment_cut_reads_as_timeout](../test/known/clients/sdk_e2b_last_moment_cut_reads_as_timeout.py) |
@@ -90,7 +90,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K75 | a deaf scheduler holds creates | open | [test](../test/known/stalls/deaf_scheduler_holds_creates.py) |
 | K84 | the documents say that every shortfall is listed | fixed | the README lists those that have no test |
 | W1 | the loss at full size left the list | open | as K1 |
-| W2 | a starved runner exits with 0 | open | [Fixed if it uses a signal](bugs/starved-runner-exits-with-zero.md). Otherwise: [test](../internal/worker/runtime/linux/known_starved_runner_without_a_signal_is_scored_test.go) |
+| W2 | a starved runner exits with 0 | open | [Fixed if it uses a signal, or any process fails](bugs/starved-runner-exits-with-zero.md). Otherwise: [test](../internal/worker/runtime/linux/known_starved_runner_without_a_signal_is_scored_test.go) |
 | W3 | a moved replica starts again | fixed | `TestAMovedPeerIsHeardUnlessItGivesItsOldAddress` |
 | W4 | a stall after the accept | not settled | not checked |
 | W5 | revoked tokens were documented | fixed | as K52 |
