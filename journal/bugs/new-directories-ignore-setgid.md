@@ -6,7 +6,7 @@
 
 **Cause.** A collector writes them as entries of a layer, and BuildKit calls `mkdir`.
 
-**Fix.** They get the bit, and the group unless an owner is named.
+**Fix.** They get the bit, and the group unless an owner is named or an archive implies them. The first fix had those and a mount's parents wrong, as the same model found.
 
 **Test.** `TestDockerfiles`, in the case "a new directory inherits from one that is setgid".
 

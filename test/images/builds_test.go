@@ -159,9 +159,10 @@ func TestDockerfiles(t *testing.T) {
 			script: "cat /f", want: "400:0:0\n440:7:9\nsesamesesame",
 		},
 		"a new directory inherits from one that is setgid": {
-			files:      []string{"in/f", ""},
-			dockerfile: "RUN mkdir /a; chown 0:9 /a; chmod 2775 /a\nWORKDIR /a/w/x\nCOPY --chown=ann in /a/d",
-			script:     "stat -c %a:%u:%g /a/w /a/w/x /a/d", want: "2755:0:9\n2755:0:9\n2755:7:8\n",
+			files: []string{"in/f", "", "t.tgz", string(imagetest.Layer(imagetest.File("imp/f", 0o644, "")))},
+			dockerfile: "RUN mkdir /a; chown 0:9 /a; chmod 2775 /a\nWORKDIR /a/w/x\nCOPY --chown=ann in /a/d\n" +
+				"ADD t.tgz /a/\nRUN --mount=type=cache,target=/a/c/d touch /a/c/k",
+			script: "stat -c %a:%u:%g /a/w /a/w/x /a/d /a/imp /a/c", want: "2755:0:9\n2755:0:9\n2755:7:8\n2755:0:0\n2755:0:9\n",
 		},
 		"an outer mount comes first": {
 			files:      []string{"outer/in/f", "stale", "inner/f", "fresh"},

@@ -135,7 +135,7 @@ func (c *copier) makeDirectories(dir string, mode int64) error {
 		return err
 	}
 	if above := path.Dir(dir); c.Stat(above).GetMode()&unix.S_ISGID != 0 { // as with mkdir
-		if mode |= unix.S_ISGID; c.edit.Chown == "" {
+		if mode |= unix.S_ISGID; c.edit.Replace || c.edit.Chown == "" && !c.inArchive {
 			of.gid = c.Open(above).GID
 		}
 	}
