@@ -21,7 +21,9 @@ func (s *scripted) GetResult(_ context.Context, req *apiv1.WaitRequest) (*apiv1.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.arrivals[req.Id]++; s.arrivals[req.Id] <= 4 {
-		return nil, sandbox.Unavailable("the store is down")
+		e := sandbox.Unavailable("the store gave no answer")
+		e.ObjectFailing = new(req.Id == "failing")
+		return nil, e
 	}
 	return &apiv1.Result{Id: req.Id}, nil
 }
@@ -34,6 +36,8 @@ func TestAWaitForAStoredResultOutlastsTheStoresOutage(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "a", result.Id)
 
+	_, err = c.WaitResult(t.Context(), "failing")
+	require.ErrorIs(t, err, client.ErrUnavailable)
 	_, err = c.WithPatience(-1, -1).WaitResult(t.Context(), "b")
 	require.ErrorIs(t, err, client.ErrUnavailable)
 }

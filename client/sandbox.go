@@ -65,6 +65,7 @@ func (c *Client) Result(ctx context.Context, id string) (*apiv1.Result, error) {
 
 // WaitResult waits for a sandbox to exit and for its result to be stored. It returns ErrLost if
 // the platform loses either first. While the store is down, it waits until ctx ends, unless RetryFor is negative.
+// A result whose own object the store is failing is waited for only for RetryFor.
 func (c *Client) WaitResult(ctx context.Context, id string) (*apiv1.Result, error) {
 	for {
 		sb, err := c.Wait(ctx, id)
@@ -82,7 +83,8 @@ func (c *Client) WaitResult(ctx context.Context, id string) (*apiv1.Result, erro
 		}
 		result, err := c.result(ctx, id, longPoll)
 		// If more than the store is out of reach, the next Wait fails.
-		storeIsDown := errors.Is(err, ErrUnavailable) && c.config.RetryFor > 0
+		e, failed := errors.AsType[*Error](err)
+		storeIsDown := failed && e.Kind == ErrUnavailable && !e.ObjectFailing && c.config.RetryFor > 0
 		if !storeIsDown && !errors.Is(err, ErrNotFound) {
 			return result, err
 		}

@@ -10,4 +10,6 @@
 
 **Tests.** `TestAWaitForAStoredResultOutlastsTheStoresOutage`.
 
-**Cost.** A caller with no deadline waits for as long as a result is unreadable.
+**What failed.** The first fix also waited for one object that the store keeps failing, so `/run_code` hung where it should run the code again. A model that tested the clients saw that by reading.
+
+**Cost.** A caller with no deadline waits for as long as the store is down.
