@@ -10,4 +10,7 @@
 
 **Test.** `TestASnapshotIsFoundThoughItsFirstRecordCannotBeRead`.
 
-**Cost.** If a move of a tag fails between its two writes and is not retried, such an error gives the image from before that move.
+**A bug that this brought,** found by a model that read the fix (`tag_goes_back_on_one_500`). A late write can leave an earlier build in a tag's second copy, and one error then gave that build.
+So a built image still gets 503 meanwhile (`TestATagDoesNotGoBackWhileItsFirstCopyCannotBeRead`).
+
+**Cost.** None.

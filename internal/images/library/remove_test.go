@@ -130,3 +130,19 @@ func TestALateCopyOfARemovalFromAFullStoreUndoesNoLaterBuild(t *testing.T) {
 		require.NotNil(t, findTag(t, s), "through another")
 	})
 }
+
+func TestATagDoesNotGoBackWhileItsFirstCopyCannotBeRead(t *testing.T) {
+	objects, object := &sync.Map{}, recordPrefix+rootPrefix+tagRoot
+	setTag(t, shelfOn(objects, sound), imageFor("old"), "")
+	late, _ := objects.Load(object + rootCopies[1])
+	setTag(t, shelfOn(objects, sound), imageFor("new"), "")
+	objects.Store(object+rootCopies[1], late)
+	l := &Library{shelf: shelfOn(objects, func(_, name string) error {
+		if name == object+rootCopies[0] {
+			return syscall.EIO
+		}
+		return nil
+	})}
+	_, err := l.BuildStep(t.Context(), &nodev1.BuildStepRequest{Root: tagRoot, IsNamed: true})
+	require.ErrorContains(t, err, syscall.EIO.Error())
+}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -182,7 +183,8 @@ func (s *shelf) readCopies(ctx context.Context, name string) (*nodev1.ImageRecor
 
 func isAny(*nodev1.ImageRecord) bool { return true }
 
-// firstCopy passes over a copy that the store cannot give only if the other is wanted.
+// firstCopy passes over a copy that the store cannot give only if the other is wanted, and is not a built image's.
+// That can be replaced, so its second copy may be an earlier build.
 func (s *shelf) firstCopy(ctx context.Context, name string, wanted func(*nodev1.ImageRecord) bool) (*nodev1.ImageRecord, error) {
 	copies, errs := make([][]byte, len(rootCopies)), make([]error, len(rootCopies))
 	var reads sync.WaitGroup
@@ -192,7 +194,7 @@ func (s *shelf) firstCopy(ctx context.Context, name string, wanted func(*nodev1.
 	reads.Wait()
 	var unreadable error
 	for i, err := range errs {
-		if store.MayBeDamage(err) {
+		if store.MayBeDamage(err) && !sandbox.IsBuiltRoot(strings.TrimPrefix(name, rootPrefix)) {
 			unreadable = err
 		} else if err != nil && err != errDamaged {
 			return nil, err
