@@ -25,6 +25,9 @@ import (
 // A silence is logged once it has outlasted logSilenceAfter, and again each time that it has grown by logSilenceEvery.
 const logSilenceAfter, logSilenceEvery = 2 * timing.PublishEvery, timing.PublishEvery
 
+// carrySilenceEvery takes the place of both in a replica's first seconds.
+const carrySilenceEvery = timing.CommitTime
+
 // AskedToExtend reports whether a worker may have an extension, as far as this state knows, and puts off its suspicion if so.
 // A worker that cannot hear, or that the log is getting on without, must come to its fence and its verdict on time.
 func (s *State) AskedToExtend(req *nodev1.PublishRequest, now time.Time) bool {
@@ -115,7 +118,7 @@ func (s *State) verdict(v *ledgerv1.Verdict) {
 // clock, so without them each restart would begin the counts again, and put the verdict off.
 func (s *State) silences(now time.Time, leader bool) (commands []*ledgerv1.Command) {
 	for _, inc := range s.live {
-		if silence := cmp.Or(s.unaskedToLog(inc, now), inc.silenceToLog(now, choreDelay(leader))); silence != nil {
+		if silence := cmp.Or(s.unaskedToLog(inc, now), inc.silenceToLog(now, choreDelay(leader)), s.silenceToCarry(inc, now)); silence != nil {
 			commands = append(commands, &ledgerv1.Command{Silence: silence})
 		}
 	}
@@ -160,7 +163,22 @@ func (inc *incarnation) silenceToLog(now time.Time, delay time.Duration) *ledger
 	if !suspects && (!grown || verdictIsNear) {
 		return nil
 	}
-	logged := &ledgerv1.Silence{Incarnation: inc.number(), Renewed: inc.Renewed, Ms: silence.Milliseconds(), Suspects: suspects}
+	return inc.silence(now, suspects)
+}
+
+// silenceToCarry is for a replica that has just started, and may stop again before anything else is due. The cell's clock
+// only picks the workers. What is logged is what the replica has measured.
+func (s *State) silenceToCarry(inc *incarnation, now time.Time) *ledgerv1.Silence {
+	longSilent := milliseconds(s.ClockMs(now)-inc.Arrivals[len(inc.Arrivals)-1].AtMs) >= timing.QuietAfter
+	grown := now.Sub(inc.renewedAt) >= milliseconds(inc.SilentMs)+carrySilenceEvery
+	if !s.HasCaughtUp() || s.warm(now) || !longSilent || !grown || inc.extensionsAreOver(now) && now.Sub(inc.renewedAt) >= timing.LostAfter {
+		return nil
+	}
+	return inc.silence(now, false)
+}
+
+func (inc *incarnation) silence(now time.Time, suspects bool) *ledgerv1.Silence {
+	logged := &ledgerv1.Silence{Incarnation: inc.number(), Renewed: inc.Renewed, Ms: now.Sub(inc.renewedAt).Milliseconds(), Suspects: suspects}
 	if inc.Suspect {
 		logged.SuspectMs = now.Sub(inc.suspectedAt).Milliseconds()
 	}

@@ -279,3 +279,20 @@ func TestListsStayStaleWhileNoWitnessCanReport(t *testing.T) {
 	c.pass(15 * time.Second)
 	require.False(t, c.ListIsStale(&nodev1.ListRequest{}, c.now))
 }
+
+func TestAVerdictComesThoughReplicasKeepRestarting(t *testing.T) {
+	for _, upFor := range []time.Duration{500 * time.Millisecond, time.Second, 1500 * time.Millisecond} {
+		c := newCell()
+		w := c.join("a")
+		w.publish(change(1, apiv1.State_running))
+		diedAt := c.now
+		for c.WorkerOf(w.next.Incarnation) != nil {
+			require.Less(t, c.now.Sub(diedAt), 2*timing.LostWithin, "with replicas that stay up for %v", upFor)
+			c.restore(t)
+			c.now = c.now.Add(upFor)
+			c.apply(c.Chores(c.now, true, 0)...)
+		}
+		require.GreaterOrEqual(t, c.now.Sub(diedAt), timing.HurriedLostAfter)
+		require.Equal(t, apiv1.State_lost, w.status(1).Sandbox.GetState())
+	}
+}
