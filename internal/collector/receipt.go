@@ -128,7 +128,8 @@ func (c *collector) putReceipt(from receiptSource) error {
 	defer k.mu.Unlock()
 	var replaced []string
 	k.objects = append(slices.DeleteFunc(k.objects, func(o receiptObject) bool {
-		isReplaced := o.life == put.life && o.version <= put.version || o.life != put.life && ofPresentLife
+		// Strictly earlier, or it could delete itself, and two of one version each other.
+		isReplaced := o.life == put.life && o.name < put.name || o.life != put.life && ofPresentLife
 		if isReplaced {
 			replaced = append(replaced, o.name)
 		}

@@ -14,4 +14,4 @@
 
 **What lost.** To list the store for segments that the log lacks. A segment that was written and never committed looks the same.
 
-**What failed.** At first no result was acknowledged until the old receipt had been read and the new one stored. A model that tested the fix found that one failing object then stopped them all (`unreadable_receipt_stops_results`). Each receipt is now [a new object](refused-or-late-receipt-hides-a-restore.md): `TestAReceiptThatCanNeitherBeReadNorWrittenHoldsUpNoResult`.
+**What failed.** At first no result was acknowledged until the old receipt had been read and the new one stored. A model that tested the fix found that one failing object then stopped them all (`unreadable_receipt_stops_results`). Each receipt is now [a new object](refused-or-late-receipt-hides-a-restore.md): `TestAnOldReceiptThatCanNeitherBeReadNorDeletedHoldsUpNoResult`.
