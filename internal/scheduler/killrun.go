@@ -78,7 +78,7 @@ func (s *Scheduler) killRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 			order.Hear(found.Date)
 		}
 		order.HearOfRepair(found.Date)
-		if err := order.CheckNotOvertaken(req.BeganUs, time.Now()); err != nil {
+		if err := order.CheckNotOvertaken(cmp.Or(req.BeganUs, order.ForgottenBy(found.Date)), time.Now()); err != nil {
 			return err
 		}
 		if cell >= forCells { // it was added after the call began, and may only have copied the run's pause

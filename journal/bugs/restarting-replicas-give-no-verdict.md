@@ -1,9 +1,16 @@
-# Replicas that keep restarting give no verdict (open)
+# Replicas that kept restarting gave no verdict
 
-**Found by** a model that [attacked the ledger](../attack-5-ledger.md). `restarting_replicas_give_no_verdict` shows it, and is expected to fail.
+**Found by** a model that [attacked the ledger](../attack-5-ledger.md).
 
-**How it shows.** While every replica restarts each 2 s or less, a dead worker's sandboxes get 503.
+**How it showed.** A worker was killed, and each replica then restarted every 1.8 s. Its sandbox still got 503 after 40 s.
 
 **Cause.** A silence [is logged](lost-is-late-after-restart.md) only once it has lasted 2 s, and a replica counts from its own start.
 
-**Considered, and not built.** A replica that has just started could log shorter silences. But every worker is silent then, so each restart would log a command for each of them, just as their renewals are most urgent.
+**Fix.** In its first 2.4 s, a replica logs each 0.4 s of silence of a worker that the cell's clock shows to have been silent for 3 s. That clock only picks the worker.
+The time that is logged is the replica's own measure, so no verdict comes sooner than before. The same run then read `lost` at 12.4 s.
+
+**Test.** `TestAVerdictComesThoughReplicasKeepRestarting`.
+
+**Cost.** Up to six more commands for each silent worker, when a replica starts. One that stays up for under 0.4 s still adds nothing.
+
+**What lost.** To log short silences of every worker. All are silent when a replica starts, just as their renewals are most urgent.
