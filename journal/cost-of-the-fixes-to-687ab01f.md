@@ -28,3 +28,27 @@ then that round while a program took a third of each core, and then *slow-not-bu
 
 The first rounds are not like for like. Each of d200239f's followed 687ab01f's *slow-not-busy*, which leaves about 10,000 cgroups. Two of 687ab01f's followed a
 lighter form of it. [Those cgroups](bugs/new-workers-remove-stale-cgroups-together.md) are the likely cause, but that was not shown. Nor was 687ab01f's failure on the fresh machine traced.
+
+## The whole round
+
+**Method.** The first method again, with 687ab01f and db08b784. To save time, each commit warmed up with one short scenario, and not with all sixteen.
+
+| | 687ab01f | db08b784 |
+|---|---|---|
+| scenarios that passed | 16, 16, 16 | 16, 16, 16 |
+| wall time, s | 205, 204, 203 | 207, 201, 204 |
+| the machine's CPU time, s | 1,077, 1,000, 1,053 | 1,029, 1,117, 1,102 |
+| its CPUs' wait for the host's, s | 23, 4, 3 | 5, 51, 19 |
+| collector-lost: p99 to accepted, ms | 12.5, 8.4, 6.6 | 6.2, 8.7, 9.3 |
+| collector-lost: p99 to running, ms | 25.8, 14.4, 12.0 | 11.0, 14.7, 14.8 |
+| collector-lost: p99 to a result, ms | 3,158, 4,608, 4,941 | 4,844, 4,701, 4,796 |
+| ledger-leader-disk-crawls: p99 to running, ms | 11.7, 11.4, 12.4 | 12.9, 14.2, 14.9 |
+| worker-short-of-memory: p99 to running, ms | 11.3, 12.5, 12.4 | 17.2, 11.8, 16.4 |
+| worker-short-of-memory: p99 to a result, ms | 30, 32, 33 | 31, 33, 37 |
+| snapshots-nodes-fail: p99 to running, ms | 1,410, 1,755, 6,726 | **never**, 1,355, 1,670 |
+
+The median CPU time is 4.7% higher, which is above 687ab01f's range. The ranges overlap, and the two dearest runs also waited longer for the host than most, so three runs do not show how much of that is the fixes'.
+The p99 to running is higher by 2.5 ms in *ledger-leader-disk-crawls*, with no overlap, and by 4 ms in *worker-short-of-memory*. Those are the worst of the sixteen, among those whose p99 no fault sets.
+
+"Never" is the checker's figure for an accepted sandbox that did not start. That scenario has about 160 creates, and kills every worker. The run passed, and its record was not kept.
+Peak rates, commands and the adapters were again not timed.

@@ -20,3 +20,9 @@ For its first 10 s it does the same for every late result, until it has seated w
 
 A sandbox that read `exited` read `lost` if its exit was not noted and its worker's disk was gone too, because any worker of that name counted as the old one. A join now says that its directory is new.
 Such a worker's earlier sandboxes reach their feeds as lost at once, and get 503 by ID, like those of a worker that stays away. Their runs' lists say `stale` until they expire. That is the price of not guessing.
+
+## The second option, tried
+
+A new life cannot tell a ledger that died from one that was cut off from every worker and collector for 12 s first. So only 503 for every late result closes the gap from its side, and that is a change of one line.
+With it the known test's sandbox got 503, and not `exited`. But *cell-rebuilt* then broke: 1,447 of 41,434 reads failed with no fault on their path, and 12 of 128 results that had been read could not be read again.
+It was undone, since it breaks two promises in every rebuild to keep one in a rare one.

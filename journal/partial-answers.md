@@ -37,6 +37,7 @@ Sandboxes that it recorded later cannot be placed, so such a kill always says th
 That line was first taken for each attempt. An attempt that its caller had abandoned could take it after the call had returned, and a later line even replaced an earlier one. Now an attempt takes its line as it arrives,
 keepers remember the kills that are done, and whoever carries one out uses the earliest line that any cell has for the call. An attempt that returned is in some cell's log, so that is early enough. The price is that a kept kill waits until every cell answers.
 Having clients wait out their abandoned attempts would have been exact, but takes 30 s, and does nothing for callers of the bare API.
+For those no fix exists. A scheduler and a cell that reach no other cell see the same in a late attempt as in a new partial kill, which must kill what that cell has.
 
 ## Wrong guesses
 

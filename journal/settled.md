@@ -12,7 +12,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K5 | a cut of 5 s fences workers of a crowded host | not settled | not tried |
 | K6 | leases lost on slow disks with a replica out of reach, or a leader's death on 650 ms links | not settled | hung disks on slow links are [fixed](bugs/hung-disks-on-slow-links-lose-a-cell.md). limits.md still admits the leader's death; no known test |
 | K7 | 128 waiting reads hold up an image's other sandboxes | open | [test](../test/known/images/waiting_reads_hold_up_an_image.py); [no fix was built](bugs/waiting-reads-hold-up-an-image.md). The loss of a start, which images.md admits, was not reproduced |
-| K8 | a restore forgets sandboxes silently | fixed | [idle backup](bugs/restore-forgets-the-last-results.md), [cut-off worker](bugs/cut-off-worker-vouches-for-a-backup.md), which names what remains |
+| K8 | a restore forgets sandboxes silently | fixed | [idle backup](bugs/restore-forgets-the-last-results.md), [a refused or late receipt](bugs/refused-or-late-receipt-hides-a-restore.md), [cut-off worker](bugs/cut-off-worker-vouches-for-a-backup.md), which names what remains |
 | K9 | an expiring gap skips kept results | fixed | [bug](bugs/expiring-gap-skips-kept-results.md) |
 | K10 | a result is confirmed into an old copy | fixed | [bug](bugs/results-are-confirmed-into-an-old-copy.md); not tested behind a balancer |
 | K11 | results refused a week after a repair with no notes | no fix exists | [why](bugs/result-is-refused-a-week-after-a-repair.md), with its [test](../internal/ledger/state/known_result_is_refused_a_week_after_a_repair_test.go). The results stay on the worker's disk |
@@ -30,7 +30,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K23 | adapters score a limit that nobody set | fixed | `test_no_limit_that_nobody_set_is_scored` |
 | K24 | a paused collector undoes a tag's move | fixed | [bug](bugs/late-removal-undoes-a-pull.md) |
 | K25 | an abandoned partial kill hits later sandboxes | open | [narrowed](bugs/kept-kill-spares-its-sandboxes.md) to cuts in which it looks like a new partial kill: [test](../test/known/ledger/abandoned_partial_kill_hits_later_sandboxes.py). Waiting out attempts was not built |
-| K26 | `lost` becomes `exited` after a repair | open | [test](../internal/ledger/state/known_repair_forgets_what_was_not_yet_noted_test.go); holding `lost` back was not built, since it breaks promise 6 in commoner faults |
+| K26 | `lost` becomes `exited` after a repair | open | [test](../internal/ledger/state/known_repair_forgets_what_was_not_yet_noted_test.go); 503 for every late result [was tried and undone](losses-that-were-not-noted.md#the-second-option-tried). Holding `lost` back was not built, since it breaks promise 6 in commoner faults |
 | K27 | a key runs again after three old witness disks | no fix exists | no copy of the key is left: [test](../internal/claim/witness/known_three_copied_disks_forget_a_key_test.go) |
 | K28 | a cloned machine runs sandboxes twice | no fix exists | nothing of ours runs between the cloning and the second run: [bug](bugs/clone-of-a-running-machine.md). The mismatch of exit codes has no known test |
 | K29 | false losses from a very old disk, after an earlier repair | not settled | [the rest is fixed](tombstones.md#a-very-old-backup); this case has no test |
@@ -51,8 +51,8 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K44 | rebooted witnesses wait for another cell | no fix exists | to go on could run a key twice: [test](../test/known/repairs/restarted_witnesses_wait_for_other_cell.py) |
 | K45 | a segment deleted with its mark gets 503 | open | [test](../internal/collector/known_segment_lost_with_its_mark_is_never_reported_test.go) |
 | K46 | a stalled kernel with no cgroups | open | [its test](../test/known/verdicts/stall_without_cgroups_keeps_sandbox_accepted.py) |
-| K47 | the map cannot change while cell 0 is down | not settled | still so, by design: that log orders the map. It gives 503, and operations.md says so |
-| K48 | no verdict while all replicas keep restarting | open | [test](../internal/ledger/state/known_restarting_replicas_give_no_verdict_test.go) |
+| K47 | the map cannot change while cell 0 is down | not settled | still so, by design: that log orders the map, and no other design was tried. Changes get 503 meanwhile, and operations.md says so |
+| K48 | no verdict while all replicas keep restarting | fixed | [bug](bugs/restarting-replicas-give-no-verdict.md) |
 | K49 | a store far over its quota is never swept | no fix exists | to delete with no note makes a restored ledger wait or say `result_lost` ([options](marks.md#no-segment-is-deleted-before-its-expiry-is-noted)), and any ballast can be exceeded. `TestNoSegmentIsDeletedBeforeItsExpiryIsNoted` holds it to the error that it logs |
 | K50 | keyed runs wait for a missing cell | open | [test](../test/known/clients/sdk_new_run_waits_for_missing_cell.py), [why](bugs/new-run-waits-for-a-missing-cell.md) |
 | K51 | two untraced deaths in raftlog's tests | not settled | not looked into |
@@ -80,7 +80,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K74 | full spools refuse creates | no fix exists | a disk is finite; [test](../test/known/clients/full_spool_refuses_creates.py) |
 | K76 | lists lag in a burst on slow links | open | [test](../test/known/leases/exits_in_a_burst_are_late_on_slow_link.py); admitting by bytes of news was not tried |
 | K77 | a status is refused just before a verdict | open | [test](../internal/ledger/state/known_status_is_refused_just_before_a_verdict_test.go); dating state by the heard clock [gave wrong answers](bugs/status-refused-before-a-verdict.md), and was not tried again |
-| K78 | `List` gets 503 just after `cell add` | not settled | still so, by reading: the new cell refuses reads until it has its map and a worker. No known test |
+| K78 | `List` gets 503 just after `cell add` | fixed | [bug](bugs/lists-fail-while-a-cell-is-added.md) |
 | K79 | more evictions than needed | not settled | not measured again. Each of those sandboxes is above its request, so none is promised its life. [One needless eviction](bugs/ended-program-is-evicted.md) is fixed |
 | K80 | waits by ID make many segments | not settled | still so, by reading: `collector/packer.go` trades up to 50 segments a second for those waits. Nothing is lost, and it was not measured again |
 | K81 | neighbours hold the worker's descriptors | not settled | not checked |
@@ -111,7 +111,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | W22 | a freeze near a command's end goes untold | does not happen | `TestACommandThatEndsAsItsHostThawsTellsOfTheFreeze` |
 | W23 | two tests can pass without their fault | fixed in part | the test of cgroups requires a removal. The one of a paused worker can still pass without its fault |
 | W24 | test_commands tries five times | fixed in part | `test_commands` has one try, and `TestACommandThatIsSlowToReadGetsAllItsInput` is back. A large write over a slow link still has no test in the proxy |
-| W25 | P9's excuses, and the independent judge's | not settled | a bound on P9's excuse is written, and finds a planted bug, but is not yet in. The judge's excuse stays |
+| W25 | P9's excuses, and the independent judge's | not settled | P9's excuse now ends once a ledger keeps its own worker out, and 300 seeds pass. The judge's excuse stays |
 | W26 | a worker's stop is not timed | not settled | four workers with 400 slots stopped in 0.9 s at SIGINT, and left no cgroup. Nor did a drain, or a kill and one later worker. No test times it, and `Node.Stop` still kills after 10 s, which leaves the rest to the host's next worker |
 | W27 | limits followed the design | not settled | not checked |
 | W28 | the independent check in CI | not settled | the self-test passes, but make test runs neither it nor a plan |
@@ -183,8 +183,8 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | A25 | attributes of 4,001 to 4,064 bytes | open | [test](../test/known/images/large_attribute_refuses_a_snapshot.py) |
 | builds lead 1 | a second proxy denies a new template for 1 s | fixed | [bug](bugs/proxy-denies-a-new-template.md) |
 | builds lead 2 | a URL with brackets | fixed | internal/build/copy.go gives curl -g |
-| cells lead 1 | `status` says `drained` while the last worker is only down | not settled | still so, by reading (cli/console/fleet.go) |
-| cells lead 2 | an added cell's only worker dies before it joins | not settled | still so, by reading: 503 until any worker joins, as limits.md says |
+| cells lead 1 | `status` says `drained` while the last worker is only down | fixed | [bug](bugs/cell-reads-drained-while-its-worker-is-down.md) |
+| cells lead 2 | an added cell's only worker dies before it joins | fixed | [bug](bugs/lists-fail-while-a-cell-is-added.md), unless all its replicas restart too |
 | clients lead 1 | output through tee | fixed | `test_output_that_is_logged_through_tee_or_proc_arrives` |
 | clients lead 2 | run -o of a file that was not made | fixed | [bug](bugs/run-hides-a-missing-output-file.md) |
 | clients lead 3 | download of a hard link to a link | fixed | `test_links_survive_an_upload_and_fail_no_download` |

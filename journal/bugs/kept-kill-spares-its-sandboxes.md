@@ -11,3 +11,6 @@
 **Test.** `TestAKeptKillIsForExactlyTheSandboxesThatItsDigestFollowed`, `TestACellKnowsWhetherAKeptKillReachedItHoweverLongAgo`, `TestAnotherCellsKillWakesNoSandboxThatItIsFor`, `TestAKillWithNoTimeOfItsCellIsDatedBeforeItsCall`.
 
 **Cost.** Up to 512 bytes for each run that has been killed.
+
+**A fault of the rig.** `kept_kill_spares_listed_sandboxes` could not be set up in 1 run of 14: its second or later cut left no cell out. The rig's cut goes by connection tracking, and healing turned that off.
+A connection that is dialled in one cut and completed unseen then passes through the next, as two plain sockets showed. The rig now keeps tracking on.
