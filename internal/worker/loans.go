@@ -2,11 +2,13 @@ package worker
 
 import (
 	"runtime/debug"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 const (
@@ -37,55 +39,63 @@ func (w *worker) Repay(loan admission.Supplies) {
 type heldRequests struct {
 	inMargin *semaphore.Weighted // of marginRequestBytes
 
-	mu             sync.Mutex // taken before the worker's
-	bytes, loanMiB int64      // of the others
+	mu    sync.Mutex // taken before the worker's
+	bytes int64      // of all that are not in the margin
+	// Commands can run for hours, so they must not take the turn of files and creates.
+	commands, others requestGroup
+}
+
+// A requestGroup's largest request goes by the memory that is free, or a worker that is full of idle sandboxes could never be sent one.
+// The rest is borrowed, since what is free may have been promised.
+type requestGroup []int64
+
+func (g requestGroup) loanMiB() int64 {
+	var sum, largest int64
+	for _, bytes := range g {
+		sum, largest = sum+bytes, max(largest, bytes)
+	}
+	return (sum - largest) >> 20
 }
 
 // holdRequest finds room for a large request, such as a file, before it is received. It returns nil if there is none.
-func (w *worker) holdRequest(size int) (release func()) {
-	bytes := requestCopies * int64(size)
+func (w *worker) holdRequest(method string, size int) (release func()) {
+	bytes, group := requestCopies*int64(size), &w.requests.others
 	if w.requests.inMargin.TryAcquire(bytes) {
 		return func() { w.requests.inMargin.Release(bytes) }
 	}
-	if !w.addRequest(bytes) {
+	if method == nodev1.Worker_Exec_FullMethodName {
+		group = &w.requests.commands
+	}
+	if !w.addRequest(group, bytes) {
 		return nil
 	}
 	return func() {
 		if bytes > marginRequestBytes { // an idle worker would keep it for minutes
 			debug.FreeOSMemory()
 		}
-		w.removeRequest(bytes)
+		w.removeRequest(group, bytes)
 	}
 }
 
-// addRequest takes one request by what is free, or a worker that is full of idle sandboxes could never be sent a large file.
-// It takes more only if all can be borrowed, since what is free may have been promised.
-func (w *worker) addRequest(bytes int64) bool {
-	r := &w.requests
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	all := r.bytes + bytes
-	if all > w.runtime.SpareMemoryBytes() {
+func (w *worker) addRequest(group *requestGroup, bytes int64) bool {
+	w.requests.mu.Lock()
+	defer w.requests.mu.Unlock()
+	if w.requests.bytes+bytes > w.runtime.SpareMemoryBytes() {
 		go w.collections.Do(debug.FreeOSMemory) // earlier requests may be what fills it
 		return false
 	}
-	if r.bytes > 0 {
-		if !w.Borrow(admission.Supplies{MemoryMiB: all>>20 - r.loanMiB}) {
-			return false
-		}
-		r.loanMiB = all >> 20
+	grown := append(*group, bytes)
+	if moreMiB := grown.loanMiB() - group.loanMiB(); moreMiB > 0 && !w.Borrow(admission.Supplies{MemoryMiB: moreMiB}) {
+		return false
 	}
-	r.bytes = all
+	*group, w.requests.bytes = grown, w.requests.bytes+bytes
 	return true
 }
 
-func (w *worker) removeRequest(bytes int64) {
-	r := &w.requests
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.bytes -= bytes
-	if excessMiB := r.loanMiB - r.bytes>>20; excessMiB > 0 {
-		w.Repay(admission.Supplies{MemoryMiB: excessMiB})
-		r.loanMiB -= excessMiB
-	}
+func (w *worker) removeRequest(group *requestGroup, bytes int64) {
+	w.requests.mu.Lock()
+	defer w.requests.mu.Unlock()
+	loanMiB, at := group.loanMiB(), slices.Index(*group, bytes)
+	*group, w.requests.bytes = slices.Delete(*group, at, at+1), w.requests.bytes-bytes
+	w.Repay(admission.Supplies{MemoryMiB: loanMiB - group.loanMiB()})
 }

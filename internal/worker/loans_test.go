@@ -14,6 +14,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/spool"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 type shortOfMemory struct{ runtime.Runtime }
@@ -41,21 +42,26 @@ func TestSeveralLargeRequestsTakeNoMemoryThatHasBeenPromised(t *testing.T) {
 	// The simulated host has memory free, but none to promise. So it lends only the 128 MiB of its margin.
 	w := &worker{desk: admission.New(admission.Config{}), spool: results, runtime: simulated.New(nil, 0)}
 	w.requests.inMargin = semaphore.NewWeighted(marginRequestBytes)
+	const command, file = nodev1.Worker_Exec_FullMethodName, nodev1.Worker_WriteFile_FullMethodName
 	for range 2 { // each gives its room back
-		alone := w.holdRequest(sandbox.MaxFileBytes)
-		require.NotNil(t, alone)
-		small := w.holdRequest(10 << 20)
-		require.NotNil(t, small, "a long call with a large request must not keep out every file")
-		require.Nil(t, w.holdRequest(2<<20))
-		small()
-		alone()
-
-		first, second := w.holdRequest(20<<20), w.holdRequest(20<<20)
-		require.NotNil(t, second)
-		require.Nil(t, w.holdRequest(20<<20))
-		first()
-		second()
+		var releases []func()
+		isHeld := func(method string, mib int) bool {
+			release := w.holdRequest(method, mib<<20)
+			if release != nil {
+				releases = append(releases, release)
+			}
+			return release != nil
+		}
+		require.True(t, isHeld(command, 20) && isHeld(command, 100) && isHeld(command, 20))
+		require.False(t, isHeld(command, 20))
+		require.True(t, isHeld(file, 100), "commands must not keep a file out")
+		require.False(t, isHeld(file, 20))
+		require.True(t, isHeld(file, 10), "it fits the margin")
+		for _, release := range releases {
+			release()
+		}
 		require.True(t, w.Borrow(admission.Supplies{MemoryMiB: 128}))
+		require.False(t, w.Borrow(admission.Supplies{MemoryMiB: 1}))
 		w.Repay(admission.Supplies{MemoryMiB: 128})
 	}
 }

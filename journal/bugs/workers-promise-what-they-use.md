@@ -12,4 +12,4 @@
 
 **Cost.** A full host keeps less output, and may refuse an upload or a command. Fewer sandboxes with large results fit. Each request of over 10 MiB is followed by a garbage collection.
 
-**What remains.** Holding everything to the books would refuse every upload and every fourth command on a host that is fully promised and mostly idle. So [one upload at a time](uploads-take-promised-memory.md) goes by free memory, and a helper may use processes of a sandbox that has under half of its own. Sandboxes that then all go to their limits can still exhaust the host. A sandbox's first 4 MiB of output, and other clusters' workers, are not counted.
+**What remains.** Holding everything to the books would refuse every upload and every fourth command on a host that is fully promised and mostly idle. So [the largest upload](uploads-take-promised-memory.md) goes by free memory, and a helper may use processes of a sandbox that has under half of its own. Sandboxes that then all go to their limits can still exhaust the host. A sandbox's first 4 MiB of output, and other clusters' workers, are not counted.

@@ -1,5 +1,5 @@
 # Known issue (Workers): On a small host whose memory is all promised, a request of about 100 MiB can take memory that a sandbox has requested.
-# If the sandbox grows to its limit just then, it is `lost`. Each of the host's workers can hold one such request.
+# If the sandbox grows to its limit just then, it is `lost`. Each of the host's workers can hold two such requests.
 
 """Two workers share 2 GiB. Each is sent a command with 90 MiB of stdin, and then a neighbour grows to its limit. The control sends little."""
 
