@@ -8,7 +8,9 @@
 
 **Fix.** `WriteFile` takes `permissions`, and a step's key has them. The default is BuildKit's 0400, unless the step is not root's and names no mode or owner. Docker would refuse that read, and the manual had promised it.
 
-**Test.** `TestDockerfiles`, in the case "a secret has its mode and owner".
+**What failed.** At first the permissions were set after the write, so a call that was refused them had already replaced the file. A model that tested the fix found that (`refused_write_replaces_the_file`). They now come before the content.
+
+**Tests.** `TestDockerfiles`, in the case "a secret has its mode and owner", and `TestWritesInAnImage`.
 
 **Cost.** One field in the API, which an older worker ignores. Cached steps with secrets run once more. A root step that becomes another user needs `uid` or `mode`, as in Docker.
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/lab/imagetest"
+	"github.com/swarmbox/swarmbox/internal/rpc"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -36,6 +37,26 @@ func TestWritesInAnImage(t *testing.T) {
 		s := l.open(t, &apiv1.CreateRequest{Image: image, DiskMib: 16, User: "1234"})
 		require.NoError(t, s.WriteFile(t.Context(), s.id, &apiv1.File{Path: "/large", Content: []byte("new")}))
 		require.Equal(t, "new", s.sh("cat /large"))
+	})
+
+	t.Run("permissions that are refused leave the file", func(t *testing.T) {
+		conn := rpc.Network{}.DialPublic(strings.TrimPrefix(l.cluster.URLs()[0], "http://"))
+		defer conn.Close()
+		s := l.open(t, &apiv1.CreateRequest{Image: image, DiskMib: 16, User: "1234:77"})
+		s.sh("cd /srv; umask 22; echo old >alone; echo old >linked; ln linked twin")
+		for _, path := range []string{"/srv/alone", "/srv/linked"} {
+			for _, c := range []struct {
+				uid  uint32
+				code apiv1.Error_Code
+				want string
+			}{{0, apiv1.Error_forbidden, "644\nold\n"}, {1234, 0, "600\nnew"}} {
+				_, err := apiv1.NewSwarmboxClient(conn).WriteFile(t.Context(), &apiv1.WriteFileRequest{
+					Id: s.id, File: &apiv1.File{Path: path, Content: []byte("new")}, Permissions: &apiv1.Permissions{Mode: 0o600, Uid: c.uid, Gid: 77},
+				})
+				require.Equal(t, c.code, apiv1.ErrorOf(err).GetCode(), "%v", err)
+				require.Equal(t, c.want, s.sh("stat -c %a "+path+"; cat "+path))
+			}
+		}
 	})
 
 	t.Run("a write past ulimit -f is the program's own failure", func(t *testing.T) {

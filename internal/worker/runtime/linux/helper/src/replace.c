@@ -122,8 +122,21 @@ static bool receive_content(int fd, int source, size_t size) {
     return true;
 }
 
+// What a write asks for beside its content. It is done first, since it may be refused.
+struct permissions {
+    bool executable, are_given;
+    mode_t mode;
+    uid_t uid;
+    gid_t gid;
+};
+
+static bool set_permissions(int fd, const struct permissions *wanted) {
+    if (wanted->are_given && (fchown(fd, wanted->uid, wanted->gid) < 0 || fchmod(fd, wanted->mode) < 0)) return false;
+    return !wanted->executable || make_executable(fd);
+}
+
 // Returns false, having taken no content, if no draft can stand in for the old file. That is -1 if there is none.
-static bool write_by_rename(const char *path, int old, bool executable, int source, size_t size) {
+static bool write_by_rename(const char *path, int old, const struct permissions *wanted, int source, size_t size) {
     struct place place;
     if (!find_place(path, &place)) return false;
     int draft = openat(place.directory, draft_name, O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, old < 0 ? 0644 : 0600);
@@ -132,7 +145,7 @@ static bool write_by_rename(const char *path, int old, bool executable, int sour
         unlink_draft(&place);
         return false;
     }
-    if ((executable && !make_executable(draft)) || !receive_content(draft, source, size) || close(draft) < 0 ||
+    if (!set_permissions(draft, wanted) || !receive_content(draft, source, size) || close(draft) < 0 ||
         renameat(place.directory, draft_name, place.directory, place.name) < 0) {
         unlink_draft(&place);
         fail(path);
@@ -153,7 +166,7 @@ static void reserve(int fd, const struct stat *file, int64_t size, const char *p
 }
 
 // The worker has all of the content, so after the reservation only a kill or a bad disk can tear the file.
-static void overwrite(const char *path, int old, bool executable, int source, size_t size) {
+static void overwrite(const char *path, int old, const struct permissions *wanted, int source, size_t size) {
     struct stat file;
     int fd = open_regular_file(path, O_RDWR, 0, &file);
     if (fd < 0 && errno == ENOSPC && has_room(old, size)) { // it is an image's file, and only its old content does not fit the disk
@@ -162,33 +175,27 @@ static void overwrite(const char *path, int old, bool executable, int source, si
     }
     must(fd, path);
     reserve(fd, &file, size, path);
-    if (executable && !make_executable(fd)) fail(path);
+    if (!set_permissions(fd, wanted)) fail(path);
     begin_overwriting();
     if (!receive_content(fd, source, size)) fail(path);
     must(ftruncate(fd, size), path);
 }
 
-static void set_permissions(struct request *request, const char *path) {
-    mode_t mode = take_number(request) & ACCESSPERMS;
-    uid_t uid = take_number(request);
-    gid_t gid = take_number(request);
-    int fd = must(open_regular_file(path, O_RDONLY, 0, &(struct stat){0}), path);
-    must(fchmod(fd, mode), path);
-    must(fchown(fd, uid, gid), path);
-}
-
 void replace_file(struct request *request, int source) {
     char *path = take_string(request);
-    bool executable = take_number(request);
+    struct permissions wanted = {.executable = take_number(request)};
     size_t size = take_number(request);
+    if ((wanted.are_given = take_number(request))) {
+        wanted.mode = take_number(request) & ACCESSPERMS;
+        wanted.uid = take_number(request);
+        wanted.gid = take_number(request);
+    }
     make_parents(from_working_dir(path));
     // Opening an image's file for writing would copy all of it to the sandbox's disk.
     int old = open_regular_file(path, O_RDONLY, 0, &(struct stat){0});
     if (old < 0 && errno != ENOENT) fail(path);
     if (old >= 0) must(syscall(SYS_faccessat2, old, "", W_OK, AT_EMPTY_PATH | AT_EACCESS), path);
-    if (!write_by_rename(path, old, executable, source, size)) {
-        if (old < 0 || only_host_causes(errno)) fail(path);
-        overwrite(path, old, executable, source, size);
-    }
-    if (take_number(request)) set_permissions(request, path);
+    if (write_by_rename(path, old, &wanted, source, size)) return;
+    if (old < 0 || only_host_causes(errno)) fail(path);
+    overwrite(path, old, &wanted, source, size);
 }
