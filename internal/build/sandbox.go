@@ -79,7 +79,6 @@ func (b *builder) runOnce(ctx context.Context, parent *nodev1.Image, c *command,
 		}
 	}
 	spec := newSandbox(b.req, name, network)
-	mostDiskMiB := spec.DiskMib // that a worker may be able to reserve
 	for number, losses := 1, 0; number <= maxTries; number++ {
 		spec.Key = root
 		spec.Key = fmt.Sprint("build/", keyOf(parent, spec), "/", number)
@@ -90,11 +89,10 @@ func (b *builder) runOnce(ctx context.Context, parent *nodev1.Image, c *command,
 		}
 		if t.id == "" && codeOf(err) == apiv1.Error_bad_request && spec.DiskRequestMib > diskRequestMiB {
 			spec.DiskRequestMib /= 2
-			mostDiskMiB = spec.DiskRequestMib
 			continue
 		}
 		if (t.wasLost || codeOf(err) == apiv1.Error_lost) && spec.DiskRequestMib > 0 && t.wasEvicted(ctx) {
-			spec.DiskRequestMib = mostDiskMiB
+			spec.DiskRequestMib = spec.DiskMib
 		}
 		if err == errSpent {
 			continue
@@ -134,6 +132,9 @@ func (t *try) run(ctx context.Context, spec *apiv1.CreateRequest) (*nodev1.Image
 	created, err := retry(ctx, func() (*apiv1.Sandbox, error) {
 		created, err := t.cluster.Create(ctx, spec.CloneVT())
 		if why := apiv1.ErrorOf(err); why.GetCode() == apiv1.Error_refused && why.Image == nil && time.Since(began) > quietWait {
+			if spec.DiskRequestMib > diskRequestMiB { // it can do with less, as if no worker were that large
+				return nil, sandbox.BadRequest("%s", why.Message)
+			}
 			t.progress.sayOnce(spec.Key+"/room", "[line %d] waits, since %s", t.line, why.Message)
 		}
 		return created, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,7 @@ import (
 type shortDisks struct {
 	records
 	writesMiB, largestMiB uint32
+	takenMiB              uint32
 	snapshotErr           error
 
 	byKey, byID map[string]*apiv1.Sandbox
@@ -35,6 +37,9 @@ func (c *shortDisks) Create(_ context.Context, req *apiv1.CreateRequest) (*apiv1
 	}
 	if req.DiskRequestMib > c.largestMiB {
 		return nil, sandbox.BadRequest("no worker's disk could hold it")
+	}
+	if req.DiskRequestMib > c.largestMiB-c.takenMiB {
+		return nil, sandbox.Refused("no worker has room")
 	}
 	c.requestsMiB = append(c.requestsMiB, req.DiskRequestMib)
 	ended := &apiv1.Sandbox{Id: fmt.Sprint(sandbox.ID{Seq: uint64(len(c.requestsMiB))}), State: apiv1.State_exited}
@@ -89,6 +94,15 @@ func TestAnEvictedRunReservesAsMuchDiskAsAWorkerCan(t *testing.T) {
 	}
 	err := Run(t.Context(), newShortDisks(3000, 1500), oneRun(), func(*apiv1.BuildEvent) error { return nil })
 	require.Equal(t, apiv1.Error_lost, codeOf(err))
+}
+
+func TestAnEvictedRunMakesDoWithTheRoomThatIsFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newShortDisks(3000, 20_000)
+		cluster.takenMiB = 15_000
+		require.NotEmpty(t, lastEvent(t, cluster, oneRun()).Image)
+		require.Equal(t, []uint32{diskRequestMiB, 4096}, cluster.requestsMiB)
+	})
 }
 
 func TestNoLineIsBlamedForWhatTheClusterCannotDo(t *testing.T) {

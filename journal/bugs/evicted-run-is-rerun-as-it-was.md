@@ -6,8 +6,10 @@
 
 **Cause.** The builder took an eviction for any loss.
 
-**Fix.** After an eviction the step reserves its whole disk. If no worker could hold that, it asks for half, and so on. A later build that passes the evicted try does the same, so they still share one sandbox.
+**Fix.** After an eviction the step reserves its whole disk. If no worker could hold that, or none has room for 5 s, it asks for half, and so on. A later build that passes the evicted try does the same, so they still share one sandbox.
 
-**Test.** `TestAnEvictedRunReservesAsMuchDiskAsAWorkerCan`.
+**What failed.** At first it waited for the room, so a build on one small, busy worker was refused where it used to pass. A model that read the fix found that.
 
-**Cost.** One status call for each lost try. The next try may wait for room.
+**Tests.** `TestAnEvictedRunReservesAsMuchDiskAsAWorkerCan` and `TestAnEvictedRunMakesDoWithTheRoomThatIsFree`.
+
+**Cost.** One status call for each lost try. The next try may wait 20 s for room, and builds that find different room each run the step.
