@@ -88,6 +88,7 @@ def test_a_shell_survives_odd_commands(client: swarmbox.Client) -> None:
         "true && X=1 exec true",
         "f() { exec true; }; f",
         "trap 'echo bye' EXIT; exit 3",
+        "trap : EXIT; : 'sys.exit()'; exit",
         "set -e; trap : EXIT; false",
     ],
 )

@@ -15,6 +15,7 @@ from swarmbox import Job, NotFound, SandboxLost
 from swarmbox._adapters import in_best_shell
 from swarmbox._directories import unpack
 from swarmbox._port_route import PortRoute
+from swarmbox._proto import api_pb2 as pb
 from swarmbox._trial import Trial
 
 from .cluster import Cluster, eventually, up
@@ -293,3 +294,17 @@ async def test_a_blocked_loop_is_not_a_broken_route(registry: str) -> None:
             time.sleep(1)  # noqa: ASYNC251
             await asyncio.sleep(0)
         assert not look.result()
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+async def test_an_entrypoint_that_the_platform_held_up_has_not_failed(
+    registry: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def starved(*_: object) -> AsyncIterator[pb.ExecEvent]:
+        yield pb.ExecEvent(exit=pb.ExecEvent.Exit(exit_code=1, unscorable="starved"))
+
+    async with started(extend_debian(registry, "held-up", {}, Entrypoint=["false"])) as trial:
+        monkeypatch.setattr("swarmbox._sandbox.follow", starved)
+        with pytest.raises(SandboxLost, match="starved"):
+            await trial.sandbox.run_entrypoint()

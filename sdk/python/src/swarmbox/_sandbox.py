@@ -149,7 +149,8 @@ class AsyncSandbox(Block):
         """Start the image's entrypoint, if it has one, as Docker does for a container that idles.
 
         This waits until it runs the command that it was given, or for 5 s, since some never do.
-        If it ends first, which would end a container, this raises `Conflict`.
+        If it ends first, which would end a container, this raises `Conflict`, or `SandboxLost` if
+        the platform may have caused that.
         """
         entrypoint = (await self._inspect()).entrypoint
         if not entrypoint:
@@ -169,6 +170,8 @@ class AsyncSandbox(Block):
                         if _ENTRYPOINT_IS_UP.encode() in tail:
                             return
                         event = await anext(events)
+        if why := event.exit.unscorable:
+            raise SandboxLost(f"the image's entrypoint ended after the platform held it up: {why}")
         if event.HasField("exit"):
             said = (tail + event.stdout + event.stderr)[-_ENTRYPOINT_TAIL_BYTES:]
             raise Conflict(

@@ -110,7 +110,7 @@ command -p rm -f -- "${state/shell/unsaved}";
 eval "printf %s $before" >"$next" && command -p mv -f -- "$next" "$state"
 """.replace("\n", " ")
 _MAY_SKIP_THE_TRAP = re.compile(r"\b(exec|source|trap)\b|(^|[\s;&|])\.\s")
-_DEFINES_AN_ALIASED_NAME = re.compile(r"\b(exec|exit|trap)\s*\(\s*\)")
+_DEFINES_AN_ALIASED_NAME = re.compile(r"(?<![\w.-])(exec|exit|trap)\s*\(\s*\)\s*[{(]")
 _PIECE_CHARS = 32_000  # Linux allows an argument 128 KiB
 
 

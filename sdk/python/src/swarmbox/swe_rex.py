@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import dataclasses
 import logging
 import os
 import secrets
@@ -28,6 +27,7 @@ _PORT = 8880  # tasks often need 8000 for themselves
 _POLL_S = 0.05
 # The server logs each request, and would wait if nobody read that.
 _SERVE = f'"$@" --host 127.0.0.1 --port {_PORT} --auth-token "$0" 2>&1 | tail -c 2000'
+_EXIT_AS_TOLD = 'read -r code; exit "$code"'
 
 
 class SwarmboxDeployment(AbstractDeployment):  # type: ignore[misc]
@@ -121,9 +121,9 @@ class _Runtime(RemoteRuntime):  # type: ignore[misc]
         return await self._call(partial(super()._request, *args, **kwargs))
 
     async def _call(self, request: Callable[[], Awaitable[Any]]) -> Any:
-        """The server keeps its own timers. A command beside it shows if the platform held it up."""
+        """The server keeps its own timers. The worker judges a command that ends alike."""
         async with self._trial.calling() as sandbox:
-            beside = await sandbox.spawn(["cat"], open_stdin=True)
+            beside = await sandbox.spawn(["sh", "-c", _EXIT_AS_TOLD], open_stdin=True)
             failed = True
             try:
                 response = await self._send(sandbox, request)
@@ -131,8 +131,8 @@ class _Runtime(RemoteRuntime):  # type: ignore[misc]
                 return response
             finally:
                 with contextlib.suppress(Conflict):  # the agent has killed it
-                    await beside.write(b"", close=True)
-                self._trial.check(dataclasses.replace(await beside.wait(), exit_code=int(failed)))
+                    await beside.write(b"%d\n" % failed, close=True)
+                self._trial.check(await beside.wait())
 
     async def _choose_route(self, sandbox: AsyncSandbox) -> PortRoute:
         """A request reads its host before it first waits, so those that overlap keep their own."""
@@ -147,13 +147,24 @@ class _Runtime(RemoteRuntime):  # type: ignore[misc]
         try:
             return await request()
         except aiohttp.ClientError as error:
-            if _is_schedulers_failure(error) or await route.is_broken():
+            # A server that the agent has killed can break a large request's connection too.
+            was_cut = isinstance(error, aiohttp.ClientConnectionError)
+            if (
+                _is_schedulers_failure(error)
+                or await route.is_broken()
+                or (was_cut and not await self._server_has_ended(sandbox))
+            ):
                 why = SandboxLost(f"the platform broke a request to SWE-ReX's server: {error}")
                 self._trial.mark.spoil(why)
                 raise why from error
             raise
         finally:
             watch.cancel()
+
+    async def _server_has_ended(self, sandbox: AsyncSandbox) -> bool:
+        """It answers nothing while it runs a command, so only a scheduler's 404 shows that."""
+        await self._choose_route(sandbox)
+        return "Status code 404" in (await super().is_alive()).message
 
 
 def _is_schedulers_failure(error: aiohttp.ClientError) -> bool:

@@ -3,11 +3,13 @@ import json
 import os
 import signal
 import sys
+from unittest.mock import patch
 
 import aiohttp
 from swerex.runtime.abstract import Command, UploadRequest
 
 from swarmbox import SandboxLost
+from swarmbox._port_route import PortRoute
 from swarmbox.swe_rex import SwarmboxDeployment
 
 from .with_swe_rex import deploy, raises
@@ -25,7 +27,13 @@ async def begin(deployment: SwarmboxDeployment) -> tuple[asyncio.Task[object], i
 
 
 async def main() -> None:
-    held, broken, spared = await asyncio.gather(deploy(), deploy(), deploy())
+    held, broken, spared, cut = await asyncio.gather(deploy(), deploy(), deploy(), deploy())
+
+    # A balancer drops one connection, and every scheduler is well.
+    async with await asyncio.start_server(lambda _, to: to.close(), "127.0.0.1") as balancer:
+        urls = f"http://127.0.0.1:{balancer.sockets[0].getsockname()[1]}", cut.runtime._api_url
+        with patch.object(PortRoute, "url", side_effect=urls), raises(SandboxLost, "broke a"):
+            await cut.runtime.execute(TRUE)
 
     request, scheduler = await begin(held)
     os.kill(scheduler, signal.SIGSTOP)
@@ -52,7 +60,14 @@ async def main() -> None:
     for command in Command(command="kill -9 $PPID", shell=True), TRUE:  # which spoils nothing
         with raises(aiohttp.ClientResponseError, "40[49]"):
             await spared.runtime.execute(command)
-    await asyncio.gather(held.stop(), broken.stop(), spared.stop())
+    with raises(aiohttp.ClientError, ""):
+        await spared.runtime.upload(UploadRequest(source_path=sys.executable, target_path="/up"))
+
+    await spared.sandbox.kill()
+    commands = (await spared.sandbox.result()).commands
+    judged = [c.exit.exit_code for c in commands if c.exit and "read -r code" in c.command[-1]]
+    assert judged == [0, 0, 1, 1, 1], "the worker must see each request's outcome"
+    await asyncio.gather(held.stop(), broken.stop(), spared.stop(), cut.stop())
 
 
 asyncio.run(main())
