@@ -41,8 +41,8 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K34 | a shell with an EXIT trap | fixed | [bug](bugs/shell-forgets-state.md) |
 | K35 | brokered calls differ from the kernel's | open | [its test](../test/known/verdicts/stop_interrupts_a_threaded_splice.py). Whether `sendfile` drops a reset was not checked |
 | K36 | a short lack of threads reads as the program's | not settled | by reading it still does: `threads-max` is looked at once a second. A test would have to change that setting of the host |
-| K37 | a move in the freezer, or a debugger, is a stop that never ends | not settled | Only [a neighbour's tidying](bugs/freeze-never-ends.md) is fixed. |
-| K38 | a paused sandbox reads `lost` only at its resume | not settled |  |
+| K37 | a move in the freezer, or a debugger, is a stop that never ends | open | [test](../test/known/verdicts/debugger_stops_a_sandbox_for_good.py). [A neighbour's tidying](bugs/freeze-never-ends.md) is fixed. |
+| K38 | a paused sandbox reads `lost` only at its resume | not settled | By reading it still does, as for any sandbox: the worker looks for such a kill before each outcome, so no verdict is wrong. Not run. |
 | K39 | a cookie of bare JSON is dropped | fixed | [bug](bugs/port-proxy-drops-a-json-cookie.md) |
 | K40 | workers stay wedged by snapshots | fixed | [bug](bugs/unused-layers-outrank-everything.md) |
 | K41 | moved replicas put out their successor | fixed | [bug](bugs/replica-retires-by-mistake.md) |
@@ -98,7 +98,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | W7 | a rollback that nothing shows | fixed | as K8. If every disk goes back together, nothing can show it |
 | W8 | cloned workers | no fix exists | as K28 |
 | W9 | a repaired cell runs a paused run | fixed | [bug](bugs/repaired-cell-runs-a-paused-run.md) |
-| W10 | `--allow-untraced` still blames programs | not settled |  |
+| W10 | `--allow-untraced` still blames programs | open | [test](../test/known/verdicts/untraced_worker_blames_a_kill_on_the_program.py). Its case of `threads-max` is K36, and that of uncounted memory has no test. |
 | W11 | shares and caps were weakened | open | shares as K69. [Caps are fixed](bugs/cap-is-passed-in-a-short-cut.md) |
 | W12 | a lean command's wait for cgroups; a start behind hung reads | not settled | By reading, `join.c` now covers lean sandboxes. [Starts](bugs/start-and-file-call-give-up-on-the-store.md) outlast an outage. |
 | W13 | a relay before the E2B proxy; slow links | not settled | both are still only in docs/e2b.md |
@@ -212,7 +212,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | tenants lead 1 | a late call brings a token back | fixed | [bug](bugs/late-call-brings-back-a-token.md) |
 | tenants lead 2 | a namesake inherits a pause | fixed | as K53 |
 | tenants lead 3 | a wide rule permits the loopback | fixed | [bug](bugs/wide-rule-permits-the-loopback.md) |
-| verdicts lead 1 | a program that prints much gets a false timeout | not settled | Its script said ok once (0 of 4), but its reader's waits are still not measured. |
+| verdicts lead 1 | a program that prints much gets a false timeout | not settled | Its reader's waits are still not measured. A copy of its script did not show it in 8 jobs. |
 | verdicts lead 2 | a program makes itself `lost` by stalls | not settled | Its finder could not make it happen. |
 | verdicts lead 3 | a `timeout_s` of 1e-10 is none | fixed | [bug](bugs/tiny-timeout-is-none.md). The codes 126 and 127, and `started_us`, are as they were. |
 | verdicts lead 4 | a slow link is blamed on the sandbox | fixed | [bug](bugs/slow-host-blames-a-file-call-on-the-sandbox.md). A pause's wait for a write, and the cost of short lines, were not checked. |

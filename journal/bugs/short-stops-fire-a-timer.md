@@ -20,7 +20,7 @@ One stop of 0.6 s also failed a sound test scorably. The bound of 0.8 s is a mar
 
 **Test.** `TestOneShortFreezeSpoilsAFailureButNoSuccess`, which fails without the fix. `TestAFailureAfterAFreezeInterruptedACallIsNotScored` now lets its wrong program live for twenty times the freeze.
 
-**Cost.** Such failures are run again. So the independent judge now allows a rerun of a failure whose `frozen_s` is 0.1 or more. The fix's author made that change.
+**Cost.** Such failures are run again. So the independent judge now allows a rerun of a failure whose `frozen_s` is 0.1 or more, and that says `unscorable`. The first version of that change lacked the second condition, as a model that had not written it found.
 
 It also mends `harbor_scores_short_stops_of_its_verifier`, which a model that tested the clients found: a verifier's script exits with 0, so its stops were not added up.
 

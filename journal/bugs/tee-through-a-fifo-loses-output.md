@@ -22,6 +22,6 @@
 A first version looked for the command's output only as stdout or stderr, and the same model broke it with `filter_that_writes_to_fd_3_loses_output`.
 
 **Tests.** Six more cases, and `TestAnExitDoesNotWaitForAServerThatOnlyHoldsTheOutput`. Both scripts say ok.
-The test needed its filter to get a CPU within 2 s. It now runs a case again if the exit waited for all of that, and fails at once if a shorter wait lost output.
+The test needed its filter to get a CPU within 2 s. It now runs a case once more if its output was lost after all of that wait.
 
 **Cost.** A command that leaves a process behind reads two links of each process in its sandbox. A server that keeps the command's output, and reads a pipe from its own child, returns after 2 s as under Docker.

@@ -194,7 +194,8 @@ class Agent(Client):
         cursor, page = "", {}
         while not page.get("caught_up"):
             _, page = await self.call(self.any(), "GET", f"/v1/runs/{run}/results?catch_up=true&cursor={cursor}")
-            self.log("tries", at=now(), gave=gave, results={r["id"]: [r["exit_code"], r["reason"], usage_row(r)] for r in page.get("results", [])})
+            self.log("tries", at=now(), gave=gave, results={r["id"]: [r["exit_code"], r["reason"], usage_row(r)] for r in page.get("results", [])},
+                     frozen=[r["id"] for r in page.get("results", []) if r.get("unscorable") == "frozen"])
             cursor = page.get("cursor") or cursor
             await asyncio.sleep(1)
 

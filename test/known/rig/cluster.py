@@ -17,6 +17,7 @@ BINARY = os.path.abspath(os.environ.get("SWARMBOX_BIN", "bin/swarmbox"))
 FIRST_PORT = {"ledger": 6000, "scheduler": 7000, "collector": 8000, "worker": 10000}
 PORTS_FOR_A_NODE = 3  # a ledger has one for clients, one for its peers and one for metrics
 FIRST_GROUP = 61000
+NOBODY = 65534
 START_LIMIT_S = 120
 STOP_LIMIT_S = 20
 
@@ -134,6 +135,14 @@ class Cluster:
         worker.flags += ["--dir", self.worker_disk / worker.name]
         worker.flags += ["--slots", self.slots, "--runtime", self.runtime]
         return worker
+
+    def take_root_from(self, worker):
+        """It needs `tls`, since without credentials the other nodes refuse another user."""
+        self.dir.chmod(0o777)
+        sh(f"chown -R {NOBODY} {self.credentials}")
+        worker.flags += ["--allow-no-limits", "--allow-untraced"]
+        worker.launcher = [shutil.copy(BINARY, self.dir)]
+        worker.options = {"user": NOBODY, "group": NOBODY, "extra_groups": [], "cwd": "/"}
 
     def of(self, role, cell=None):
         return [node for node in self.nodes if node.role == role and cell in (None, node.cell)]

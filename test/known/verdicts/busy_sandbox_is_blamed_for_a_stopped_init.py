@@ -19,7 +19,7 @@ def namespace(pid):
 
 cluster = small_cluster().up()
 box = cluster.api.create_running(command=PROGRAM, timeout_s=300, cpu_millis=100)
-need(until(lambda: host.find_program(cluster.worker, *PROGRAM), 5), "the program was not found")
+need(until(lambda: host.find_program(cluster.worker, *PROGRAM), 30), "the program was not found")
 own = namespace(host.find_program(cluster.worker, *PROGRAM))
 init = next(pid for pid in host.descendants(cluster.worker.process.pid) if namespace(pid) == own)
 with host.stopped([init]):

@@ -8,20 +8,11 @@ Promise: an accepted sandbox starts, or ends with a state that says why not. It 
 accepted after 20 s. --control stops nothing.
 """
 
-import shutil
+from rig import CONTROL, host, need, small_cluster, until, verdict
 
-from rig import CONTROL, host, need, sh, small_cluster, until, verdict
-from rig.cluster import BINARY
-
-NOBODY = 65534
-
-# Without credentials, a ledger that runs as root refuses other users.
-cluster = small_cluster(tls=True, worker_flags=("--allow-no-limits", "--allow-untraced"))
+cluster = small_cluster(tls=True)
 api, worker = cluster.api, cluster.worker
-cluster.dir.chmod(0o777)
-sh(f"chown -R {NOBODY} {cluster.credentials}")
-worker.launcher = [shutil.copy(BINARY, cluster.dir)]
-worker.options = {"user": NOBODY, "group": NOBODY, "extra_groups": [], "cwd": "/"}
+cluster.take_root_from(worker)
 cluster.up()
 with host.stopped_at_next_fork([] if CONTROL else host.spawners(worker)):
     status, answer = api.try_create(command=["true"])

@@ -83,17 +83,6 @@ func TestASandboxWithANetworkLooksOnlineAndReachesNoMore(t *testing.T) {
 // longestFilterWait is LONGEST_WAIT_US of helper/src/filters.c.
 const longestFilterWait = 2 * time.Second
 
-// outputInTime runs a script again until it takes less than the longest wait. A busy host can keep a filter from running for all of one.
-func outputInTime(t *testing.T, s *runtimetest.Sandbox, script string) string {
-	for first := time.Now(); ; {
-		began, output := time.Now(), s.Output(script)
-		if time.Since(began) < longestFilterWait {
-			return output
-		}
-		require.Less(t, time.Since(first), runtimetest.Patience, "each exit of %s waited in full", script)
-	}
-}
-
 func TestAnExitWaitsForWhatCopiesAPipeToTheOutput(t *testing.T) {
 	const slow = `sh -c 'read line; read end; sleep 0.05; echo $line'`
 	s := liveSandbox(t)
@@ -106,13 +95,23 @@ func TestAnExitWaitsForWhatCopiesAPipeToTheOutput(t *testing.T) {
 		"(exec 3>&1 >/dev/null 2>&1; read line; read end; sleep 0.05; echo $line >&3) <p",
 		"for i in $(seq 20); do sleep 1000 >/dev/null 2>&1 & done; " + slow + " <p",
 	} {
-		require.Equal(t, "last\n", outputInTime(t, s, "rm -f p; mkfifo p; "+filter+" & exec >p; sleep 0.1; echo last"), filter)
+		script := "rm -f p; mkfifo p; " + filter + " & exec >p; sleep 0.1; echo last"
+		began, output := time.Now(), s.Output(script)
+		if output == "" && time.Since(began) >= longestFilterWait { // a busy host has kept the filter from running for all of the wait
+			output = s.Output(script)
+		}
+		require.Equal(t, "last\n", output, filter)
 	}
 }
 
 func TestAnExitDoesNotWaitForAServerThatOnlyHoldsTheOutput(t *testing.T) {
 	s := liveSandbox(t)
 	for _, server := range []string{"sleep 1000", `python3 -Sc 'import os, time; os.pipe(); time.sleep(1000)'`} {
-		outputInTime(t, s, server+" & sleep 0.2")
+		for first, took := time.Now(), longestFilterWait; took >= longestFilterWait; { // a busy host can make any one command slow
+			require.Less(t, time.Since(first), runtimetest.Patience, "each exit waited in full for %s", server)
+			began := time.Now()
+			s.Output(server + " & sleep 0.2")
+			took = time.Since(began)
+		}
 	}
 }
