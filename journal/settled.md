@@ -85,7 +85,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K80 | waits by ID make many segments | not settled | still so, by reading: `collector/packer.go` trades up to 50 segments a second for those waits. Nothing is lost, and it was not measured again |
 | K81 | neighbours hold the worker's descriptors | not settled | not checked |
 | K82 | untraced stalls on loaded hosts | not settled | not checked |
-| K83 | cgroup v2 and swap | not settled | not run |
+| K83 | cgroup v2 and swap | not settled | `make test-cgroup-v2` passed 296 tests on an emulated CPU, and failed two: the guest lacked `fallocate`, and `TestDiskFiller` without root ran out of time on a loaded host. Its test of swap was not reached |
 | K68 | refusals are slow in a flood | not settled | the independent check's plan *overload* measures it |
 | K75 | a deaf scheduler holds creates | open | [test](../test/known/stalls/deaf_scheduler_holds_creates.py) |
 | K84 | the documents say that every shortfall is listed | fixed | the README lists those that have no test |
@@ -114,12 +114,12 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | W25 | P9's excuses, and the independent judge's | not settled | P9's excuse now ends once a ledger keeps its own worker out, and 300 seeds pass. The judge's excuse stays |
 | W26 | a worker's stop is not timed | not settled | four workers with 400 slots stopped in 0.9 s at SIGINT, and left no cgroup. Nor did a drain, or a kill and one later worker. No test times it, and `Node.Stop` still kills after 10 s, which leaves the rest to the host's next worker |
 | W27 | limits followed the design | not settled | not checked |
-| W28 | the independent check in CI | not settled | the self-test passes, but make test runs neither it nor a plan |
-| W29 | cgroup v2 in CI | not settled | not tried |
-| W30 | known tests in CI | not settled | make test does not run them, and stall_without_cgroups_keeps_sandbox_accepted cannot be set up |
+| W28 | the independent check in CI | fixed in part | `make test` runs the judge's self-test, and no plan |
+| W29 | cgroup v2 in CI | not settled | `make test` does not run it. See K83 |
+| W30 | known tests in CI | fixed | [bug](bugs/suites-rot-outside-make-test.md) |
 | W31 | rollouts with faults in CI | not settled | not tried |
-| W32 | scenarios that only the soak runs | not settled | both pass twice, and make test does not run them |
-| W33 | frameworks and others in CI | not settled | the frameworks pass, but make test runs none of these |
+| W32 | scenarios that only the soak runs | fixed | [bug](bugs/suites-rot-outside-make-test.md) |
+| W33 | frameworks and others in CI | fixed in part | [the frameworks](bugs/suites-rot-outside-make-test.md) run in `make test` |
 | W34 | stolen time counts against a timeout | fixed | [bug](bugs/stolen-cpu-reads-timeout.md) |
 | W35 | `ok` ignores `frozen_s` | fixed | The field `unscorable`: test_frozen.py. Short freezes are K17. |
 | W36 | a slow store fires a test's own timer | open | A long wait sets `starved`, so what is left is W2's [test](../internal/worker/runtime/linux/known_starved_runner_without_a_signal_is_scored_test.go). |
@@ -127,7 +127,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | W38 | builds reach private hosts | fixed | [bug](bugs/build-reaches-private-hosts.md), and K53 |
 | W39 | a new hard link loses a root's readers | open | [its test](../test/known/host/new_hard_link_loses_a_roots_readers.py). A write in place during a flood of opens has none |
 | W40 | counters pass between runs | fixed | as K61 |
-| W41 | sandboxes exhaust threads or ports | not settled | not checked |
+| W41 | sandboxes exhaust threads or ports | not settled | a worker now admits by `kernel.threads-max`. Ports are as security.md says, and have no test |
 | W42 | a store that does not fsync; a key with no date | no fix exists | S3 has no such request, and a required date breaks documented programs: [bug](bugs/store-that-does-not-fsync.md) |
 | W14 | bugs that only the journal had | see their own rows | K78, K68, K80, K24 and K33 |
 | W21 | a flood's failing seeds were dropped | fixed | `TestAFloodThatOnlyLaterIsTooMuch` runs seeds 2 and 3 |

@@ -6,15 +6,15 @@
 `stall_without_cgroups_keeps_sandbox_accepted` could no longer start its cluster, and nothing said so.
 
 **Cause.** The runner of known issues passed whatever its tests said, and left out those for which it had no time. The frameworks' dependencies were not pinned.
-That test lacked `--allow-untraced`. With it the cluster still does not start, and why is not known.
+That test lacked `--allow-untraced`, and stalled its worker before the cluster had started.
 
-**Fix, in part.** `test-judge` and `frameworks` follow the fault suite, so that neither can slow it. `make long-fault-test` runs the two scenarios.
+**Fix, in part.** `test-judge`, `frameworks`, `long-fault-test` and `known` follow the fault suite, so that none can slow it.
 A known test that gives no verdict fails the run. It first gets one turn alone, since some of its neighbours load the host on purpose.
 
-**Test.** `make known` fails on that test, and still does.
+**Test.** `make known` failed on that test until it was mended.
 
-**Cost.** About a minute more for `make test`, estimated from runs on four cores.
+**Cost.** About five minutes more for `make test`, on 32 cores.
 
 **Not chosen.** Moving the two scenarios into the short suite, which would change every round's neighbours.
 
-**Left.** `make test` still runs neither `known` nor `long-fault-test`, no plan of the independent check, no scenario on S3, no rollouts with faults, and nothing under cgroup v2.
+**Left.** `make test` still runs no plan of the independent check, no scenario on S3, no rollouts with faults, and nothing under cgroup v2.
