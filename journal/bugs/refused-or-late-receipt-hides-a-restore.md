@@ -12,7 +12,7 @@ No result is acknowledged until one is stored. The object that earlier versions 
 
 **Test.** `TestNoResultIsAcknowledgedWhileTheStoreRefusesReceipts`, `TestTheLatestReceiptOfEachLifeIsShownInWhateverOrderTheyLanded`. Both scripts pass with their faults aimed at every name that begins with `receipt`.
 
-**Cost.** A deletion for each receipt, which nothing waits for, and a listing when a collector starts or a replica is back. While a store takes segments and refuses receipts, results can be read but stay in the spools, and each retry stores them again. A receipt whose deletion fails stays until the next listing.
+**Cost.** A deletion for each receipt, which nothing waits for, and a listing when a collector starts or a replica is back. While a store takes segments and refuses receipts, results stay in the spools and hold up later ones, and each retry stores them again: 2 MB of them grew a store by 8 MB in 20 s. A receipt whose deletion fails stays until the next listing.
 An earlier version's collector does not see these receipts.
 
 **What failed.** At first a receipt replaced those of its own version too. A model that tested the fix had a collector list its own write before the answer came, and delete it (`collector_deletes_its_own_receipt`).
