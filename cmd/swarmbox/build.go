@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 
@@ -72,8 +73,10 @@ The steps and their output go to standard error. The exit code is 1 if the Docke
 		if host != "" {
 			req.RegistryAuth = map[string]*apiv1.RegistryAuth{host: registry.auth()}
 		}
-		image, err := s.Build(ctx, args[0], dockerfile, req, s.show.Err)
-		if _, ofPlatform := errors.AsType[*client.Error](err); ofPlatform && !errors.Is(err, client.ErrBadRequest) {
+		// A request that is wrong in itself is refused before any step. A later bad request is a step that no worker can run.
+		progress := &noticedWriter{Writer: s.show.Err}
+		image, err := s.Build(ctx, args[0], dockerfile, req, progress)
+		if _, ofPlatform := errors.AsType[*client.Error](err); ofPlatform && (progress.wasUsed || !errors.Is(err, client.ErrBadRequest)) {
 			return exitError{platformFailed, err}
 		}
 		if err == nil {
@@ -81,6 +84,16 @@ The steps and their output go to standard error. The exit code is 1 if the Docke
 		}
 		return err
 	})
+}
+
+type noticedWriter struct {
+	io.Writer
+	wasUsed bool
+}
+
+func (w *noticedWriter) Write(text []byte) (int, error) {
+	w.wasUsed = w.wasUsed || len(text) > 0
+	return w.Writer.Write(text)
 }
 
 func readSecret(flag string, secrets map[string][]byte) (err error) {

@@ -8,6 +8,8 @@
 
 **Fix.** A 400 from a step's create, in which no line has a say, and the refusal to freeze, end the call as they are: `BadRequest`, or 125.
 
+**What failed.** At first the command line still exited with 1, as a model that tested the fix found.
+
 **Test.** `TestNoLineIsBlamedForWhatTheClusterCannotDo`, and `TestDockerfiles` on a cluster.
 
 **Cost.** None.

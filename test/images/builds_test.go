@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -238,6 +239,12 @@ func TestDockerfiles(t *testing.T) {
 	_, err := w.Build(t.Context(), newContext(t, "FROM "+w.base+"\nRUN true too large"), "", &apiv1.BuildRequest{MemoryMib: 8192, DiskMib: 64}, io.Discard)
 	require.ErrorContains(t, err, "no worker has")
 	require.NotErrorAs(t, err, new(*client.BuildError))
+	for ignore, want := range map[string]int{"": 125, "[": 1} {
+		dir := newContext(t, "FROM "+w.base+"\nRUN true too large", ".dockerignore", ignore)
+		cmd := exec.Command(w.cluster.Binary, "build", "--dir", w.cluster.Dir, "--memory-mib=8192", "--disk-mib=64", dir)
+		said, _ := cmd.CombinedOutput()
+		require.Equal(t, want, cmd.ProcessState.ExitCode(), "%s", said)
+	}
 	_, err = w.try(t, newContext(t, "FROM scratch\nARG A=aaaa\n"+strings.Repeat("ARG A=$A$A\n", 50)), nil, io.Discard)
 	require.ErrorContains(t, err, "variables expand to over")
 }
