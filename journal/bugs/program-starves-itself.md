@@ -30,3 +30,6 @@ Now that first look clears the earlier intervals too. Threads whose times fit on
 
 **That still missed a pool with several tasks at a time**, as a model that tested the clients found (`starved_pool_with_two_tasks_is_scored`). Three runnable threads on two CPUs divided the stall by three.
 Threads whose times fit one after another are now doubted only if over half of them are runnable. The same test has that case.
+
+**That is still open in part.** The script scored 4 failures of 24 before that change, and 2 of 40 after it, whose `stalled_s` were 5.5 and 3.8 of 12 s. Neither was traced.
+[`starved_pool_with_two_tasks_is_scored`](../../test/known/verdicts/starved_pool_with_two_tasks_is_scored.py) is expected to fail.
