@@ -11,6 +11,7 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [agent-fills-the-trainers-disk](agent-fills-the-trainers-disk.md) | An agent that fills its trainer's disk is not scored (open) |
 | [agent-removes-tar](agent-removes-tar.md) | An agent that removed `tar` escaped its verdict |
 | [backlog-of-news-not-stale](backlog-of-news-not-stale.md) | A backlog of news did not read `stale` |
+| [bad-chunk-reads-as-a-broken-connection](bad-chunk-reads-as-a-broken-connection.md) | A malformed chunk reads as a broken connection (open) |
 | [bad-disk-of-a-root](bad-disk-of-a-root.md) | A failed read of a root is blamed on the program (open) |
 | [bad-download-is-cached](bad-download-is-cached.md) | One bad download failed every later build |
 | [bad-job-fails-batch](bad-job-fails-batch.md) | Good jobs got another job's error |

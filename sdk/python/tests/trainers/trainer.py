@@ -14,8 +14,8 @@ import swarmbox
 from swarmbox import Job, Lost, Outcome
 
 JOBS_PER_STEP = 30
-# By a trainer's reruns. The one with one must lose a job, and six can all land on witnesses.
-LASTING_JOBS = {0: 6, 1: 12, 9: 6}
+# By a trainer's reruns. Those that have any must lose a job, and six can all land on witnesses.
+LASTING_JOBS = {0: 6, 1: 12, 9: 12}
 
 
 class PlannedCrashError(Exception):
