@@ -412,6 +412,7 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [timeouts-that-the-platform-caused](timeouts-that-the-platform-caused.md) | Three more ways in which the platform's delay read as a program's |
 | [tiny-disk-refuses-creates](tiny-disk-refuses-creates.md) | A quota that no disk could hold was refused for ever, as if for a moment |
 | [tiny-timeout-is-none](tiny-timeout-is-none.md) | A timeout below a nanosecond was no timeout |
+| [trainer-loses-no-job-by-chance](trainer-loses-no-job-by-chance.md) | A trainer that must lose a job lost none, by chance |
 | [transfers-have-fixed-times](transfers-have-fixed-times.md) | Large results, narrow links and slow stores kept results from ever arriving |
 | [trial-is-scored-though-spoiled](trial-is-scored-though-spoiled.md) | Harbor and Inspect scored a right solution as wrong |
 | [two-collectors-convert-one-image](two-collectors-convert-one-image.md) | Two collectors converted one image, and a test failed by chance |
