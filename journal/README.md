@@ -128,6 +128,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [independent-check-10.md](independent-check-10.md) | The same with CPU time, starvation and kept inits: a jammed lock on cgroups, and commands that read `timeout` for it |
 | [independent-check-11.md](independent-check-11.md) | The same with pauses, builds, tenants, preload and cells that change: late starts, and a paused worker's `cpu_limit` |
 | [independent-check-12.md](independent-check-12.md) | The same on overloaded cores: no wrong answer, late starts, and replicas that are slow to begin |
+| [independent-check-13.md](independent-check-13.md) | 54 of 60 plans hold; a late kill still ends a sandbox after a rebuild |
 | [earlier-findings.md](earlier-findings.md) | The reproductions of bugs from before 0.3.0, run again: none is back |
 | [cost-of-the-mends.md](cost-of-the-mends.md) | Those mends, timed against 0.3.0 on one machine |
 | [cost-of-the-fixes-to-687ab01f.md](cost-of-the-fixes-to-687ab01f.md) | Those fixes timed in turn |
