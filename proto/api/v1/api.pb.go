@@ -217,6 +217,65 @@ func (Supply) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_api_proto_rawDescGZIP(), []int{2}
 }
 
+type Notice_Outcome int32
+
+const (
+	Notice_outcome_unspecified Notice_Outcome = 0
+	// Its files are in the snapshot.
+	Notice_saved Notice_Outcome = 1
+	// There was no time to store them.
+	Notice_no_time Notice_Outcome = 2
+	// It has no image, so it can have no snapshot.
+	Notice_no_image Notice_Outcome = 3
+	// No snapshot could be taken of it.
+	Notice_failed Notice_Outcome = 4
+)
+
+// Enum value maps for Notice_Outcome.
+var (
+	Notice_Outcome_name = map[int32]string{
+		0: "outcome_unspecified",
+		1: "saved",
+		2: "no_time",
+		3: "no_image",
+		4: "failed",
+	}
+	Notice_Outcome_value = map[string]int32{
+		"outcome_unspecified": 0,
+		"saved":               1,
+		"no_time":             2,
+		"no_image":            3,
+		"failed":              4,
+	}
+)
+
+func (x Notice_Outcome) Enum() *Notice_Outcome {
+	p := new(Notice_Outcome)
+	*p = x
+	return p
+}
+
+func (x Notice_Outcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Notice_Outcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_api_proto_enumTypes[3].Descriptor()
+}
+
+func (Notice_Outcome) Type() protoreflect.EnumType {
+	return &file_api_v1_api_proto_enumTypes[3]
+}
+
+func (x Notice_Outcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Notice_Outcome.Descriptor instead.
+func (Notice_Outcome) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{2, 0}
+}
+
 type Error_Code int32
 
 const (
@@ -284,11 +343,11 @@ func (x Error_Code) String() string {
 }
 
 func (Error_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_api_proto_enumTypes[3].Descriptor()
+	return file_api_v1_api_proto_enumTypes[4].Descriptor()
 }
 
 func (Error_Code) Type() protoreflect.EnumType {
-	return &file_api_v1_api_proto_enumTypes[3]
+	return &file_api_v1_api_proto_enumTypes[4]
 }
 
 func (x Error_Code) Number() protoreflect.EnumNumber {
@@ -297,7 +356,191 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{2, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{3, 0}
+}
+
+type Dependency_Condition int32
+
+const (
+	Dependency_started Dependency_Condition = 0
+	// It needs a health check.
+	Dependency_healthy Dependency_Condition = 1
+	// It has exited with the code 0.
+	Dependency_succeeded Dependency_Condition = 2
+)
+
+// Enum value maps for Dependency_Condition.
+var (
+	Dependency_Condition_name = map[int32]string{
+		0: "started",
+		1: "healthy",
+		2: "succeeded",
+	}
+	Dependency_Condition_value = map[string]int32{
+		"started":   0,
+		"healthy":   1,
+		"succeeded": 2,
+	}
+)
+
+func (x Dependency_Condition) Enum() *Dependency_Condition {
+	p := new(Dependency_Condition)
+	*p = x
+	return p
+}
+
+func (x Dependency_Condition) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Dependency_Condition) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_api_proto_enumTypes[5].Descriptor()
+}
+
+func (Dependency_Condition) Type() protoreflect.EnumType {
+	return &file_api_v1_api_proto_enumTypes[5]
+}
+
+func (x Dependency_Condition) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Dependency_Condition.Descriptor instead.
+func (Dependency_Condition) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{8, 0}
+}
+
+type ServiceStatus_Phase int32
+
+const (
+	// It has not started.
+	ServiceStatus_waiting ServiceStatus_Phase = 0
+	// It runs, and has yet to pass its health check.
+	ServiceStatus_checking ServiceStatus_Phase = 1
+	ServiceStatus_up       ServiceStatus_Phase = 2
+	ServiceStatus_ended    ServiceStatus_Phase = 3
+)
+
+// Enum value maps for ServiceStatus_Phase.
+var (
+	ServiceStatus_Phase_name = map[int32]string{
+		0: "waiting",
+		1: "checking",
+		2: "up",
+		3: "ended",
+	}
+	ServiceStatus_Phase_value = map[string]int32{
+		"waiting":  0,
+		"checking": 1,
+		"up":       2,
+		"ended":    3,
+	}
+)
+
+func (x ServiceStatus_Phase) Enum() *ServiceStatus_Phase {
+	p := new(ServiceStatus_Phase)
+	*p = x
+	return p
+}
+
+func (x ServiceStatus_Phase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ServiceStatus_Phase) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_api_proto_enumTypes[6].Descriptor()
+}
+
+func (ServiceStatus_Phase) Type() protoreflect.EnumType {
+	return &file_api_v1_api_proto_enumTypes[6]
+}
+
+func (x ServiceStatus_Phase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ServiceStatus_Phase.Descriptor instead.
+func (ServiceStatus_Phase) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{13, 0}
+}
+
+type Unscored_Cause int32
+
+const (
+	Unscored_other         Unscored_Cause = 0
+	Unscored_lost          Unscored_Cause = 1
+	Unscored_result_lost   Unscored_Cause = 2
+	Unscored_snapshot_lost Unscored_Cause = 3
+	Unscored_evicted       Unscored_Cause = 4
+	Unscored_killed        Unscored_Cause = 5
+	Unscored_frozen        Unscored_Cause = 6
+	Unscored_starved       Unscored_Cause = 7
+	// Calls failed, or waited for the platform for too long.
+	Unscored_waited      Unscored_Cause = 8
+	Unscored_not_started Unscored_Cause = 9
+	// It needed more memory than it was given in place of no limit.
+	Unscored_memory Unscored_Cause = 10
+	// The trainer could not keep its files.
+	Unscored_download Unscored_Cause = 11
+)
+
+// Enum value maps for Unscored_Cause.
+var (
+	Unscored_Cause_name = map[int32]string{
+		0:  "other",
+		1:  "lost",
+		2:  "result_lost",
+		3:  "snapshot_lost",
+		4:  "evicted",
+		5:  "killed",
+		6:  "frozen",
+		7:  "starved",
+		8:  "waited",
+		9:  "not_started",
+		10: "memory",
+		11: "download",
+	}
+	Unscored_Cause_value = map[string]int32{
+		"other":         0,
+		"lost":          1,
+		"result_lost":   2,
+		"snapshot_lost": 3,
+		"evicted":       4,
+		"killed":        5,
+		"frozen":        6,
+		"starved":       7,
+		"waited":        8,
+		"not_started":   9,
+		"memory":        10,
+		"download":      11,
+	}
+)
+
+func (x Unscored_Cause) Enum() *Unscored_Cause {
+	p := new(Unscored_Cause)
+	*p = x
+	return p
+}
+
+func (x Unscored_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Unscored_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_api_proto_enumTypes[7].Descriptor()
+}
+
+func (Unscored_Cause) Type() protoreflect.EnumType {
+	return &file_api_v1_api_proto_enumTypes[7]
+}
+
+func (x Unscored_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Unscored_Cause.Descriptor instead.
+func (Unscored_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Snapshot_State int32
@@ -339,11 +582,11 @@ func (x Snapshot_State) String() string {
 }
 
 func (Snapshot_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_api_proto_enumTypes[4].Descriptor()
+	return file_api_v1_api_proto_enumTypes[8].Descriptor()
 }
 
 func (Snapshot_State) Type() protoreflect.EnumType {
-	return &file_api_v1_api_proto_enumTypes[4]
+	return &file_api_v1_api_proto_enumTypes[8]
 }
 
 func (x Snapshot_State) Number() protoreflect.EnumNumber {
@@ -352,7 +595,60 @@ func (x Snapshot_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Snapshot_State.Descriptor instead.
 func (Snapshot_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{25, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{36, 0}
+}
+
+// What is killed with a command that times out or is cancelled. The rest runs on, and its output is discarded.
+type ExecRequest_KillScope int32
+
+const (
+	// Its descendants, except daemons: those that have started a session of their own, as with setsid.
+	ExecRequest_session ExecRequest_KillScope = 0
+	// Only its first process. Like Docker and E2B, this spares a server that was started with & or nohup.
+	ExecRequest_process ExecRequest_KillScope = 1
+	// Every descendant.
+	ExecRequest_descendants ExecRequest_KillScope = 2
+)
+
+// Enum value maps for ExecRequest_KillScope.
+var (
+	ExecRequest_KillScope_name = map[int32]string{
+		0: "session",
+		1: "process",
+		2: "descendants",
+	}
+	ExecRequest_KillScope_value = map[string]int32{
+		"session":     0,
+		"process":     1,
+		"descendants": 2,
+	}
+)
+
+func (x ExecRequest_KillScope) Enum() *ExecRequest_KillScope {
+	p := new(ExecRequest_KillScope)
+	*p = x
+	return p
+}
+
+func (x ExecRequest_KillScope) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ExecRequest_KillScope) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_api_proto_enumTypes[9].Descriptor()
+}
+
+func (ExecRequest_KillScope) Type() protoreflect.EnumType {
+	return &file_api_v1_api_proto_enumTypes[9]
+}
+
+func (x ExecRequest_KillScope) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ExecRequest_KillScope.Descriptor instead.
+func (ExecRequest_KillScope) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{50, 0}
 }
 
 type Empty struct {
@@ -446,6 +742,69 @@ func (x *Eviction) GetUsage() *Usage {
 	return nil
 }
 
+// A Notice says what is left of a sandbox that was lost because its machine was being taken away. Its processes are never kept.
+type Notice struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outcome Notice_Outcome         `protobuf:"varint,1,opt,name=outcome,proto3,enum=swarmbox.v1.Notice_Outcome" json:"outcome,omitempty"`
+	// Only if it was saved. It has been stored.
+	Snapshot string `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Its network had been set since its create, so that may allow more than it should now reach.
+	NetworkWasSet bool `protobuf:"varint,3,opt,name=network_was_set,json=networkWasSet,proto3" json:"network_was_set,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notice) Reset() {
+	*x = Notice{}
+	mi := &file_api_v1_api_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notice) ProtoMessage() {}
+
+func (x *Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
+func (*Notice) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Notice) GetOutcome() Notice_Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Notice_outcome_unspecified
+}
+
+func (x *Notice) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *Notice) GetNetworkWasSet() bool {
+	if x != nil {
+		return x.NetworkWasSet
+	}
+	return false
+}
+
 // Error is the body of every HTTP error, and a detail of every gRPC error.
 type Error struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -473,7 +832,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_v1_api_proto_msgTypes[2]
+	mi := &file_api_v1_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +844,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[2]
+	mi := &file_api_v1_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +857,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -560,16 +919,19 @@ func (x *Error) GetSchedulerTimeUs() int64 {
 type File struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Relative to the working directory, or absolute within the sandbox.
-	Path          string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Content       []byte `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
-	Executable    bool   `protobuf:"varint,3,opt,name=executable,proto3" json:"executable,omitempty"`
+	Path       string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Content    []byte `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	Executable bool   `protobuf:"varint,3,opt,name=executable,proto3" json:"executable,omitempty"`
+	// These answer a read of a part: the whole file's size, and a number that changes if another file takes its path.
+	Size          uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	Identity      uint64 `protobuf:"fixed64,5,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_api_v1_api_proto_msgTypes[3]
+	mi := &file_api_v1_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +943,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[3]
+	mi := &file_api_v1_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +956,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *File) GetPath() string {
@@ -616,6 +978,20 @@ func (x *File) GetExecutable() bool {
 		return x.Executable
 	}
 	return false
+}
+
+func (x *File) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *File) GetIdentity() uint64 {
+	if x != nil {
+		return x.Identity
+	}
+	return 0
 }
 
 type CreateRequest struct {
@@ -679,6 +1055,9 @@ type CreateRequest struct {
 	FirstAttempt bool `protobuf:"varint,40,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
 	// The CPU that is reserved for it, at most cpu_millis. It shares what is idle up to cpu_millis. Default: cpu_millis.
 	CpuRequestMillis uint32 `protobuf:"varint,41,opt,name=cpu_request_millis,json=cpuRequestMillis,proto3" json:"cpu_request_millis,omitempty"`
+	// Its full request, from cpu_request_millis to cpu_millis. Each command waits in turn until that much is reserved for the
+	// sandbox, and holds it while it runs. Default: cpu_request_millis. See docs/packing.md.
+	FullCpuRequestMillis uint32 `protobuf:"varint,750,opt,name=full_cpu_request_millis,json=fullCpuRequestMillis,proto3" json:"full_cpu_request_millis,omitempty"`
 	// The disk that is reserved for it, at most disk_mib. Default: disk_mib.
 	DiskRequestMib uint32 `protobuf:"varint,42,opt,name=disk_request_mib,json=diskRequestMib,proto3" json:"disk_request_mib,omitempty"`
 	// How many processes and threads it may have at once, up to 32768. Default: 4096, or as few as 512 on a host that is short of them.
@@ -687,21 +1066,30 @@ type CreateRequest struct {
 	MemoryRequestMib uint32 `protobuf:"varint,600,opt,name=memory_request_mib,json=memoryRequestMib,proto3" json:"memory_request_mib,omitempty"`
 	// The CPU time that all its processes may use, past which it ends with the reason cpu_limit. Default: no limit.
 	CpuTimeS float64 `protobuf:"fixed64,601,opt,name=cpu_time_s,json=cpuTimeS,proto3" json:"cpu_time_s,omitempty"`
-	// Up to 64 Python modules. If command begins with python, it may start from a copy of an interpreter
-	// that has imported them already. See docs/preload.md.
+	// Up to 64 Python modules. If command begins with python, they are imported before its program runs, and its hash seed is fixed.
+	// It may then start from a copy of an interpreter that has them already. See docs/preload.md.
 	Preload []string `protobuf:"bytes,840,rep,name=preload,proto3" json:"preload,omitempty"`
 	// From 0 to 9. While its tenant is short of room, creates of a higher priority get that first. Nothing is killed for them.
 	// A retry may carry another. See docs/tenants.md.
 	Priority uint32 `protobuf:"varint,800,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Set anew for each attempt. It is not part of what is asked for.
-	Date          *Date `protobuf:"bytes,320,opt,name=date,proto3" json:"date,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Date *Date `protobuf:"bytes,320,opt,name=date,proto3" json:"date,omitempty"`
+	// The caller grades its output or its files, so an exit code of 0 does not show that it passed. After a delay that may
+	// have fired one of its own timers it is then unscorable, whatever its exit code.
+	OutputIsVerdict bool `protobuf:"varint,1050,opt,name=output_is_verdict,json=outputIsVerdict,proto3" json:"output_is_verdict,omitempty"`
+	// Makes the sandbox a group of services, which have the images. See docs/groups.md.
+	Group *Group `protobuf:"bytes,760,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	// "gvisor" gives the sandbox a kernel of its own. Default: the host's, unless the operator requires another. See docs/gvisor.md.
+	Isolation string `protobuf:"bytes,770,opt,name=isolation,proto3" json:"isolation,omitempty"`
+	// Set by the scheduler for the worker, in place of anything that a client sends: the isolation that the operator requires.
+	RequiredIsolation string `protobuf:"bytes,771,opt,name=required_isolation,json=requiredIsolation,proto3" json:"required_isolation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[4]
+	mi := &file_api_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +1101,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[4]
+	mi := &file_api_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +1114,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateRequest) GetRun() string {
@@ -925,6 +1313,13 @@ func (x *CreateRequest) GetCpuRequestMillis() uint32 {
 	return 0
 }
 
+func (x *CreateRequest) GetFullCpuRequestMillis() uint32 {
+	if x != nil {
+		return x.FullCpuRequestMillis
+	}
+	return 0
+}
+
 func (x *CreateRequest) GetDiskRequestMib() uint32 {
 	if x != nil {
 		return x.DiskRequestMib
@@ -974,20 +1369,925 @@ func (x *CreateRequest) GetDate() *Date {
 	return nil
 }
 
+func (x *CreateRequest) GetOutputIsVerdict() bool {
+	if x != nil {
+		return x.OutputIsVerdict
+	}
+	return false
+}
+
+func (x *CreateRequest) GetGroup() *Group {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *CreateRequest) GetIsolation() string {
+	if x != nil {
+		return x.Isolation
+	}
+	return ""
+}
+
+func (x *CreateRequest) GetRequiredIsolation() string {
+	if x != nil {
+		return x.RequiredIsolation
+	}
+	return ""
+}
+
+// A Group is services that one worker runs as one sandbox. If the platform loses one of them, the sandbox is lost.
+//
+// The first is the main service. It gets the calls that name none, and the create's command, env, stdin, files, output_files
+// and cpu_time_s. The group ends when its program does, with its outcome, unless the create is idle or it was stopped.
+// The create's user, limits and requests are the defaults of each service.
+type Group struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 16.
+	Services []*Service `protobuf:"bytes,1,rep,name=services,proto3" json:"services,omitempty"`
+	// Up to 64.
+	Volumes []*Volume `protobuf:"bytes,2,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	// The quota of all the volumes together, which is reserved. Default 4096, at most 65536.
+	VolumesMib    uint32 `protobuf:"varint,3,opt,name=volumes_mib,json=volumesMib,proto3" json:"volumes_mib,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Group) Reset() {
+	*x = Group{}
+	mi := &file_api_v1_api_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Group) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Group) ProtoMessage() {}
+
+func (x *Group) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Group.ProtoReflect.Descriptor instead.
+func (*Group) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Group) GetServices() []*Service {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *Group) GetVolumes() []*Volume {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
+func (x *Group) GetVolumesMib() uint32 {
+	if x != nil {
+		return x.VolumesMib
+	}
+	return 0
+}
+
+type Service struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 63 letters, digits or any of - _ . The services that share a network with it reach it by this name.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// These three are as in a create.
+	Image        string        `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
+	RegistryAuth *RegistryAuth `protobuf:"bytes,3,opt,name=registry_auth,json=registryAuth,proto3" json:"registry_auth,omitempty"`
+	AfterPull    *Pull         `protobuf:"bytes,4,opt,name=after_pull,json=afterPull,proto3" json:"after_pull,omitempty"`
+	// Set by the scheduler, as in a create.
+	PinnedImage []byte `protobuf:"bytes,5,opt,name=pinned_image,json=pinnedImage,proto3" json:"pinned_image,omitempty"`
+	// As in Docker, this replaces the image's entrypoint and drops its command. One empty word means no entrypoint.
+	Entrypoint []string `protobuf:"bytes,6,rep,name=entrypoint,proto3" json:"entrypoint,omitempty"`
+	// It follows the entrypoint. Default: the image's.
+	Command []string `protobuf:"bytes,7,rep,name=command,proto3" json:"command,omitempty"`
+	// It has no program, and is there for Exec.
+	Idle bool              `protobuf:"varint,8,opt,name=idle,proto3" json:"idle,omitempty"`
+	Env  map[string]string `protobuf:"bytes,9,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	User string            `protobuf:"bytes,10,opt,name=user,proto3" json:"user,omitempty"`
+	// An absolute path, which is made if need be. Default: the image's.
+	WorkingDir string `protobuf:"bytes,11,opt,name=working_dir,json=workingDir,proto3" json:"working_dir,omitempty"`
+	// These are as in a create, and default to the create's.
+	CpuMillis        uint32 `protobuf:"varint,12,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	CpuRequestMillis uint32 `protobuf:"varint,13,opt,name=cpu_request_millis,json=cpuRequestMillis,proto3" json:"cpu_request_millis,omitempty"`
+	MemoryMib        uint32 `protobuf:"varint,14,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	MemoryRequestMib uint32 `protobuf:"varint,15,opt,name=memory_request_mib,json=memoryRequestMib,proto3" json:"memory_request_mib,omitempty"`
+	DiskMib          uint32 `protobuf:"varint,16,opt,name=disk_mib,json=diskMib,proto3" json:"disk_mib,omitempty"`
+	DiskRequestMib   uint32 `protobuf:"varint,17,opt,name=disk_request_mib,json=diskRequestMib,proto3" json:"disk_request_mib,omitempty"`
+	MaxProcesses     uint32 `protobuf:"varint,18,opt,name=max_processes,json=maxProcesses,proto3" json:"max_processes,omitempty"`
+	// Two services reach each other if they name a network in common. Default: the one named "default".
+	Networks []string `protobuf:"bytes,19,rep,name=networks,proto3" json:"networks,omitempty"`
+	// More names that it is reached by.
+	Aliases []string `protobuf:"bytes,20,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	// What it calls itself, which is one more alias. Default: its name.
+	Hostname string `protobuf:"bytes,21,opt,name=hostname,proto3" json:"hostname,omitempty"`
+	// The sandbox's allow_network does not apply to it, so it reaches only other services.
+	Internal bool `protobuf:"varint,22,opt,name=internal,proto3" json:"internal,omitempty"`
+	// Up to 64.
+	Mounts []*Mount `protobuf:"bytes,23,rep,name=mounts,proto3" json:"mounts,omitempty"`
+	// It starts once all of these hold.
+	DependsOn   []*Dependency `protobuf:"bytes,24,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
+	HealthCheck *HealthCheck  `protobuf:"bytes,25,opt,name=health_check,json=healthCheck,proto3" json:"health_check,omitempty"`
+	// Its program's input never ends, and gives nothing. So a shell as its program keeps it running.
+	OpenStdin bool `protobuf:"varint,26,opt,name=open_stdin,json=openStdin,proto3" json:"open_stdin,omitempty"`
+	// It shares the address, the loopback and the way out of this other service, in place of networks of its own. It must depend on that.
+	NetworkOf     string `protobuf:"bytes,27,opt,name=network_of,json=networkOf,proto3" json:"network_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Service) Reset() {
+	*x = Service{}
+	mi := &file_api_v1_api_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Service) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Service) ProtoMessage() {}
+
+func (x *Service) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Service.ProtoReflect.Descriptor instead.
+func (*Service) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Service) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Service) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
+func (x *Service) GetRegistryAuth() *RegistryAuth {
+	if x != nil {
+		return x.RegistryAuth
+	}
+	return nil
+}
+
+func (x *Service) GetAfterPull() *Pull {
+	if x != nil {
+		return x.AfterPull
+	}
+	return nil
+}
+
+func (x *Service) GetPinnedImage() []byte {
+	if x != nil {
+		return x.PinnedImage
+	}
+	return nil
+}
+
+func (x *Service) GetEntrypoint() []string {
+	if x != nil {
+		return x.Entrypoint
+	}
+	return nil
+}
+
+func (x *Service) GetCommand() []string {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *Service) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
+}
+
+func (x *Service) GetEnv() map[string]string {
+	if x != nil {
+		return x.Env
+	}
+	return nil
+}
+
+func (x *Service) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Service) GetWorkingDir() string {
+	if x != nil {
+		return x.WorkingDir
+	}
+	return ""
+}
+
+func (x *Service) GetCpuMillis() uint32 {
+	if x != nil {
+		return x.CpuMillis
+	}
+	return 0
+}
+
+func (x *Service) GetCpuRequestMillis() uint32 {
+	if x != nil {
+		return x.CpuRequestMillis
+	}
+	return 0
+}
+
+func (x *Service) GetMemoryMib() uint32 {
+	if x != nil {
+		return x.MemoryMib
+	}
+	return 0
+}
+
+func (x *Service) GetMemoryRequestMib() uint32 {
+	if x != nil {
+		return x.MemoryRequestMib
+	}
+	return 0
+}
+
+func (x *Service) GetDiskMib() uint32 {
+	if x != nil {
+		return x.DiskMib
+	}
+	return 0
+}
+
+func (x *Service) GetDiskRequestMib() uint32 {
+	if x != nil {
+		return x.DiskRequestMib
+	}
+	return 0
+}
+
+func (x *Service) GetMaxProcesses() uint32 {
+	if x != nil {
+		return x.MaxProcesses
+	}
+	return 0
+}
+
+func (x *Service) GetNetworks() []string {
+	if x != nil {
+		return x.Networks
+	}
+	return nil
+}
+
+func (x *Service) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *Service) GetHostname() string {
+	if x != nil {
+		return x.Hostname
+	}
+	return ""
+}
+
+func (x *Service) GetInternal() bool {
+	if x != nil {
+		return x.Internal
+	}
+	return false
+}
+
+func (x *Service) GetMounts() []*Mount {
+	if x != nil {
+		return x.Mounts
+	}
+	return nil
+}
+
+func (x *Service) GetDependsOn() []*Dependency {
+	if x != nil {
+		return x.DependsOn
+	}
+	return nil
+}
+
+func (x *Service) GetHealthCheck() *HealthCheck {
+	if x != nil {
+		return x.HealthCheck
+	}
+	return nil
+}
+
+func (x *Service) GetOpenStdin() bool {
+	if x != nil {
+		return x.OpenStdin
+	}
+	return false
+}
+
+func (x *Service) GetNetworkOf() string {
+	if x != nil {
+		return x.NetworkOf
+	}
+	return ""
+}
+
+type Dependency struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Condition     Dependency_Condition   `protobuf:"varint,2,opt,name=condition,proto3,enum=swarmbox.v1.Dependency_Condition" json:"condition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dependency) Reset() {
+	*x = Dependency{}
+	mi := &file_api_v1_api_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dependency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dependency) ProtoMessage() {}
+
+func (x *Dependency) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dependency.ProtoReflect.Descriptor instead.
+func (*Dependency) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Dependency) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *Dependency) GetCondition() Dependency_Condition {
+	if x != nil {
+		return x.Condition
+	}
+	return Dependency_started
+}
+
+// A HealthCheck is run in its service until it first exits with 0. If it fails too often, the group ends as failed_to_start.
+// As in Docker, the first run comes one interval after the service's start.
+type HealthCheck struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Command []string               `protobuf:"bytes,1,rep,name=command,proto3" json:"command,omitempty"`
+	// These two default to 30.
+	IntervalS float64 `protobuf:"fixed64,2,opt,name=interval_s,json=intervalS,proto3" json:"interval_s,omitempty"`
+	TimeoutS  float64 `protobuf:"fixed64,3,opt,name=timeout_s,json=timeoutS,proto3" json:"timeout_s,omitempty"`
+	// How many failures end the group. Default 3.
+	Retries uint32 `protobuf:"varint,4,opt,name=retries,proto3" json:"retries,omitempty"`
+	// No failure counts for so long after the service's start.
+	StartPeriodS float64 `protobuf:"fixed64,5,opt,name=start_period_s,json=startPeriodS,proto3" json:"start_period_s,omitempty"`
+	// The interval during that time. Default 5.
+	StartIntervalS float64 `protobuf:"fixed64,6,opt,name=start_interval_s,json=startIntervalS,proto3" json:"start_interval_s,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HealthCheck) Reset() {
+	*x = HealthCheck{}
+	mi := &file_api_v1_api_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HealthCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HealthCheck) ProtoMessage() {}
+
+func (x *HealthCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HealthCheck.ProtoReflect.Descriptor instead.
+func (*HealthCheck) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HealthCheck) GetCommand() []string {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *HealthCheck) GetIntervalS() float64 {
+	if x != nil {
+		return x.IntervalS
+	}
+	return 0
+}
+
+func (x *HealthCheck) GetTimeoutS() float64 {
+	if x != nil {
+		return x.TimeoutS
+	}
+	return 0
+}
+
+func (x *HealthCheck) GetRetries() uint32 {
+	if x != nil {
+		return x.Retries
+	}
+	return 0
+}
+
+func (x *HealthCheck) GetStartPeriodS() float64 {
+	if x != nil {
+		return x.StartPeriodS
+	}
+	return 0
+}
+
+func (x *HealthCheck) GetStartIntervalS() float64 {
+	if x != nil {
+		return x.StartIntervalS
+	}
+	return 0
+}
+
+// A Volume is a directory that lasts as long as its group.
+type Volume struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A tar archive of what it begins with: directories, files and symbolic links, with their modes and owners.
+	// Without one it begins as a copy of what it covers in the first service to start with it, as in Docker.
+	Archive       []byte `protobuf:"bytes,2,opt,name=archive,proto3" json:"archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Volume) Reset() {
+	*x = Volume{}
+	mi := &file_api_v1_api_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Volume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Volume) ProtoMessage() {}
+
+func (x *Volume) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Volume.ProtoReflect.Descriptor instead.
+func (*Volume) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Volume) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Volume) GetArchive() []byte {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+type Mount struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Volume string                 `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	// An absolute path in the service.
+	Path     string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	ReadOnly bool   `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// A file or a directory of the volume's archive, to show in place of the whole.
+	Subpath       string `protobuf:"bytes,4,opt,name=subpath,proto3" json:"subpath,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mount) Reset() {
+	*x = Mount{}
+	mi := &file_api_v1_api_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mount) ProtoMessage() {}
+
+func (x *Mount) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mount.ProtoReflect.Descriptor instead.
+func (*Mount) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Mount) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
+}
+
+func (x *Mount) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Mount) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
+func (x *Mount) GetSubpath() string {
+	if x != nil {
+		return x.Subpath
+	}
+	return ""
+}
+
+type StopServiceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Default: the main one.
+	Service       string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopServiceRequest) Reset() {
+	*x = StopServiceRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopServiceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopServiceRequest) ProtoMessage() {}
+
+func (x *StopServiceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopServiceRequest.ProtoReflect.Descriptor instead.
+func (*StopServiceRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *StopServiceRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *StopServiceRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+type ServiceStatus struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Phase       ServiceStatus_Phase    `protobuf:"varint,2,opt,name=phase,proto3,enum=swarmbox.v1.ServiceStatus_Phase" json:"phase,omitempty"`
+	ImageDigest string                 `protobuf:"bytes,3,opt,name=image_digest,json=imageDigest,proto3" json:"image_digest,omitempty"`
+	// Once it has ended. A service that ran until its group's end was killed.
+	Exit *ExecEvent_Exit `protobuf:"bytes,4,opt,name=exit,proto3" json:"exit,omitempty"`
+	// The first 64 KiB of its output, in a result or from StopService. A result has the main service's in its own fields, and
+	// the others' as far as max_result_bytes allows.
+	Stdout    []byte `protobuf:"bytes,5,opt,name=stdout,proto3" json:"stdout,omitempty"`
+	Stderr    []byte `protobuf:"bytes,6,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	Truncated bool   `protobuf:"varint,7,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// In Details: how many of its processes have been killed for lack of memory so far.
+	MemoryKills   uint32 `protobuf:"varint,8,opt,name=memory_kills,json=memoryKills,proto3" json:"memory_kills,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceStatus) Reset() {
+	*x = ServiceStatus{}
+	mi := &file_api_v1_api_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceStatus) ProtoMessage() {}
+
+func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
+func (*ServiceStatus) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ServiceStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ServiceStatus) GetPhase() ServiceStatus_Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return ServiceStatus_waiting
+}
+
+func (x *ServiceStatus) GetImageDigest() string {
+	if x != nil {
+		return x.ImageDigest
+	}
+	return ""
+}
+
+func (x *ServiceStatus) GetExit() *ExecEvent_Exit {
+	if x != nil {
+		return x.Exit
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetStdout() []byte {
+	if x != nil {
+		return x.Stdout
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetStderr() []byte {
+	if x != nil {
+		return x.Stderr
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
+}
+
+func (x *ServiceStatus) GetMemoryKills() uint32 {
+	if x != nil {
+		return x.MemoryKills
+	}
+	return 0
+}
+
+type ReportUnscoredRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Counts        []*Unscored            `protobuf:"bytes,2,rep,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportUnscoredRequest) Reset() {
+	*x = ReportUnscoredRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportUnscoredRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportUnscoredRequest) ProtoMessage() {}
+
+func (x *ReportUnscoredRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportUnscoredRequest.ProtoReflect.Descriptor instead.
+func (*ReportUnscoredRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReportUnscoredRequest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *ReportUnscoredRequest) GetCounts() []*Unscored {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+// Unscored counts outcomes that a client did not score for one cause, since its last report.
+type Unscored struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause Unscored_Cause         `protobuf:"varint,1,opt,name=cause,proto3,enum=swarmbox.v1.Unscored_Cause" json:"cause,omitempty"`
+	// Those that were run again.
+	Reruns uint32 `protobuf:"varint,2,opt,name=reruns,proto3" json:"reruns,omitempty"`
+	// Those that were given up on, or left to the trainer's framework.
+	Spoiled       uint32 `protobuf:"varint,3,opt,name=spoiled,proto3" json:"spoiled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unscored) Reset() {
+	*x = Unscored{}
+	mi := &file_api_v1_api_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unscored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unscored) ProtoMessage() {}
+
+func (x *Unscored) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unscored.ProtoReflect.Descriptor instead.
+func (*Unscored) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Unscored) GetCause() Unscored_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Unscored_other
+}
+
+func (x *Unscored) GetReruns() uint32 {
+	if x != nil {
+		return x.Reruns
+	}
+	return 0
+}
+
+func (x *Unscored) GetSpoiled() uint32 {
+	if x != nil {
+		return x.Spoiled
+	}
+	return 0
+}
+
 type RegistryAuth struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Username string                 `protobuf:"bytes,1,opt,name=username,proto3" json:"username,omitempty"`
-	// Or an access token.
+	// Or an access token. With the username <token>, it is an identity token, as Docker's credential helpers give.
 	Password string `protobuf:"bytes,2,opt,name=password,proto3" json:"password,omitempty"`
 	// Set by the scheduler, in place of anything that a client sends.
-	Tenant        string `protobuf:"bytes,800,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant string `protobuf:"bytes,800,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Use these only if the image cannot be had without them. Clients set it for a login that Docker has saved.
+	IfNeeded      bool `protobuf:"varint,1600,opt,name=if_needed,json=ifNeeded,proto3" json:"if_needed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegistryAuth) Reset() {
 	*x = RegistryAuth{}
-	mi := &file_api_v1_api_proto_msgTypes[5]
+	mi := &file_api_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +2299,7 @@ func (x *RegistryAuth) String() string {
 func (*RegistryAuth) ProtoMessage() {}
 
 func (x *RegistryAuth) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[5]
+	mi := &file_api_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +2312,7 @@ func (x *RegistryAuth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryAuth.ProtoReflect.Descriptor instead.
 func (*RegistryAuth) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RegistryAuth) GetUsername() string {
@@ -1036,6 +2336,13 @@ func (x *RegistryAuth) GetTenant() string {
 	return ""
 }
 
+func (x *RegistryAuth) GetIfNeeded() bool {
+	if x != nil {
+		return x.IfNeeded
+	}
+	return false
+}
+
 type PrepareImageRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Image        string                 `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
@@ -1051,7 +2358,7 @@ type PrepareImageRequest struct {
 
 func (x *PrepareImageRequest) Reset() {
 	*x = PrepareImageRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[6]
+	mi := &file_api_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +2370,7 @@ func (x *PrepareImageRequest) String() string {
 func (*PrepareImageRequest) ProtoMessage() {}
 
 func (x *PrepareImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[6]
+	mi := &file_api_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +2383,7 @@ func (x *PrepareImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareImageRequest.ProtoReflect.Descriptor instead.
 func (*PrepareImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PrepareImageRequest) GetImage() string {
@@ -1129,7 +2436,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_api_v1_api_proto_msgTypes[7]
+	mi := &file_api_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +2448,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[7]
+	mi := &file_api_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +2461,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Image) GetReady() bool {
@@ -1224,7 +2531,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_api_v1_api_proto_msgTypes[8]
+	mi := &file_api_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +2543,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[8]
+	mi := &file_api_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +2556,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Pull) GetDigest() string {
@@ -1276,7 +2583,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[9]
+	mi := &file_api_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +2595,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[9]
+	mi := &file_api_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +2608,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListImagesRequest) GetPageToken() string {
@@ -1322,7 +2629,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[10]
+	mi := &file_api_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +2641,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[10]
+	mi := &file_api_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +2654,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListImagesResponse) GetImages() []*StoredImage {
@@ -1366,7 +2673,7 @@ func (x *ListImagesResponse) GetNextPageToken() string {
 
 type StoredImage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In full, with its registry.
+	// In full, with its registry. A built image is listed by its own name, and by each of its tags.
 	Name   string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Digest string `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	// What its layers take in the store, including those that other images share.
@@ -1379,7 +2686,7 @@ type StoredImage struct {
 
 func (x *StoredImage) Reset() {
 	*x = StoredImage{}
-	mi := &file_api_v1_api_proto_msgTypes[11]
+	mi := &file_api_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +2698,7 @@ func (x *StoredImage) String() string {
 func (*StoredImage) ProtoMessage() {}
 
 func (x *StoredImage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[11]
+	mi := &file_api_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +2711,7 @@ func (x *StoredImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredImage.ProtoReflect.Descriptor instead.
 func (*StoredImage) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredImage) GetName() string {
@@ -1441,14 +2748,16 @@ type RemoveImageRequest struct {
 	// Those that it was pulled with.
 	RegistryAuth *RegistryAuth `protobuf:"bytes,2,opt,name=registry_auth,json=registryAuth,proto3" json:"registry_auth,omitempty"`
 	// Give each call a new one, and repeat it in retries. A copy that arrives late then undoes no later pull or build.
-	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// As in PauseRequest: a name that was pulled or built after this is left, with conflict. It covers a key that a full store could not keep.
+	BeganUs       int64 `protobuf:"varint,4,opt,name=began_us,json=beganUs,proto3" json:"began_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveImageRequest) Reset() {
 	*x = RemoveImageRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[12]
+	mi := &file_api_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +2769,7 @@ func (x *RemoveImageRequest) String() string {
 func (*RemoveImageRequest) ProtoMessage() {}
 
 func (x *RemoveImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[12]
+	mi := &file_api_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +2782,7 @@ func (x *RemoveImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveImageRequest.ProtoReflect.Descriptor instead.
 func (*RemoveImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveImageRequest) GetImage() string {
@@ -1495,6 +2804,13 @@ func (x *RemoveImageRequest) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *RemoveImageRequest) GetBeganUs() int64 {
+	if x != nil {
+		return x.BeganUs
+	}
+	return 0
 }
 
 // ImageConfig is what an image says about how to run it.
@@ -1519,7 +2835,7 @@ type ImageConfig struct {
 
 func (x *ImageConfig) Reset() {
 	*x = ImageConfig{}
-	mi := &file_api_v1_api_proto_msgTypes[13]
+	mi := &file_api_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +2847,7 @@ func (x *ImageConfig) String() string {
 func (*ImageConfig) ProtoMessage() {}
 
 func (x *ImageConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[13]
+	mi := &file_api_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +2860,7 @@ func (x *ImageConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageConfig.ProtoReflect.Descriptor instead.
 func (*ImageConfig) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ImageConfig) GetCommand() []string {
@@ -1617,6 +2933,8 @@ type BuildRequest struct {
 	Secrets map[string][]byte `protobuf:"bytes,6,rep,name=secrets,proto3" json:"secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By registry, such as ghcr.io or docker.io.
 	RegistryAuth map[string]*RegistryAuth `protobuf:"bytes,7,rep,name=registry_auth,json=registryAuth,proto3" json:"registry_auth,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Before the build uses a registry that registry_auth lacks, it asks for that in a BuildNeed.
+	AskForLogins bool `protobuf:"varint,1600,opt,name=ask_for_logins,json=askForLogins,proto3" json:"ask_for_logins,omitempty"`
 	// What RUN may reach, as in a create. Default: the public hosts that the operator permits.
 	AllowNetwork []string `protobuf:"bytes,8,rep,name=allow_network,json=allowNetwork,proto3" json:"allow_network,omitempty"`
 	NoNetwork    bool     `protobuf:"varint,9,opt,name=no_network,json=noNetwork,proto3" json:"no_network,omitempty"`
@@ -1628,6 +2946,8 @@ type BuildRequest struct {
 	DiskMib   uint32 `protobuf:"varint,13,opt,name=disk_mib,json=diskMib,proto3" json:"disk_mib,omitempty"`
 	// If set, build:TAG also names the image, until another gets that tag.
 	Tag string `protobuf:"bytes,18,opt,name=tag,proto3" json:"tag,omitempty"`
+	// Of each RUN, as in a create.
+	Isolation string `protobuf:"bytes,770,opt,name=isolation,proto3" json:"isolation,omitempty"`
 	// The rest is empty in a build's first call.
 	// What it has asked about its context.
 	Files  []*ContextFile `protobuf:"bytes,14,rep,name=files,proto3" json:"files,omitempty"`
@@ -1642,7 +2962,7 @@ type BuildRequest struct {
 
 func (x *BuildRequest) Reset() {
 	*x = BuildRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[14]
+	mi := &file_api_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +2974,7 @@ func (x *BuildRequest) String() string {
 func (*BuildRequest) ProtoMessage() {}
 
 func (x *BuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[14]
+	mi := &file_api_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +2987,7 @@ func (x *BuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRequest.ProtoReflect.Descriptor instead.
 func (*BuildRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BuildRequest) GetRun() string {
@@ -1719,6 +3039,13 @@ func (x *BuildRequest) GetRegistryAuth() map[string]*RegistryAuth {
 	return nil
 }
 
+func (x *BuildRequest) GetAskForLogins() bool {
+	if x != nil {
+		return x.AskForLogins
+	}
+	return false
+}
+
 func (x *BuildRequest) GetAllowNetwork() []string {
 	if x != nil {
 		return x.AllowNetwork
@@ -1764,6 +3091,13 @@ func (x *BuildRequest) GetDiskMib() uint32 {
 func (x *BuildRequest) GetTag() string {
 	if x != nil {
 		return x.Tag
+	}
+	return ""
+}
+
+func (x *BuildRequest) GetIsolation() string {
+	if x != nil {
+		return x.Isolation
 	}
 	return ""
 }
@@ -1815,7 +3149,7 @@ type ContextFile struct {
 
 func (x *ContextFile) Reset() {
 	*x = ContextFile{}
-	mi := &file_api_v1_api_proto_msgTypes[15]
+	mi := &file_api_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +3161,7 @@ func (x *ContextFile) String() string {
 func (*ContextFile) ProtoMessage() {}
 
 func (x *ContextFile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[15]
+	mi := &file_api_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +3174,7 @@ func (x *ContextFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextFile.ProtoReflect.Descriptor instead.
 func (*ContextFile) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ContextFile) GetPath() []byte {
@@ -1902,7 +3236,7 @@ type BuildEvent struct {
 
 func (x *BuildEvent) Reset() {
 	*x = BuildEvent{}
-	mi := &file_api_v1_api_proto_msgTypes[16]
+	mi := &file_api_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +3248,7 @@ func (x *BuildEvent) String() string {
 func (*BuildEvent) ProtoMessage() {}
 
 func (x *BuildEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[16]
+	mi := &file_api_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +3261,7 @@ func (x *BuildEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildEvent.ProtoReflect.Descriptor instead.
 func (*BuildEvent) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BuildEvent) GetText() []byte {
@@ -1987,7 +3321,7 @@ type BuildFailure struct {
 
 func (x *BuildFailure) Reset() {
 	*x = BuildFailure{}
-	mi := &file_api_v1_api_proto_msgTypes[17]
+	mi := &file_api_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +3333,7 @@ func (x *BuildFailure) String() string {
 func (*BuildFailure) ProtoMessage() {}
 
 func (x *BuildFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[17]
+	mi := &file_api_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +3346,7 @@ func (x *BuildFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildFailure.ProtoReflect.Descriptor instead.
 func (*BuildFailure) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BuildFailure) GetLine() uint32 {
@@ -2054,13 +3388,15 @@ type BuildNeed struct {
 	LookAheadFiles uint32 `protobuf:"varint,4,opt,name=look_ahead_files,json=lookAheadFiles,proto3" json:"look_ahead_files,omitempty"`
 	// It should not look ahead into directories with these names, which are probably ignored.
 	LookAheadSkips [][]byte `protobuf:"bytes,5,rep,name=look_ahead_skips,json=lookAheadSkips,proto3" json:"look_ahead_skips,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Add this registry to registry_auth, with empty credentials if there are none.
+	Login         string `protobuf:"bytes,1600,opt,name=login,proto3" json:"login,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuildNeed) Reset() {
 	*x = BuildNeed{}
-	mi := &file_api_v1_api_proto_msgTypes[18]
+	mi := &file_api_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +3408,7 @@ func (x *BuildNeed) String() string {
 func (*BuildNeed) ProtoMessage() {}
 
 func (x *BuildNeed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[18]
+	mi := &file_api_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +3421,7 @@ func (x *BuildNeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildNeed.ProtoReflect.Descriptor instead.
 func (*BuildNeed) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BuildNeed) GetList() [][]byte {
@@ -2123,6 +3459,13 @@ func (x *BuildNeed) GetLookAheadSkips() [][]byte {
 	return nil
 }
 
+func (x *BuildNeed) GetLogin() string {
+	if x != nil {
+		return x.Login
+	}
+	return ""
+}
+
 // A BuildPiece is parts of some files, end to end. It has at most 4 MiB.
 type BuildPiece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2134,7 +3477,7 @@ type BuildPiece struct {
 
 func (x *BuildPiece) Reset() {
 	*x = BuildPiece{}
-	mi := &file_api_v1_api_proto_msgTypes[19]
+	mi := &file_api_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +3489,7 @@ func (x *BuildPiece) String() string {
 func (*BuildPiece) ProtoMessage() {}
 
 func (x *BuildPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[19]
+	mi := &file_api_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +3502,7 @@ func (x *BuildPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildPiece.ProtoReflect.Descriptor instead.
 func (*BuildPiece) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BuildPiece) GetName() string {
@@ -2188,7 +3531,7 @@ type UploadBuildPieceRequest struct {
 
 func (x *UploadBuildPieceRequest) Reset() {
 	*x = UploadBuildPieceRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[20]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +3543,7 @@ func (x *UploadBuildPieceRequest) String() string {
 func (*UploadBuildPieceRequest) ProtoMessage() {}
 
 func (x *UploadBuildPieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[20]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +3556,7 @@ func (x *UploadBuildPieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadBuildPieceRequest.ProtoReflect.Descriptor instead.
 func (*UploadBuildPieceRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UploadBuildPieceRequest) GetRun() string {
@@ -2245,14 +3588,16 @@ type CreateSnapshotRequest struct {
 	// How long to keep it, at most 10 years. Default: as long as its run's results. A retry cannot change it.
 	KeepS float64 `protobuf:"fixed64,3,opt,name=keep_s,json=keepS,proto3" json:"keep_s,omitempty"`
 	// Adds the sandbox's env to the snapshot's, and so to the store. It also labels the snapshot with the sandbox's size, for E2B's API.
-	AsTemplate    bool `protobuf:"varint,865,opt,name=as_template,json=asTemplate,proto3" json:"as_template,omitempty"`
+	AsTemplate bool `protobuf:"varint,865,opt,name=as_template,json=asTemplate,proto3" json:"as_template,omitempty"`
+	// Kills the sandbox at that same instant, so its files need no copy. If no snapshot can be taken, it runs on.
+	End           bool `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[21]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +3609,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[21]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +3622,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreateSnapshotRequest) GetId() string {
@@ -2308,6 +3653,13 @@ func (x *CreateSnapshotRequest) GetAsTemplate() bool {
 	return false
 }
 
+func (x *CreateSnapshotRequest) GetEnd() bool {
+	if x != nil {
+		return x.End
+	}
+	return false
+}
+
 type GetSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Image string                 `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
@@ -2319,7 +3671,7 @@ type GetSnapshotRequest struct {
 
 func (x *GetSnapshotRequest) Reset() {
 	*x = GetSnapshotRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[22]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +3683,7 @@ func (x *GetSnapshotRequest) String() string {
 func (*GetSnapshotRequest) ProtoMessage() {}
 
 func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[22]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +3696,7 @@ func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetSnapshotRequest) GetImage() string {
@@ -2373,7 +3725,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[23]
+	mi := &file_api_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +3737,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[23]
+	mi := &file_api_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +3750,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListSnapshotsRequest) GetSandbox() string {
@@ -2427,7 +3779,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[24]
+	mi := &file_api_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +3791,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[24]
+	mi := &file_api_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +3804,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -2482,8 +3834,8 @@ type Snapshot struct {
 	ExpiresUs int64 `protobuf:"varint,5,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
 	// If it is lost, what a create in it gets.
 	Error *Error `protobuf:"bytes,6,opt,name=error,proto3,oneof" json:"error,omitempty"`
-	// From CreateSnapshot, while its sandbox lives: a create of an idle sandbox in the snapshot, which has that sandbox's run, limits,
-	// environment, user, labels and network. It has no key.
+	// From CreateSnapshot, while its sandbox lives or if the snapshot ended it: a create of an idle sandbox in the snapshot, which has
+	// that sandbox's run, limits, environment, user, labels and network. It has no key.
 	Fork          *CreateRequest `protobuf:"bytes,7,opt,name=fork,proto3,oneof" json:"fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2491,7 +3843,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_v1_api_proto_msgTypes[25]
+	mi := &file_api_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +3855,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[25]
+	mi := &file_api_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +3868,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Snapshot) GetImage() string {
@@ -2587,6 +3939,8 @@ type Sandbox struct {
 	Labels     map[string]string `protobuf:"bytes,9,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Only with the reason evicted.
 	Eviction *Eviction `protobuf:"bytes,600,opt,name=eviction,proto3,oneof" json:"eviction,omitempty"`
+	// Only if it was lost because its worker had notice.
+	Notice *Notice `protobuf:"bytes,750,opt,name=notice,proto3,oneof" json:"notice,omitempty"`
 	// Only while it is running.
 	Paused        bool `protobuf:"varint,780,opt,name=paused,proto3" json:"paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2595,7 +3949,7 @@ type Sandbox struct {
 
 func (x *Sandbox) Reset() {
 	*x = Sandbox{}
-	mi := &file_api_v1_api_proto_msgTypes[26]
+	mi := &file_api_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +3961,7 @@ func (x *Sandbox) String() string {
 func (*Sandbox) ProtoMessage() {}
 
 func (x *Sandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[26]
+	mi := &file_api_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +3974,7 @@ func (x *Sandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sandbox.ProtoReflect.Descriptor instead.
 func (*Sandbox) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Sandbox) GetId() string {
@@ -2700,6 +4054,13 @@ func (x *Sandbox) GetEviction() *Eviction {
 	return nil
 }
 
+func (x *Sandbox) GetNotice() *Notice {
+	if x != nil {
+		return x.Notice
+	}
+	return nil
+}
+
 func (x *Sandbox) GetPaused() bool {
 	if x != nil {
 		return x.Paused
@@ -2721,7 +4082,7 @@ type CreateBatchRequest struct {
 
 func (x *CreateBatchRequest) Reset() {
 	*x = CreateBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[27]
+	mi := &file_api_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +4094,7 @@ func (x *CreateBatchRequest) String() string {
 func (*CreateBatchRequest) ProtoMessage() {}
 
 func (x *CreateBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[27]
+	mi := &file_api_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +4107,7 @@ func (x *CreateBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBatchRequest.ProtoReflect.Descriptor instead.
 func (*CreateBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CreateBatchRequest) GetRequests() []*CreateRequest {
@@ -2783,7 +4144,7 @@ type Date struct {
 
 func (x *Date) Reset() {
 	*x = Date{}
-	mi := &file_api_v1_api_proto_msgTypes[28]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +4156,7 @@ func (x *Date) String() string {
 func (*Date) ProtoMessage() {}
 
 func (x *Date) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[28]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +4169,7 @@ func (x *Date) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Date.ProtoReflect.Descriptor instead.
 func (*Date) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Date) GetSentUs() int64 {
@@ -2838,7 +4199,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_v1_api_proto_msgTypes[29]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +4211,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[29]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +4224,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Answer) GetSandbox() *Sandbox {
@@ -2911,7 +4272,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +4284,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +4297,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Answers) GetAnswers() []*Answer {
@@ -2999,7 +4360,7 @@ type Schedulers struct {
 
 func (x *Schedulers) Reset() {
 	*x = Schedulers{}
-	mi := &file_api_v1_api_proto_msgTypes[31]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +4372,7 @@ func (x *Schedulers) String() string {
 func (*Schedulers) ProtoMessage() {}
 
 func (x *Schedulers) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[31]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +4385,7 @@ func (x *Schedulers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedulers.ProtoReflect.Descriptor instead.
 func (*Schedulers) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Schedulers) GetAddresses() []string {
@@ -3045,7 +4406,7 @@ type SomeAnswers struct {
 
 func (x *SomeAnswers) Reset() {
 	*x = SomeAnswers{}
-	mi := &file_api_v1_api_proto_msgTypes[32]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +4418,7 @@ func (x *SomeAnswers) String() string {
 func (*SomeAnswers) ProtoMessage() {}
 
 func (x *SomeAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[32]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +4431,7 @@ func (x *SomeAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeAnswers.ProtoReflect.Descriptor instead.
 func (*SomeAnswers) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SomeAnswers) GetIndexes() []uint32 {
@@ -3096,7 +4457,7 @@ type SandboxRequest struct {
 
 func (x *SandboxRequest) Reset() {
 	*x = SandboxRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[33]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +4469,7 @@ func (x *SandboxRequest) String() string {
 func (*SandboxRequest) ProtoMessage() {}
 
 func (x *SandboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[33]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +4482,7 @@ func (x *SandboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SandboxRequest.ProtoReflect.Descriptor instead.
 func (*SandboxRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SandboxRequest) GetId() string {
@@ -3145,7 +4506,7 @@ type GetBatchRequest struct {
 
 func (x *GetBatchRequest) Reset() {
 	*x = GetBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[34]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +4518,7 @@ func (x *GetBatchRequest) String() string {
 func (*GetBatchRequest) ProtoMessage() {}
 
 func (x *GetBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[34]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +4531,7 @@ func (x *GetBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatchRequest.ProtoReflect.Descriptor instead.
 func (*GetBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetBatchRequest) GetIds() []string {
@@ -3205,7 +4566,7 @@ type WaitRequest struct {
 
 func (x *WaitRequest) Reset() {
 	*x = WaitRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[35]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3217,7 +4578,7 @@ func (x *WaitRequest) String() string {
 func (*WaitRequest) ProtoMessage() {}
 
 func (x *WaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[35]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3230,7 +4591,7 @@ func (x *WaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
 func (*WaitRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WaitRequest) GetId() string {
@@ -3281,18 +4642,20 @@ type Result struct {
 	ColdReason string `protobuf:"bytes,840,opt,name=cold_reason,json=coldReason,proto3" json:"cold_reason,omitempty"`
 	// The name of the worker that ran it.
 	Worker string `protobuf:"bytes,621,opt,name=worker,proto3" json:"worker,omitempty"`
-	// Up to 32 of its commands, in order of start: the last 16, and earlier ones, with failures preferred.
+	// Its commands in order of start, within 128 KiB. Beyond that, old successes lose their output and then their place, before old failures do.
 	Commands []*CommandRecord `protobuf:"bytes,622,rep,name=commands,proto3" json:"commands,omitempty"`
 	// Why this outcome must not be scored, whatever its reason and exit code: "frozen" or "starved". See Usage.
 	// It is empty if the outcome is the program's own.
-	Unscorable    string `protobuf:"bytes,623,opt,name=unscorable,proto3" json:"unscorable,omitempty"`
+	Unscorable string `protobuf:"bytes,623,opt,name=unscorable,proto3" json:"unscorable,omitempty"`
+	// A group's, in the order of its create.
+	Services      []*ServiceStatus `protobuf:"bytes,760,rep,name=services,proto3" json:"services,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +4667,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +4680,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Result) GetId() string {
@@ -3481,6 +4844,13 @@ func (x *Result) GetUnscorable() string {
 	return ""
 }
 
+func (x *Result) GetServices() []*ServiceStatus {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
 // Usage is what a sandbox or a command used, and how the platform delayed it.
 type Usage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3492,16 +4862,18 @@ type Usage struct {
 	// The longest time for which the platform stopped its processes. The program's own timers may have fired meanwhile,
 	// so above 0.8 s the outcome says nothing about the program, whatever its exit code. Do not score it.
 	FrozenS float64 `protobuf:"fixed64,4,opt,name=frozen_s,json=frozenS,proto3" json:"frozen_s,omitempty"`
-	// For some stretch it was stalled for a third of the time and half a second more, so its own timers may have fired.
+	// For some stretch it was stalled for a quarter of the time and half a second more, so its own timers may have fired.
 	// If it may then have failed, it is unscorable: run it again with its requests equal to its limits.
-	Starved       bool `protobuf:"varint,600,opt,name=starved,proto3" json:"starved,omitempty"`
+	Starved bool `protobuf:"varint,600,opt,name=starved,proto3" json:"starved,omitempty"`
+	// How long a command waited for its sandbox's full CPU request, before it began. In Details, how long the sandbox has in all.
+	QueuedS       float64 `protobuf:"fixed64,750,opt,name=queued_s,json=queuedS,proto3" json:"queued_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3513,7 +4885,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3526,7 +4898,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Usage) GetCpuS() float64 {
@@ -3564,6 +4936,13 @@ func (x *Usage) GetStarved() bool {
 	return false
 }
 
+func (x *Usage) GetQueuedS() float64 {
+	if x != nil {
+		return x.QueuedS
+	}
+	return 0
+}
+
 type UnreadFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -3575,7 +4954,7 @@ type UnreadFile struct {
 
 func (x *UnreadFile) Reset() {
 	*x = UnreadFile{}
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3587,7 +4966,7 @@ func (x *UnreadFile) String() string {
 func (*UnreadFile) ProtoMessage() {}
 
 func (x *UnreadFile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3600,7 +4979,7 @@ func (x *UnreadFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreadFile.ProtoReflect.Descriptor instead.
 func (*UnreadFile) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *UnreadFile) GetPath() string {
@@ -3645,14 +5024,24 @@ type ExecRequest struct {
 	// For a caller that may give up on starting a key, and yet not want to kill it. It needs a key, and a retry may carry another.
 	Call *CallID `protobuf:"bytes,13,opt,name=call,proto3" json:"call,omitempty"`
 	// In a sandbox with an image, whom to act as: see CreateRequest. Default: the sandbox's user.
-	User          string `protobuf:"bytes,30,opt,name=user,proto3" json:"user,omitempty"`
+	User string `protobuf:"bytes,30,opt,name=user,proto3" json:"user,omitempty"`
+	// As in CreateRequest.
+	OutputIsVerdict bool `protobuf:"varint,1050,opt,name=output_is_verdict,json=outputIsVerdict,proto3" json:"output_is_verdict,omitempty"`
+	// The limit of cpu_time_s, and signal 9 without cancel, kill every descendant whatever this says.
+	KillScope ExecRequest_KillScope `protobuf:"varint,1051,opt,name=kill_scope,json=killScope,proto3,enum=swarmbox.v1.ExecRequest_KillScope" json:"kill_scope,omitempty"`
+	// It neither waits for its sandbox's full CPU request nor holds that, as suits a server or a shell.
+	Background bool `protobuf:"varint,750,opt,name=background,proto3" json:"background,omitempty"`
+	// In a group, which service to run it in. Default: the main one. Until all are up, the call waits briefly and is then refused.
+	Service string `protobuf:"bytes,760,opt,name=service,proto3" json:"service,omitempty"`
+	// What the sandbox's history and details show in place of command. It is for a client that wraps its user's command in a script.
+	ShownAs       []string `protobuf:"bytes,790,rep,name=shown_as,json=shownAs,proto3" json:"shown_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3664,7 +5053,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3677,7 +5066,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ExecRequest) GetId() string {
@@ -3785,6 +5174,41 @@ func (x *ExecRequest) GetUser() string {
 	return ""
 }
 
+func (x *ExecRequest) GetOutputIsVerdict() bool {
+	if x != nil {
+		return x.OutputIsVerdict
+	}
+	return false
+}
+
+func (x *ExecRequest) GetKillScope() ExecRequest_KillScope {
+	if x != nil {
+		return x.KillScope
+	}
+	return ExecRequest_session
+}
+
+func (x *ExecRequest) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
+}
+
+func (x *ExecRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ExecRequest) GetShownAs() []string {
+	if x != nil {
+		return x.ShownAs
+	}
+	return nil
+}
+
 type Terminal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Default 24.
@@ -3797,7 +5221,7 @@ type Terminal struct {
 
 func (x *Terminal) Reset() {
 	*x = Terminal{}
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +5233,7 @@ func (x *Terminal) String() string {
 func (*Terminal) ProtoMessage() {}
 
 func (x *Terminal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +5246,7 @@ func (x *Terminal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terminal.ProtoReflect.Descriptor instead.
 func (*Terminal) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Terminal) GetRows() uint32 {
@@ -3862,7 +5286,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3874,7 +5298,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3887,7 +5311,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ExecEvent) GetStdout() []byte {
@@ -3937,7 +5361,7 @@ type AttachExecRequest struct {
 
 func (x *AttachExecRequest) Reset() {
 	*x = AttachExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +5373,7 @@ func (x *AttachExecRequest) String() string {
 func (*AttachExecRequest) ProtoMessage() {}
 
 func (x *AttachExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +5386,7 @@ func (x *AttachExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachExecRequest.ProtoReflect.Descriptor instead.
 func (*AttachExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AttachExecRequest) GetId() string {
@@ -4023,7 +5447,7 @@ type CallID struct {
 
 func (x *CallID) Reset() {
 	*x = CallID{}
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4035,7 +5459,7 @@ func (x *CallID) String() string {
 func (*CallID) ProtoMessage() {}
 
 func (x *CallID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4048,7 +5472,7 @@ func (x *CallID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallID.ProtoReflect.Descriptor instead.
 func (*CallID) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CallID) GetSession() string {
@@ -4075,7 +5499,7 @@ type AbandonCallRequest struct {
 
 func (x *AbandonCallRequest) Reset() {
 	*x = AbandonCallRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4087,7 +5511,7 @@ func (x *AbandonCallRequest) String() string {
 func (*AbandonCallRequest) ProtoMessage() {}
 
 func (x *AbandonCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4100,7 +5524,7 @@ func (x *AbandonCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCallRequest.ProtoReflect.Descriptor instead.
 func (*AbandonCallRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AbandonCallRequest) GetId() string {
@@ -4140,7 +5564,7 @@ type WriteStdinRequest struct {
 
 func (x *WriteStdinRequest) Reset() {
 	*x = WriteStdinRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4152,7 +5576,7 @@ func (x *WriteStdinRequest) String() string {
 func (*WriteStdinRequest) ProtoMessage() {}
 
 func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4165,7 +5589,7 @@ func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinRequest.ProtoReflect.Descriptor instead.
 func (*WriteStdinRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *WriteStdinRequest) GetId() string {
@@ -4229,7 +5653,7 @@ type WriteStdinResponse struct {
 
 func (x *WriteStdinResponse) Reset() {
 	*x = WriteStdinResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4241,7 +5665,7 @@ func (x *WriteStdinResponse) String() string {
 func (*WriteStdinResponse) ProtoMessage() {}
 
 func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4254,7 +5678,7 @@ func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinResponse.ProtoReflect.Descriptor instead.
 func (*WriteStdinResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *WriteStdinResponse) GetOffset() uint64 {
@@ -4279,14 +5703,16 @@ type SignalExecRequest struct {
 	// reason killed; if the key is not known yet, its command will never start.
 	Signal int32 `protobuf:"varint,3,opt,name=signal,proto3" json:"signal,omitempty"`
 	// Without it, a retry may deliver the signal twice.
-	Call          *CallID `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
+	Call *CallID `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
+	// With signal 9, kill only what the command's kill_scope says, as its timeout would.
+	Cancel        bool `protobuf:"varint,1050,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignalExecRequest) Reset() {
 	*x = SignalExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4298,7 +5724,7 @@ func (x *SignalExecRequest) String() string {
 func (*SignalExecRequest) ProtoMessage() {}
 
 func (x *SignalExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4311,7 +5737,7 @@ func (x *SignalExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalExecRequest.ProtoReflect.Descriptor instead.
 func (*SignalExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SignalExecRequest) GetId() string {
@@ -4342,6 +5768,13 @@ func (x *SignalExecRequest) GetCall() *CallID {
 	return nil
 }
 
+func (x *SignalExecRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
 type ResizeTerminalRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -4354,7 +5787,7 @@ type ResizeTerminalRequest struct {
 
 func (x *ResizeTerminalRequest) Reset() {
 	*x = ResizeTerminalRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4366,7 +5799,7 @@ func (x *ResizeTerminalRequest) String() string {
 func (*ResizeTerminalRequest) ProtoMessage() {}
 
 func (x *ResizeTerminalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4379,7 +5812,7 @@ func (x *ResizeTerminalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeTerminalRequest.ProtoReflect.Descriptor instead.
 func (*ResizeTerminalRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ResizeTerminalRequest) GetId() string {
@@ -4415,22 +5848,24 @@ type CommandRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counted from 1, so a gap shows the commands that are left out.
 	Number uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	// Up to 200 bytes of each argument, and 600 in all.
+	// Up to 1,000 bytes of each argument, and 2,000 in all.
 	Command []string `protobuf:"bytes,2,rep,name=command,proto3" json:"command,omitempty"`
 	// By the worker's clock, in microseconds since 1970.
 	StartedUs int64 `protobuf:"varint,3,opt,name=started_us,json=startedUs,proto3" json:"started_us,omitempty"`
 	EndedUs   int64 `protobuf:"varint,4,opt,name=ended_us,json=endedUs,proto3" json:"ended_us,omitempty"`
 	// Absent if it was running when its sandbox ended.
 	Exit *ExecEvent_Exit `protobuf:"bytes,5,opt,name=exit,proto3" json:"exit,omitempty"`
-	// The last 512 bytes of its two streams together.
-	LastOutput    []byte `protobuf:"bytes,6,opt,name=last_output,json=lastOutput,proto3" json:"last_output,omitempty"`
+	// The last 2 KiB of its two streams together.
+	LastOutput []byte `protobuf:"bytes,6,opt,name=last_output,json=lastOutput,proto3" json:"last_output,omitempty"`
+	// Its output was left out, to make room for later commands.
+	OutputDropped bool `protobuf:"varint,7,opt,name=output_dropped,json=outputDropped,proto3" json:"output_dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandRecord) Reset() {
 	*x = CommandRecord{}
-	mi := &file_api_v1_api_proto_msgTypes[49]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4442,7 +5877,7 @@ func (x *CommandRecord) String() string {
 func (*CommandRecord) ProtoMessage() {}
 
 func (x *CommandRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[49]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4455,7 +5890,7 @@ func (x *CommandRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRecord.ProtoReflect.Descriptor instead.
 func (*CommandRecord) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CommandRecord) GetNumber() uint32 {
@@ -4500,6 +5935,13 @@ func (x *CommandRecord) GetLastOutput() []byte {
 	return nil
 }
 
+func (x *CommandRecord) GetOutputDropped() bool {
+	if x != nil {
+		return x.OutputDropped
+	}
+	return false
+}
+
 type SetNetworkRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -4515,7 +5957,7 @@ type SetNetworkRequest struct {
 
 func (x *SetNetworkRequest) Reset() {
 	*x = SetNetworkRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[50]
+	mi := &file_api_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4527,7 +5969,7 @@ func (x *SetNetworkRequest) String() string {
 func (*SetNetworkRequest) ProtoMessage() {}
 
 func (x *SetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[50]
+	mi := &file_api_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4540,7 +5982,7 @@ func (x *SetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*SetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SetNetworkRequest) GetId() string {
@@ -4585,7 +6027,7 @@ type Network struct {
 
 func (x *Network) Reset() {
 	*x = Network{}
-	mi := &file_api_v1_api_proto_msgTypes[51]
+	mi := &file_api_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4597,7 +6039,7 @@ func (x *Network) String() string {
 func (*Network) ProtoMessage() {}
 
 func (x *Network) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[51]
+	mi := &file_api_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4610,7 +6052,7 @@ func (x *Network) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Network.ProtoReflect.Descriptor instead.
 func (*Network) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Network) GetAllowNetwork() []string {
@@ -4646,7 +6088,7 @@ type SetTimeoutRequest struct {
 
 func (x *SetTimeoutRequest) Reset() {
 	*x = SetTimeoutRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4658,7 +6100,7 @@ func (x *SetTimeoutRequest) String() string {
 func (*SetTimeoutRequest) ProtoMessage() {}
 
 func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4671,7 +6113,7 @@ func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*SetTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SetTimeoutRequest) GetId() string {
@@ -4695,6 +6137,67 @@ func (x *SetTimeoutRequest) GetCall() *CallID {
 	return nil
 }
 
+type SetCpuRequestRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// From 10 to the sandbox's full_cpu_request_millis.
+	CpuRequestMillis uint32  `protobuf:"varint,2,opt,name=cpu_request_millis,json=cpuRequestMillis,proto3" json:"cpu_request_millis,omitempty"`
+	Call             *CallID `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SetCpuRequestRequest) Reset() {
+	*x = SetCpuRequestRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetCpuRequestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetCpuRequestRequest) ProtoMessage() {}
+
+func (x *SetCpuRequestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetCpuRequestRequest.ProtoReflect.Descriptor instead.
+func (*SetCpuRequestRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *SetCpuRequestRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SetCpuRequestRequest) GetCpuRequestMillis() uint32 {
+	if x != nil {
+		return x.CpuRequestMillis
+	}
+	return 0
+}
+
+func (x *SetCpuRequestRequest) GetCall() *CallID {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
 // Details are what only a live sandbox's worker knows.
 type Details struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4711,20 +6214,28 @@ type Details struct {
 	Paused     bool     `protobuf:"varint,780,opt,name=paused,proto3" json:"paused,omitempty"`
 	// How many calls of Pause and Resume it has had.
 	PauseCalls uint32 `protobuf:"varint,781,opt,name=pause_calls,json=pauseCalls,proto3" json:"pause_calls,omitempty"`
+	// The CPU that is reserved for it now, the most that can be, and what it is waiting to have, or 0.
+	CpuRequestMillis        uint32 `protobuf:"varint,750,opt,name=cpu_request_millis,json=cpuRequestMillis,proto3" json:"cpu_request_millis,omitempty"`
+	FullCpuRequestMillis    uint32 `protobuf:"varint,751,opt,name=full_cpu_request_millis,json=fullCpuRequestMillis,proto3" json:"full_cpu_request_millis,omitempty"`
+	AwaitedCpuRequestMillis uint32 `protobuf:"varint,752,opt,name=awaited_cpu_request_millis,json=awaitedCpuRequestMillis,proto3" json:"awaited_cpu_request_millis,omitempty"`
 	// How the platform has delayed the whole sandbox so far: stalled_s, starved and frozen_s. The last leaves out
 	// freezes and pauses while it had no process. Only Inspect sets this and memory_kills.
 	Usage *Usage `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
 	// How many of its processes have been killed for lack of memory so far.
 	MemoryKills uint32 `protobuf:"varint,8,opt,name=memory_kills,json=memoryKills,proto3" json:"memory_kills,omitempty"`
 	// Of the request that made the sandbox.
-	Tag           []byte `protobuf:"bytes,120,opt,name=tag,proto3" json:"tag,omitempty"`
+	Tag []byte `protobuf:"bytes,120,opt,name=tag,proto3" json:"tag,omitempty"`
+	// A group's. Inspect waits up to a second for all of them to be up or to have ended.
+	Services []*ServiceStatus `protobuf:"bytes,760,rep,name=services,proto3" json:"services,omitempty"`
+	// What it has, whether its create asked for that or the operator requires it.
+	Isolation     string `protobuf:"bytes,770,opt,name=isolation,proto3" json:"isolation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4736,7 +6247,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4749,7 +6260,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Details) GetStartedUs() int64 {
@@ -4815,6 +6326,27 @@ func (x *Details) GetPauseCalls() uint32 {
 	return 0
 }
 
+func (x *Details) GetCpuRequestMillis() uint32 {
+	if x != nil {
+		return x.CpuRequestMillis
+	}
+	return 0
+}
+
+func (x *Details) GetFullCpuRequestMillis() uint32 {
+	if x != nil {
+		return x.FullCpuRequestMillis
+	}
+	return 0
+}
+
+func (x *Details) GetAwaitedCpuRequestMillis() uint32 {
+	if x != nil {
+		return x.AwaitedCpuRequestMillis
+	}
+	return 0
+}
+
 func (x *Details) GetUsage() *Usage {
 	if x != nil {
 		return x.Usage
@@ -4836,6 +6368,364 @@ func (x *Details) GetTag() []byte {
 	return nil
 }
 
+func (x *Details) GetServices() []*ServiceStatus {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *Details) GetIsolation() string {
+	if x != nil {
+		return x.Isolation
+	}
+	return ""
+}
+
+type ReadLogsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// In a group. Default: the main one.
+	Service string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	// How many bytes of each stream to skip. They count as in the result, so any scheduler can go on from them.
+	StdoutOffset uint32 `protobuf:"varint,3,opt,name=stdout_offset,json=stdoutOffset,proto3" json:"stdout_offset,omitempty"`
+	StderrOffset uint32 `protobuf:"varint,4,opt,name=stderr_offset,json=stderrOffset,proto3" json:"stderr_offset,omitempty"`
+	// How long to wait if there is nothing new, at most 60.
+	WaitS         float64 `protobuf:"fixed64,5,opt,name=wait_s,json=waitS,proto3" json:"wait_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLogsRequest) Reset() {
+	*x = ReadLogsRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLogsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLogsRequest) ProtoMessage() {}
+
+func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
+func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *ReadLogsRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ReadLogsRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ReadLogsRequest) GetStdoutOffset() uint32 {
+	if x != nil {
+		return x.StdoutOffset
+	}
+	return 0
+}
+
+func (x *ReadLogsRequest) GetStderrOffset() uint32 {
+	if x != nil {
+		return x.StderrOffset
+	}
+	return 0
+}
+
+func (x *ReadLogsRequest) GetWaitS() float64 {
+	if x != nil {
+		return x.WaitS
+	}
+	return 0
+}
+
+// Logs are the next bytes of the stdout and stderr that a result has, or will have.
+type Logs struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stdout []byte                 `protobuf:"bytes,1,opt,name=stdout,proto3" json:"stdout,omitempty"`
+	Stderr []byte                 `protobuf:"bytes,2,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	// More has been printed than this answer holds.
+	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// The program has ended, and nothing follows.
+	Ended bool `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	// The result has reached max_result_bytes, so later output is not kept.
+	Truncated     bool `protobuf:"varint,5,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Logs) Reset() {
+	*x = Logs{}
+	mi := &file_api_v1_api_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Logs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Logs) ProtoMessage() {}
+
+func (x *Logs) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Logs.ProtoReflect.Descriptor instead.
+func (*Logs) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *Logs) GetStdout() []byte {
+	if x != nil {
+		return x.Stdout
+	}
+	return nil
+}
+
+func (x *Logs) GetStderr() []byte {
+	if x != nil {
+		return x.Stderr
+	}
+	return nil
+}
+
+func (x *Logs) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *Logs) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+func (x *Logs) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
+}
+
+type GetStatsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// In a group. Default: the main one.
+	Service string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	// How long to measure cpu_used_millis for, at most 10. Default: it is the mean since the sandbox's start.
+	WindowS       float64 `protobuf:"fixed64,3,opt,name=window_s,json=windowS,proto3" json:"window_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStatsRequest) Reset() {
+	*x = GetStatsRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStatsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStatsRequest) ProtoMessage() {}
+
+func (x *GetStatsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStatsRequest.ProtoReflect.Descriptor instead.
+func (*GetStatsRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *GetStatsRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *GetStatsRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *GetStatsRequest) GetWindowS() float64 {
+	if x != nil {
+		return x.WindowS
+	}
+	return 0
+}
+
+// Stats are what a live sandbox uses, with all its commands.
+type Stats struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By the worker's clock, in microseconds since 1970.
+	ReadUs int64 `protobuf:"varint,1,opt,name=read_us,json=readUs,proto3" json:"read_us,omitempty"`
+	// User and system time so far.
+	CpuS float64 `protobuf:"fixed64,2,opt,name=cpu_s,json=cpuS,proto3" json:"cpu_s,omitempty"`
+	// In thousandths of a core, as is its limit.
+	CpuUsedMillis float64 `protobuf:"fixed64,3,opt,name=cpu_used_millis,json=cpuUsedMillis,proto3" json:"cpu_used_millis,omitempty"`
+	CpuMillis     uint32  `protobuf:"varint,4,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	// It leaves out cached_mib: files that the kernel drops from memory before it would kill anything.
+	MemoryUsedMib float64 `protobuf:"fixed64,5,opt,name=memory_used_mib,json=memoryUsedMib,proto3" json:"memory_used_mib,omitempty"`
+	CachedMib     float64 `protobuf:"fixed64,6,opt,name=cached_mib,json=cachedMib,proto3" json:"cached_mib,omitempty"`
+	// As in a result. It includes cached files.
+	PeakMemoryMib float64 `protobuf:"fixed64,7,opt,name=peak_memory_mib,json=peakMemoryMib,proto3" json:"peak_memory_mib,omitempty"`
+	MemoryMib     uint32  `protobuf:"varint,8,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	// What it has written, and its quota. Both are 0 if it has no disk, so that its files count as memory.
+	DiskUsedMib   float64 `protobuf:"fixed64,9,opt,name=disk_used_mib,json=diskUsedMib,proto3" json:"disk_used_mib,omitempty"`
+	DiskMib       uint32  `protobuf:"varint,10,opt,name=disk_mib,json=diskMib,proto3" json:"disk_mib,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stats) Reset() {
+	*x = Stats{}
+	mi := &file_api_v1_api_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stats) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stats) ProtoMessage() {}
+
+func (x *Stats) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stats.ProtoReflect.Descriptor instead.
+func (*Stats) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *Stats) GetReadUs() int64 {
+	if x != nil {
+		return x.ReadUs
+	}
+	return 0
+}
+
+func (x *Stats) GetCpuS() float64 {
+	if x != nil {
+		return x.CpuS
+	}
+	return 0
+}
+
+func (x *Stats) GetCpuUsedMillis() float64 {
+	if x != nil {
+		return x.CpuUsedMillis
+	}
+	return 0
+}
+
+func (x *Stats) GetCpuMillis() uint32 {
+	if x != nil {
+		return x.CpuMillis
+	}
+	return 0
+}
+
+func (x *Stats) GetMemoryUsedMib() float64 {
+	if x != nil {
+		return x.MemoryUsedMib
+	}
+	return 0
+}
+
+func (x *Stats) GetCachedMib() float64 {
+	if x != nil {
+		return x.CachedMib
+	}
+	return 0
+}
+
+func (x *Stats) GetPeakMemoryMib() float64 {
+	if x != nil {
+		return x.PeakMemoryMib
+	}
+	return 0
+}
+
+func (x *Stats) GetMemoryMib() uint32 {
+	if x != nil {
+		return x.MemoryMib
+	}
+	return 0
+}
+
+func (x *Stats) GetDiskUsedMib() float64 {
+	if x != nil {
+		return x.DiskUsedMib
+	}
+	return 0
+}
+
+func (x *Stats) GetDiskMib() uint32 {
+	if x != nil {
+		return x.DiskMib
+	}
+	return 0
+}
+
 type ExecBatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*ExecRequest         `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -4845,7 +6735,7 @@ type ExecBatchRequest struct {
 
 func (x *ExecBatchRequest) Reset() {
 	*x = ExecBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +6747,7 @@ func (x *ExecBatchRequest) String() string {
 func (*ExecBatchRequest) ProtoMessage() {}
 
 func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4870,7 +6760,7 @@ func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchRequest.ProtoReflect.Descriptor instead.
 func (*ExecBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ExecBatchRequest) GetRequests() []*ExecRequest {
@@ -4889,7 +6779,7 @@ type ExecBatchEvents struct {
 
 func (x *ExecBatchEvents) Reset() {
 	*x = ExecBatchEvents{}
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4901,7 +6791,7 @@ func (x *ExecBatchEvents) String() string {
 func (*ExecBatchEvents) ProtoMessage() {}
 
 func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4914,7 +6804,7 @@ func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ExecBatchEvents) GetEvents() []*ExecBatchEvents_Item {
@@ -4929,14 +6819,19 @@ type ReadFileRequest struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Path  string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	// As in ExecRequest.
-	User          string `protobuf:"bytes,30,opt,name=user,proto3" json:"user,omitempty"`
+	User string `protobuf:"bytes,30,opt,name=user,proto3" json:"user,omitempty"`
+	// As in ExecRequest.
+	Service string `protobuf:"bytes,760,opt,name=service,proto3" json:"service,omitempty"`
+	// If max_bytes is set, at most to 16 MiB, only that part is read, and the file may have any size. Otherwise it may have 100 MiB.
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	MaxBytes      uint32 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4948,7 +6843,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4961,7 +6856,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ReadFileRequest) GetId() string {
@@ -4985,6 +6880,27 @@ func (x *ReadFileRequest) GetUser() string {
 	return ""
 }
 
+func (x *ReadFileRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ReadFileRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ReadFileRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
 type WriteFileRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -4993,14 +6909,18 @@ type WriteFileRequest struct {
 	// As in ExecRequest.
 	User string `protobuf:"bytes,30,opt,name=user,proto3" json:"user,omitempty"`
 	// Given to the file once it is written, by that user. A build's secrets need them, in images that may have no chmod.
-	Permissions   *Permissions `protobuf:"bytes,940,opt,name=permissions,proto3,oneof" json:"permissions,omitempty"`
+	Permissions *Permissions `protobuf:"bytes,940,opt,name=permissions,proto3,oneof" json:"permissions,omitempty"`
+	// As in ExecRequest.
+	Service string `protobuf:"bytes,760,opt,name=service,proto3" json:"service,omitempty"`
+	// Its content, in place of the file's own. The write uses it up.
+	Staged        *StagedFile `protobuf:"bytes,4,opt,name=staged,proto3,oneof" json:"staged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5012,7 +6932,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5025,7 +6945,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *WriteFileRequest) GetId() string {
@@ -5063,6 +6983,144 @@ func (x *WriteFileRequest) GetPermissions() *Permissions {
 	return nil
 }
 
+func (x *WriteFileRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *WriteFileRequest) GetStaged() *StagedFile {
+	if x != nil {
+		return x.Staged
+	}
+	return nil
+}
+
+// A StagedFile is content that a worker keeps for one sandbox, until two minutes after its last piece.
+type StagedFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random name of the client's own, of at most 64 bytes.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// At most the sandbox's disk_mib, or its memory_mib if that is more.
+	Size          uint64 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagedFile) Reset() {
+	*x = StagedFile{}
+	mi := &file_api_v1_api_proto_msgTypes[74]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedFile) ProtoMessage() {}
+
+func (x *StagedFile) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[74]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedFile.ProtoReflect.Descriptor instead.
+func (*StagedFile) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{74}
+}
+
+func (x *StagedFile) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StagedFile) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+type StageFileRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	File   *StagedFile            `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	Offset uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// At most 1 MiB.
+	Content       []byte `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageFileRequest) Reset() {
+	*x = StageFileRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageFileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageFileRequest) ProtoMessage() {}
+
+func (x *StageFileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageFileRequest.ProtoReflect.Descriptor instead.
+func (*StageFileRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *StageFileRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *StageFileRequest) GetFile() *StagedFile {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *StageFileRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *StageFileRequest) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
 type Permissions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the bits of 0777 count.
@@ -5075,7 +7133,7 @@ type Permissions struct {
 
 func (x *Permissions) Reset() {
 	*x = Permissions{}
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5087,7 +7145,7 @@ func (x *Permissions) String() string {
 func (*Permissions) ProtoMessage() {}
 
 func (x *Permissions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5100,7 +7158,7 @@ func (x *Permissions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permissions.ProtoReflect.Descriptor instead.
 func (*Permissions) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Permissions) GetMode() uint32 {
@@ -5137,7 +7195,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5149,7 +7207,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5162,7 +7220,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Counts) GetRunning() uint64 {
@@ -5209,7 +7267,7 @@ type Missing struct {
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_api_v1_api_proto_msgTypes[60]
+	mi := &file_api_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5221,7 +7279,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[60]
+	mi := &file_api_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5234,7 +7292,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Missing) GetCells() []uint32 {
@@ -5275,7 +7333,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[61]
+	mi := &file_api_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5287,7 +7345,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[61]
+	mi := &file_api_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5300,7 +7358,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListRunsRequest) GetRun() string {
@@ -5353,7 +7411,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_api_v1_api_proto_msgTypes[62]
+	mi := &file_api_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5365,7 +7423,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[62]
+	mi := &file_api_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5378,7 +7436,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Run) GetName() string {
@@ -5429,7 +7487,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[63]
+	mi := &file_api_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5441,7 +7499,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[63]
+	mi := &file_api_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5454,7 +7512,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListRunsResponse) GetIncomplete() bool {
@@ -5519,7 +7577,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[64]
+	mi := &file_api_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5531,7 +7589,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[64]
+	mi := &file_api_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5544,7 +7602,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListRequest) GetRun() string {
@@ -5613,7 +7671,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[65]
+	mi := &file_api_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5625,7 +7683,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[65]
+	mi := &file_api_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5638,7 +7696,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ListResponse) GetSandboxes() []*Sandbox {
@@ -5692,7 +7750,7 @@ type PauseRequest struct {
 
 func (x *PauseRequest) Reset() {
 	*x = PauseRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[66]
+	mi := &file_api_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5704,7 +7762,7 @@ func (x *PauseRequest) String() string {
 func (*PauseRequest) ProtoMessage() {}
 
 func (x *PauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[66]
+	mi := &file_api_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5717,7 +7775,7 @@ func (x *PauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRequest.ProtoReflect.Descriptor instead.
 func (*PauseRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *PauseRequest) GetId() string {
@@ -5764,7 +7822,7 @@ type PauseRunRequest struct {
 
 func (x *PauseRunRequest) Reset() {
 	*x = PauseRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[67]
+	mi := &file_api_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5776,7 +7834,7 @@ func (x *PauseRunRequest) String() string {
 func (*PauseRunRequest) ProtoMessage() {}
 
 func (x *PauseRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[67]
+	mi := &file_api_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5789,7 +7847,7 @@ func (x *PauseRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRunRequest.ProtoReflect.Descriptor instead.
 func (*PauseRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *PauseRunRequest) GetRun() string {
@@ -5837,7 +7895,7 @@ type PauseRunResponse struct {
 
 func (x *PauseRunResponse) Reset() {
 	*x = PauseRunResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[68]
+	mi := &file_api_v1_api_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5849,7 +7907,7 @@ func (x *PauseRunResponse) String() string {
 func (*PauseRunResponse) ProtoMessage() {}
 
 func (x *PauseRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[68]
+	mi := &file_api_v1_api_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5862,7 +7920,7 @@ func (x *PauseRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRunResponse.ProtoReflect.Descriptor instead.
 func (*PauseRunResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *PauseRunResponse) GetMissing() *Missing {
@@ -5882,15 +7940,19 @@ type KillRunRequest struct {
 	Partial bool `protobuf:"varint,640,opt,name=partial,proto3" json:"partial,omitempty"`
 	// As in PauseRequest, for this run's kills, pauses and resumes.
 	AbandonedKeys []string `protobuf:"bytes,3,rep,name=abandoned_keys,json=abandonedKeys,proto3" json:"abandoned_keys,omitempty"`
-	// As in PauseRequest.
-	BeganUs       int64 `protobuf:"varint,5,opt,name=began_us,json=beganUs,proto3" json:"began_us,omitempty"`
+	// As in PauseRequest. A call that has a key needs it. An attempt that is over 8 s older than that gets the same conflict, unless
+	// the call has already taken effect.
+	BeganUs int64 `protobuf:"varint,5,opt,name=began_us,json=beganUs,proto3" json:"began_us,omitempty"`
+	// Says that this key has never been sent. Without it, a kill with a key that leaves a cell out returns 12 s after began_us at the soonest,
+	// when its earlier attempts can no longer take effect there.
+	FirstAttempt  bool `protobuf:"varint,6,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KillRunRequest) Reset() {
 	*x = KillRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[69]
+	mi := &file_api_v1_api_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5902,7 +7964,7 @@ func (x *KillRunRequest) String() string {
 func (*KillRunRequest) ProtoMessage() {}
 
 func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[69]
+	mi := &file_api_v1_api_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5915,7 +7977,7 @@ func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunRequest.ProtoReflect.Descriptor instead.
 func (*KillRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *KillRunRequest) GetRun() string {
@@ -5953,6 +8015,13 @@ func (x *KillRunRequest) GetBeganUs() int64 {
 	return 0
 }
 
+func (x *KillRunRequest) GetFirstAttempt() bool {
+	if x != nil {
+		return x.FirstAttempt
+	}
+	return false
+}
+
 type KillRunResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the kill is incomplete: sandboxes in these cells may still be running. Another cell keeps the kill. Once they are
@@ -5964,7 +8033,7 @@ type KillRunResponse struct {
 
 func (x *KillRunResponse) Reset() {
 	*x = KillRunResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[70]
+	mi := &file_api_v1_api_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5976,7 +8045,7 @@ func (x *KillRunResponse) String() string {
 func (*KillRunResponse) ProtoMessage() {}
 
 func (x *KillRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[70]
+	mi := &file_api_v1_api_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5989,7 +8058,7 @@ func (x *KillRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunResponse.ProtoReflect.Descriptor instead.
 func (*KillRunResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *KillRunResponse) GetMissing() *Missing {
@@ -6023,7 +8092,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[71]
+	mi := &file_api_v1_api_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6035,7 +8104,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[71]
+	mi := &file_api_v1_api_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6048,7 +8117,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ReadFeedRequest) GetRun() string {
@@ -6130,7 +8199,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[72]
+	mi := &file_api_v1_api_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6142,7 +8211,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[72]
+	mi := &file_api_v1_api_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6155,7 +8224,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ReadFeedResponse) GetResults() []*Result {
@@ -6218,7 +8287,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_api_v1_api_proto_msgTypes[73]
+	mi := &file_api_v1_api_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6230,7 +8299,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[73]
+	mi := &file_api_v1_api_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6243,7 +8312,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Resources) GetSlots() int64 {
@@ -6281,15 +8350,17 @@ type Tenant struct {
 	// What its sandboxes hold, as their workers last published.
 	Held *Resources `protobuf:"bytes,6,opt,name=held,proto3" json:"held,omitempty"`
 	// Lately, in the whole cluster. Creates include retries and those that were refused.
-	CreatesPerS   float64 `protobuf:"fixed64,7,opt,name=creates_per_s,json=createsPerS,proto3" json:"creates_per_s,omitempty"`
-	ExitsPerS     float64 `protobuf:"fixed64,8,opt,name=exits_per_s,json=exitsPerS,proto3" json:"exits_per_s,omitempty"`
+	CreatesPerS float64 `protobuf:"fixed64,7,opt,name=creates_per_s,json=createsPerS,proto3" json:"creates_per_s,omitempty"`
+	ExitsPerS   float64 `protobuf:"fixed64,8,opt,name=exits_per_s,json=exitsPerS,proto3" json:"exits_per_s,omitempty"`
+	// What all its sandboxes get, as isolation in CreateRequest. Empty if each create chooses.
+	Isolation     string `protobuf:"bytes,770,opt,name=isolation,proto3" json:"isolation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_api_v1_api_proto_msgTypes[74]
+	mi := &file_api_v1_api_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6301,7 +8372,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[74]
+	mi := &file_api_v1_api_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6314,7 +8385,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Tenant) GetName() string {
@@ -6373,6 +8444,13 @@ func (x *Tenant) GetExitsPerS() float64 {
 	return 0
 }
 
+func (x *Tenant) GetIsolation() string {
+	if x != nil {
+		return x.Isolation
+	}
+	return ""
+}
+
 type Tenants struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the cluster has never had a tenant.
@@ -6385,7 +8463,7 @@ type Tenants struct {
 
 func (x *Tenants) Reset() {
 	*x = Tenants{}
-	mi := &file_api_v1_api_proto_msgTypes[75]
+	mi := &file_api_v1_api_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6397,7 +8475,7 @@ func (x *Tenants) String() string {
 func (*Tenants) ProtoMessage() {}
 
 func (x *Tenants) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[75]
+	mi := &file_api_v1_api_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6410,7 +8488,7 @@ func (x *Tenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenants.ProtoReflect.Descriptor instead.
 func (*Tenants) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Tenants) GetTenants() []*Tenant {
@@ -6444,13 +8522,15 @@ type SetTenantRequest struct {
 	Key string `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
 	// Tenants.version, as read before the call. If the tenant has changed since, the call gets conflict.
 	UnchangedSince uint64 `protobuf:"varint,8,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in Tenant. Sandboxes that have started keep theirs.
+	Isolation     *string `protobuf:"bytes,770,opt,name=isolation,proto3,oneof" json:"isolation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetTenantRequest) Reset() {
 	*x = SetTenantRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[76]
+	mi := &file_api_v1_api_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6462,7 +8542,7 @@ func (x *SetTenantRequest) String() string {
 func (*SetTenantRequest) ProtoMessage() {}
 
 func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[76]
+	mi := &file_api_v1_api_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6475,7 +8555,7 @@ func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantRequest.ProtoReflect.Descriptor instead.
 func (*SetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *SetTenantRequest) GetName() string {
@@ -6534,6 +8614,13 @@ func (x *SetTenantRequest) GetUnchangedSince() uint64 {
 	return 0
 }
 
+func (x *SetTenantRequest) GetIsolation() string {
+	if x != nil && x.Isolation != nil {
+		return *x.Isolation
+	}
+	return ""
+}
+
 type RemoveTenantRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -6546,7 +8633,7 @@ type RemoveTenantRequest struct {
 
 func (x *RemoveTenantRequest) Reset() {
 	*x = RemoveTenantRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[77]
+	mi := &file_api_v1_api_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6558,7 +8645,7 @@ func (x *RemoveTenantRequest) String() string {
 func (*RemoveTenantRequest) ProtoMessage() {}
 
 func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[77]
+	mi := &file_api_v1_api_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6571,7 +8658,7 @@ func (x *RemoveTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveTenantRequest.ProtoReflect.Descriptor instead.
 func (*RemoveTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *RemoveTenantRequest) GetName() string {
@@ -6605,7 +8692,7 @@ type GetFleetRequest struct {
 
 func (x *GetFleetRequest) Reset() {
 	*x = GetFleetRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[78]
+	mi := &file_api_v1_api_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6617,7 +8704,7 @@ func (x *GetFleetRequest) String() string {
 func (*GetFleetRequest) ProtoMessage() {}
 
 func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[78]
+	mi := &file_api_v1_api_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6630,7 +8717,7 @@ func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *GetFleetRequest) GetCellsOnly() bool {
@@ -6650,7 +8737,7 @@ type Fleet struct {
 
 func (x *Fleet) Reset() {
 	*x = Fleet{}
-	mi := &file_api_v1_api_proto_msgTypes[79]
+	mi := &file_api_v1_api_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6662,7 +8749,7 @@ func (x *Fleet) String() string {
 func (*Fleet) ProtoMessage() {}
 
 func (x *Fleet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[79]
+	mi := &file_api_v1_api_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6675,7 +8762,7 @@ func (x *Fleet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet.ProtoReflect.Descriptor instead.
 func (*Fleet) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Fleet) GetCells() []*Fleet_Cell {
@@ -6696,14 +8783,17 @@ type DrainRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Worker string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	// As in PauseRequest. A worker that has started since is not drained.
-	BeganUs       int64 `protobuf:"varint,2,opt,name=began_us,json=beganUs,proto3" json:"began_us,omitempty"`
+	BeganUs int64 `protobuf:"varint,2,opt,name=began_us,json=beganUs,proto3" json:"began_us,omitempty"`
+	// If set, this is a notice: its machine will be taken away in so many seconds from when this arrives. At most 7 days.
+	// Before then it stores a snapshot of each sandbox that has an image, and reports all that are left as lost. Of two notices, the one that ends first holds.
+	WithinS       float64 `protobuf:"fixed64,3,opt,name=within_s,json=withinS,proto3" json:"within_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[80]
+	mi := &file_api_v1_api_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6715,7 +8805,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[80]
+	mi := &file_api_v1_api_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6728,7 +8818,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *DrainRequest) GetWorker() string {
@@ -6745,6 +8835,13 @@ func (x *DrainRequest) GetBeganUs() int64 {
 	return 0
 }
 
+func (x *DrainRequest) GetWithinS() float64 {
+	if x != nil {
+		return x.WithinS
+	}
+	return 0
+}
+
 type AcceptKeyLossRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -6756,7 +8853,7 @@ type AcceptKeyLossRequest struct {
 
 func (x *AcceptKeyLossRequest) Reset() {
 	*x = AcceptKeyLossRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[81]
+	mi := &file_api_v1_api_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6768,7 +8865,7 @@ func (x *AcceptKeyLossRequest) String() string {
 func (*AcceptKeyLossRequest) ProtoMessage() {}
 
 func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[81]
+	mi := &file_api_v1_api_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6781,7 +8878,7 @@ func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptKeyLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptKeyLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{81}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *AcceptKeyLossRequest) GetCell() uint32 {
@@ -6809,7 +8906,7 @@ type BuildPiece_Part struct {
 
 func (x *BuildPiece_Part) Reset() {
 	*x = BuildPiece_Part{}
-	mi := &file_api_v1_api_proto_msgTypes[90]
+	mi := &file_api_v1_api_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6821,7 +8918,7 @@ func (x *BuildPiece_Part) String() string {
 func (*BuildPiece_Part) ProtoMessage() {}
 
 func (x *BuildPiece_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[90]
+	mi := &file_api_v1_api_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6834,7 +8931,7 @@ func (x *BuildPiece_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildPiece_Part.ProtoReflect.Descriptor instead.
 func (*BuildPiece_Part) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{19, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *BuildPiece_Part) GetPath() []byte {
@@ -6873,7 +8970,7 @@ type ExecEvent_Exit struct {
 
 func (x *ExecEvent_Exit) Reset() {
 	*x = ExecEvent_Exit{}
-	mi := &file_api_v1_api_proto_msgTypes[94]
+	mi := &file_api_v1_api_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6885,7 +8982,7 @@ func (x *ExecEvent_Exit) String() string {
 func (*ExecEvent_Exit) ProtoMessage() {}
 
 func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[94]
+	mi := &file_api_v1_api_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6898,7 +8995,7 @@ func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent_Exit.ProtoReflect.Descriptor instead.
 func (*ExecEvent_Exit) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{41, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{52, 0}
 }
 
 func (x *ExecEvent_Exit) GetExitCode() int32 {
@@ -6948,7 +9045,7 @@ type ExecEvent_Attached struct {
 
 func (x *ExecEvent_Attached) Reset() {
 	*x = ExecEvent_Attached{}
-	mi := &file_api_v1_api_proto_msgTypes[95]
+	mi := &file_api_v1_api_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6960,7 +9057,7 @@ func (x *ExecEvent_Attached) String() string {
 func (*ExecEvent_Attached) ProtoMessage() {}
 
 func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[95]
+	mi := &file_api_v1_api_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6973,7 +9070,7 @@ func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent_Attached.ProtoReflect.Descriptor instead.
 func (*ExecEvent_Attached) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{41, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{52, 1}
 }
 
 func (x *ExecEvent_Attached) GetPid() uint32 {
@@ -7007,7 +9104,7 @@ type Details_Command struct {
 
 func (x *Details_Command) Reset() {
 	*x = Details_Command{}
-	mi := &file_api_v1_api_proto_msgTypes[96]
+	mi := &file_api_v1_api_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7019,7 +9116,7 @@ func (x *Details_Command) String() string {
 func (*Details_Command) ProtoMessage() {}
 
 func (x *Details_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[96]
+	mi := &file_api_v1_api_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7032,7 +9129,7 @@ func (x *Details_Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details_Command.ProtoReflect.Descriptor instead.
 func (*Details_Command) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{53, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{65, 0}
 }
 
 func (x *Details_Command) GetKey() string {
@@ -7089,7 +9186,7 @@ type ExecBatchEvents_Item struct {
 
 func (x *ExecBatchEvents_Item) Reset() {
 	*x = ExecBatchEvents_Item{}
-	mi := &file_api_v1_api_proto_msgTypes[97]
+	mi := &file_api_v1_api_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7101,7 +9198,7 @@ func (x *ExecBatchEvents_Item) String() string {
 func (*ExecBatchEvents_Item) ProtoMessage() {}
 
 func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[97]
+	mi := &file_api_v1_api_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7114,7 +9211,7 @@ func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents_Item.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents_Item) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{55, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{71, 0}
 }
 
 func (x *ExecBatchEvents_Item) GetIndex() uint32 {
@@ -7160,7 +9257,7 @@ type Fleet_Worker struct {
 
 func (x *Fleet_Worker) Reset() {
 	*x = Fleet_Worker{}
-	mi := &file_api_v1_api_proto_msgTypes[98]
+	mi := &file_api_v1_api_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7172,7 +9269,7 @@ func (x *Fleet_Worker) String() string {
 func (*Fleet_Worker) ProtoMessage() {}
 
 func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[98]
+	mi := &file_api_v1_api_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7185,7 +9282,7 @@ func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Worker.ProtoReflect.Descriptor instead.
 func (*Fleet_Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{79, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{97, 0}
 }
 
 func (x *Fleet_Worker) GetName() string {
@@ -7310,7 +9407,7 @@ type Fleet_Cell struct {
 
 func (x *Fleet_Cell) Reset() {
 	*x = Fleet_Cell{}
-	mi := &file_api_v1_api_proto_msgTypes[99]
+	mi := &file_api_v1_api_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7322,7 +9419,7 @@ func (x *Fleet_Cell) String() string {
 func (*Fleet_Cell) ProtoMessage() {}
 
 func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[99]
+	mi := &file_api_v1_api_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7335,7 +9432,7 @@ func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Cell.ProtoReflect.Descriptor instead.
 func (*Fleet_Cell) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{79, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{97, 1}
 }
 
 func (x *Fleet_Cell) GetCell() uint32 {
@@ -7507,7 +9604,18 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x05Empty\"d\n" +
 	"\bEviction\x12.\n" +
 	"\bshort_of\x18\x01 \x01(\x0e2\x13.swarmbox.v1.SupplyR\ashortOf\x12(\n" +
-	"\x05usage\x18\x02 \x01(\v2\x12.swarmbox.v1.UsageR\x05usage\"\xb0\x04\n" +
+	"\x05usage\x18\x02 \x01(\v2\x12.swarmbox.v1.UsageR\x05usage\"\xd9\x01\n" +
+	"\x06Notice\x125\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2\x1b.swarmbox.v1.Notice.OutcomeR\aoutcome\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12&\n" +
+	"\x0fnetwork_was_set\x18\x03 \x01(\bR\rnetworkWasSet\"T\n" +
+	"\aOutcome\x12\x17\n" +
+	"\x13outcome_unspecified\x10\x00\x12\t\n" +
+	"\x05saved\x10\x01\x12\v\n" +
+	"\ano_time\x10\x02\x12\f\n" +
+	"\bno_image\x10\x03\x12\n" +
+	"\n" +
+	"\x06failed\x10\x04\"\xb0\x04\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.swarmbox.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
@@ -7534,14 +9642,15 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\a_cursorB\b\n" +
 	"\x06_imageB\x11\n" +
 	"\x0f_object_failingB\x14\n" +
-	"\x12_scheduler_time_us\"T\n" +
+	"\x12_scheduler_time_us\"\x84\x01\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x03 \x01(\bR\n" +
-	"executable\"\xc2\n" +
-	"\n" +
+	"executable\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1a\n" +
+	"\bidentity\x18\x05 \x01(\x06R\bidentity\"\xb0\f\n" +
 	"\rCreateRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -7575,7 +9684,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\vwhole_image\x18\xb0\x04 \x01(\bR\n" +
 	"wholeImage\x12#\n" +
 	"\rfirst_attempt\x18( \x01(\bR\ffirstAttempt\x12,\n" +
-	"\x12cpu_request_millis\x18) \x01(\rR\x10cpuRequestMillis\x12(\n" +
+	"\x12cpu_request_millis\x18) \x01(\rR\x10cpuRequestMillis\x126\n" +
+	"\x17full_cpu_request_millis\x18\xee\x05 \x01(\rR\x14fullCpuRequestMillis\x12(\n" +
 	"\x10disk_request_mib\x18* \x01(\rR\x0ediskRequestMib\x12#\n" +
 	"\rmax_processes\x18+ \x01(\rR\fmaxProcesses\x12-\n" +
 	"\x12memory_request_mib\x18\xd8\x04 \x01(\rR\x10memoryRequestMib\x12\x1d\n" +
@@ -7583,17 +9693,135 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"cpu_time_s\x18\xd9\x04 \x01(\x01R\bcpuTimeS\x12\x19\n" +
 	"\apreload\x18\xc8\x06 \x03(\tR\apreload\x12\x1b\n" +
 	"\bpriority\x18\xa0\x06 \x01(\rR\bpriority\x12&\n" +
-	"\x04date\x18\xc0\x02 \x01(\v2\x11.swarmbox.v1.DateR\x04date\x1a6\n" +
+	"\x04date\x18\xc0\x02 \x01(\v2\x11.swarmbox.v1.DateR\x04date\x12+\n" +
+	"\x11output_is_verdict\x18\x9a\b \x01(\bR\x0foutputIsVerdict\x12.\n" +
+	"\x05group\x18\xf8\x05 \x01(\v2\x12.swarmbox.v1.GroupH\x00R\x05group\x88\x01\x01\x12\x1d\n" +
+	"\tisolation\x18\x82\x06 \x01(\tR\tisolation\x12.\n" +
+	"\x12required_isolation\x18\x83\x06 \x01(\tR\x11requiredIsolation\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"_\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
+	"\x06_group\"\x89\x01\n" +
+	"\x05Group\x120\n" +
+	"\bservices\x18\x01 \x03(\v2\x14.swarmbox.v1.ServiceR\bservices\x12-\n" +
+	"\avolumes\x18\x02 \x03(\v2\x13.swarmbox.v1.VolumeR\avolumes\x12\x1f\n" +
+	"\vvolumes_mib\x18\x03 \x01(\rR\n" +
+	"volumesMib\"\x85\b\n" +
+	"\aService\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05image\x18\x02 \x01(\tR\x05image\x12>\n" +
+	"\rregistry_auth\x18\x03 \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\x120\n" +
+	"\n" +
+	"after_pull\x18\x04 \x01(\v2\x11.swarmbox.v1.PullR\tafterPull\x12!\n" +
+	"\fpinned_image\x18\x05 \x01(\fR\vpinnedImage\x12\x1e\n" +
+	"\n" +
+	"entrypoint\x18\x06 \x03(\tR\n" +
+	"entrypoint\x12\x18\n" +
+	"\acommand\x18\a \x03(\tR\acommand\x12\x12\n" +
+	"\x04idle\x18\b \x01(\bR\x04idle\x12/\n" +
+	"\x03env\x18\t \x03(\v2\x1d.swarmbox.v1.Service.EnvEntryR\x03env\x12\x12\n" +
+	"\x04user\x18\n" +
+	" \x01(\tR\x04user\x12\x1f\n" +
+	"\vworking_dir\x18\v \x01(\tR\n" +
+	"workingDir\x12\x1d\n" +
+	"\n" +
+	"cpu_millis\x18\f \x01(\rR\tcpuMillis\x12,\n" +
+	"\x12cpu_request_millis\x18\r \x01(\rR\x10cpuRequestMillis\x12\x1d\n" +
+	"\n" +
+	"memory_mib\x18\x0e \x01(\rR\tmemoryMib\x12,\n" +
+	"\x12memory_request_mib\x18\x0f \x01(\rR\x10memoryRequestMib\x12\x19\n" +
+	"\bdisk_mib\x18\x10 \x01(\rR\adiskMib\x12(\n" +
+	"\x10disk_request_mib\x18\x11 \x01(\rR\x0ediskRequestMib\x12#\n" +
+	"\rmax_processes\x18\x12 \x01(\rR\fmaxProcesses\x12\x1a\n" +
+	"\bnetworks\x18\x13 \x03(\tR\bnetworks\x12\x18\n" +
+	"\aaliases\x18\x14 \x03(\tR\aaliases\x12\x1a\n" +
+	"\bhostname\x18\x15 \x01(\tR\bhostname\x12\x1a\n" +
+	"\binternal\x18\x16 \x01(\bR\binternal\x12*\n" +
+	"\x06mounts\x18\x17 \x03(\v2\x12.swarmbox.v1.MountR\x06mounts\x126\n" +
+	"\n" +
+	"depends_on\x18\x18 \x03(\v2\x17.swarmbox.v1.DependencyR\tdependsOn\x12;\n" +
+	"\fhealth_check\x18\x19 \x01(\v2\x18.swarmbox.v1.HealthCheckR\vhealthCheck\x12\x1d\n" +
+	"\n" +
+	"open_stdin\x18\x1a \x01(\bR\topenStdin\x12\x1d\n" +
+	"\n" +
+	"network_of\x18\x1b \x01(\tR\tnetworkOf\x1a6\n" +
+	"\bEnvEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9d\x01\n" +
+	"\n" +
+	"Dependency\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12?\n" +
+	"\tcondition\x18\x02 \x01(\x0e2!.swarmbox.v1.Dependency.ConditionR\tcondition\"4\n" +
+	"\tCondition\x12\v\n" +
+	"\astarted\x10\x00\x12\v\n" +
+	"\ahealthy\x10\x01\x12\r\n" +
+	"\tsucceeded\x10\x02\"\xcd\x01\n" +
+	"\vHealthCheck\x12\x18\n" +
+	"\acommand\x18\x01 \x03(\tR\acommand\x12\x1d\n" +
+	"\n" +
+	"interval_s\x18\x02 \x01(\x01R\tintervalS\x12\x1b\n" +
+	"\ttimeout_s\x18\x03 \x01(\x01R\btimeoutS\x12\x18\n" +
+	"\aretries\x18\x04 \x01(\rR\aretries\x12$\n" +
+	"\x0estart_period_s\x18\x05 \x01(\x01R\fstartPeriodS\x12(\n" +
+	"\x10start_interval_s\x18\x06 \x01(\x01R\x0estartIntervalS\"6\n" +
+	"\x06Volume\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aarchive\x18\x02 \x01(\fR\aarchive\"j\n" +
+	"\x05Mount\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1b\n" +
+	"\tread_only\x18\x03 \x01(\bR\breadOnly\x12\x18\n" +
+	"\asubpath\x18\x04 \x01(\tR\asubpath\">\n" +
+	"\x12StopServiceRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\"\xd7\x02\n" +
+	"\rServiceStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
+	"\x05phase\x18\x02 \x01(\x0e2 .swarmbox.v1.ServiceStatus.PhaseR\x05phase\x12!\n" +
+	"\fimage_digest\x18\x03 \x01(\tR\vimageDigest\x12/\n" +
+	"\x04exit\x18\x04 \x01(\v2\x1b.swarmbox.v1.ExecEvent.ExitR\x04exit\x12\x16\n" +
+	"\x06stdout\x18\x05 \x01(\fR\x06stdout\x12\x16\n" +
+	"\x06stderr\x18\x06 \x01(\fR\x06stderr\x12\x1c\n" +
+	"\ttruncated\x18\a \x01(\bR\ttruncated\x12!\n" +
+	"\fmemory_kills\x18\b \x01(\rR\vmemoryKills\"5\n" +
+	"\x05Phase\x12\v\n" +
+	"\awaiting\x10\x00\x12\f\n" +
+	"\bchecking\x10\x01\x12\x06\n" +
+	"\x02up\x10\x02\x12\t\n" +
+	"\x05ended\x10\x03\"X\n" +
+	"\x15ReportUnscoredRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12-\n" +
+	"\x06counts\x18\x02 \x03(\v2\x15.swarmbox.v1.UnscoredR\x06counts\"\x9b\x02\n" +
+	"\bUnscored\x121\n" +
+	"\x05cause\x18\x01 \x01(\x0e2\x1b.swarmbox.v1.Unscored.CauseR\x05cause\x12\x16\n" +
+	"\x06reruns\x18\x02 \x01(\rR\x06reruns\x12\x18\n" +
+	"\aspoiled\x18\x03 \x01(\rR\aspoiled\"\xa9\x01\n" +
+	"\x05Cause\x12\t\n" +
+	"\x05other\x10\x00\x12\b\n" +
+	"\x04lost\x10\x01\x12\x0f\n" +
+	"\vresult_lost\x10\x02\x12\x11\n" +
+	"\rsnapshot_lost\x10\x03\x12\v\n" +
+	"\aevicted\x10\x04\x12\n" +
+	"\n" +
+	"\x06killed\x10\x05\x12\n" +
+	"\n" +
+	"\x06frozen\x10\x06\x12\v\n" +
+	"\astarved\x10\a\x12\n" +
+	"\n" +
+	"\x06waited\x10\b\x12\x0f\n" +
+	"\vnot_started\x10\t\x12\n" +
+	"\n" +
+	"\x06memory\x10\n" +
+	"\x12\f\n" +
+	"\bdownload\x10\v\"}\n" +
 	"\fRegistryAuth\x12\x1a\n" +
 	"\busername\x18\x01 \x01(\tR\busername\x12\x1a\n" +
 	"\bpassword\x18\x02 \x01(\tR\bpassword\x12\x17\n" +
-	"\x06tenant\x18\xa0\x06 \x01(\tR\x06tenant\"\xaf\x01\n" +
+	"\x06tenant\x18\xa0\x06 \x01(\tR\x06tenant\x12\x1c\n" +
+	"\tif_needed\x18\xc0\f \x01(\bR\bifNeeded\"\xaf\x01\n" +
 	"\x13PrepareImageRequest\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12>\n" +
 	"\rregistry_auth\x18\x02 \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\x12\x15\n" +
@@ -7624,11 +9852,12 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12!\n" +
 	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\x12\x17\n" +
-	"\aused_us\x18\x04 \x01(\x03R\x06usedUs\"|\n" +
+	"\aused_us\x18\x04 \x01(\x03R\x06usedUs\"\x97\x01\n" +
 	"\x12RemoveImageRequest\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12>\n" +
 	"\rregistry_auth\x18\x02 \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"\xa1\x03\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12\x19\n" +
+	"\bbegan_us\x18\x04 \x01(\x03R\abeganUs\"\xa1\x03\n" +
 	"\vImageConfig\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x123\n" +
 	"\x03env\x18\x02 \x03(\v2!.swarmbox.v1.ImageConfig.EnvEntryR\x03env\x12\x1f\n" +
@@ -7644,7 +9873,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd9\a\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9f\b\n" +
 	"\fBuildRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1e\n" +
 	"\n" +
@@ -7655,7 +9884,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"build_args\x18\x04 \x03(\v2(.swarmbox.v1.BuildRequest.BuildArgsEntryR\tbuildArgs\x12\x16\n" +
 	"\x06target\x18\x05 \x01(\tR\x06target\x12@\n" +
 	"\asecrets\x18\x06 \x03(\v2&.swarmbox.v1.BuildRequest.SecretsEntryR\asecrets\x12P\n" +
-	"\rregistry_auth\x18\a \x03(\v2+.swarmbox.v1.BuildRequest.RegistryAuthEntryR\fregistryAuth\x12#\n" +
+	"\rregistry_auth\x18\a \x03(\v2+.swarmbox.v1.BuildRequest.RegistryAuthEntryR\fregistryAuth\x12%\n" +
+	"\x0eask_for_logins\x18\xc0\f \x01(\bR\faskForLogins\x12#\n" +
 	"\rallow_network\x18\b \x03(\tR\fallowNetwork\x12\x1d\n" +
 	"\n" +
 	"no_network\x18\t \x01(\bR\tnoNetwork\x12 \n" +
@@ -7667,7 +9897,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"memory_mib\x18\f \x01(\rR\tmemoryMib\x12\x19\n" +
 	"\bdisk_mib\x18\r \x01(\rR\adiskMib\x12\x10\n" +
-	"\x03tag\x18\x12 \x01(\tR\x03tag\x12.\n" +
+	"\x03tag\x18\x12 \x01(\tR\x03tag\x12\x1d\n" +
+	"\tisolation\x18\x82\x06 \x01(\tR\tisolation\x12.\n" +
 	"\x05files\x18\x0e \x03(\v2\x18.swarmbox.v1.ContextFileR\x05files\x12\x16\n" +
 	"\x06listed\x18\x0f \x03(\fR\x06listed\x12:\n" +
 	"\x05shown\x18\x10 \x03(\v2$.swarmbox.v1.BuildRequest.ShownEntryR\x05shown\x12\x19\n" +
@@ -7705,13 +9936,14 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x04line\x18\x01 \x01(\rR\x04line\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
 	"\x04exit\x18\x03 \x01(\v2\x1b.swarmbox.v1.ExecEvent.ExitR\x04exit\x12\x16\n" +
-	"\x06output\x18\x04 \x01(\fR\x06output\"\xb8\x01\n" +
+	"\x06output\x18\x04 \x01(\fR\x06output\"\xcf\x01\n" +
 	"\tBuildNeed\x12\x12\n" +
 	"\x04list\x18\x01 \x03(\fR\x04list\x12\x12\n" +
 	"\x04hash\x18\x02 \x03(\fR\x04hash\x12/\n" +
 	"\x06upload\x18\x03 \x03(\v2\x17.swarmbox.v1.BuildPieceR\x06upload\x12(\n" +
 	"\x10look_ahead_files\x18\x04 \x01(\rR\x0elookAheadFiles\x12(\n" +
-	"\x10look_ahead_skips\x18\x05 \x03(\fR\x0elookAheadSkips\"\x9c\x01\n" +
+	"\x10look_ahead_skips\x18\x05 \x03(\fR\x0elookAheadSkips\x12\x15\n" +
+	"\x05login\x18\xc0\f \x01(\tR\x05login\"\x9c\x01\n" +
 	"\n" +
 	"BuildPiece\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
@@ -7723,13 +9955,14 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x17UploadBuildPieceRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"r\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x84\x01\n" +
 	"\x15CreateSnapshotRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x15\n" +
 	"\x06keep_s\x18\x03 \x01(\x01R\x05keepS\x12 \n" +
 	"\vas_template\x18\xe1\x06 \x01(\bR\n" +
-	"asTemplate\"A\n" +
+	"asTemplate\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\bR\x03end\"A\n" +
 	"\x12GetSnapshotRequest\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x15\n" +
 	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"O\n" +
@@ -7756,7 +9989,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06stored\x10\x02\x12\b\n" +
 	"\x04lost\x10\x03B\b\n" +
 	"\x06_errorB\a\n" +
-	"\x05_fork\"\xfa\x03\n" +
+	"\x05_fork\"\xb8\x04\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12(\n" +
@@ -7770,14 +10003,16 @@ const file_api_v1_api_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"resultLost\x128\n" +
 	"\x06labels\x18\t \x03(\v2 .swarmbox.v1.Sandbox.LabelsEntryR\x06labels\x127\n" +
-	"\beviction\x18\xd8\x04 \x01(\v2\x15.swarmbox.v1.EvictionH\x01R\beviction\x88\x01\x01\x12\x17\n" +
+	"\beviction\x18\xd8\x04 \x01(\v2\x15.swarmbox.v1.EvictionH\x01R\beviction\x88\x01\x01\x121\n" +
+	"\x06notice\x18\xee\x05 \x01(\v2\x13.swarmbox.v1.NoticeH\x02R\x06notice\x88\x01\x01\x12\x17\n" +
 	"\x06paused\x18\x8c\x06 \x01(\bR\x06paused\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
 	"_exit_codeB\v\n" +
-	"\t_eviction\"\x88\x01\n" +
+	"\t_evictionB\t\n" +
+	"\a_notice\"\x88\x01\n" +
 	"\x12CreateBatchRequest\x126\n" +
 	"\brequests\x18\x01 \x03(\v2\x1a.swarmbox.v1.CreateRequestR\brequests\x12\x12\n" +
 	"\x04void\x18x \x01(\bR\x04void\x12&\n" +
@@ -7820,7 +10055,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"ask_worker\x18\x03 \x01(\bR\taskWorker\"4\n" +
 	"\vWaitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xdf\x06\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\x98\a\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12+\n" +
@@ -7850,21 +10085,23 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\bcommands\x18\xee\x04 \x03(\v2\x1a.swarmbox.v1.CommandRecordR\bcommands\x12\x1f\n" +
 	"\n" +
 	"unscorable\x18\xef\x04 \x01(\tR\n" +
-	"unscorable\x1a9\n" +
+	"unscorable\x127\n" +
+	"\bservices\x18\xf8\x05 \x03(\v2\x1a.swarmbox.v1.ServiceStatusR\bservices\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\v\n" +
-	"\t_snapshot\"\x97\x01\n" +
+	"\t_snapshot\"\xb3\x01\n" +
 	"\x05Usage\x12\x13\n" +
 	"\x05cpu_s\x18\x01 \x01(\x01R\x04cpuS\x12&\n" +
 	"\x0fpeak_memory_mib\x18\x02 \x01(\x01R\rpeakMemoryMib\x12\x1b\n" +
 	"\tstalled_s\x18\x03 \x01(\x01R\bstalledS\x12\x19\n" +
 	"\bfrozen_s\x18\x04 \x01(\x01R\afrozenS\x12\x19\n" +
-	"\astarved\x18\xd8\x04 \x01(\bR\astarved\"6\n" +
+	"\astarved\x18\xd8\x04 \x01(\bR\astarved\x12\x1a\n" +
+	"\bqueued_s\x18\xee\x05 \x01(\x01R\aqueuedS\"6\n" +
 	"\n" +
 	"UnreadFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\x84\x04\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\x85\x06\n" +
 	"\vExecRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x123\n" +
@@ -7884,10 +10121,22 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"dropUnread\x12\x1a\n" +
 	"\bfollower\x18\x0f \x01(\tR\bfollower\x12'\n" +
 	"\x04call\x18\r \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\x12\n" +
-	"\x04user\x18\x1e \x01(\tR\x04user\x1a6\n" +
+	"\x04user\x18\x1e \x01(\tR\x04user\x12+\n" +
+	"\x11output_is_verdict\x18\x9a\b \x01(\bR\x0foutputIsVerdict\x12B\n" +
+	"\n" +
+	"kill_scope\x18\x9b\b \x01(\x0e2\".swarmbox.v1.ExecRequest.KillScopeR\tkillScope\x12\x1f\n" +
+	"\n" +
+	"background\x18\xee\x05 \x01(\bR\n" +
+	"background\x12\x19\n" +
+	"\aservice\x18\xf8\x05 \x01(\tR\aservice\x12\x1a\n" +
+	"\bshown_as\x18\x96\x06 \x03(\tR\ashownAs\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x0e\x10\x0f\"8\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"6\n" +
+	"\tKillScope\x12\v\n" +
+	"\asession\x10\x00\x12\v\n" +
+	"\aprocess\x10\x01\x12\x0f\n" +
+	"\vdescendants\x10\x02J\x04\b\x0e\x10\x0f\"8\n" +
 	"\bTerminal\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12\x18\n" +
 	"\acolumns\x18\x02 \x01(\rR\acolumns\"\x9f\x03\n" +
@@ -7931,17 +10180,18 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\a_offset\"J\n" +
 	"\x12WriteStdinResponse\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1c\n" +
-	"\tunwritten\x18\x02 \x01(\rR\tunwritten\"v\n" +
+	"\tunwritten\x18\x02 \x01(\rR\tunwritten\"\x8f\x01\n" +
 	"\x11SignalExecRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
 	"\x06signal\x18\x03 \x01(\x05R\x06signal\x12'\n" +
-	"\x04call\x18\x04 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\x95\x01\n" +
+	"\x04call\x18\x04 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\x17\n" +
+	"\x06cancel\x18\x9a\b \x01(\bR\x06cancel\"\x95\x01\n" +
 	"\x15ResizeTerminalRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x121\n" +
 	"\bterminal\x18\x03 \x01(\v2\x15.swarmbox.v1.TerminalR\bterminal\x12'\n" +
-	"\x04call\x18\x04 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xcd\x01\n" +
+	"\x04call\x18\x04 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xf4\x01\n" +
 	"\rCommandRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x1d\n" +
@@ -7950,7 +10200,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\bended_us\x18\x04 \x01(\x03R\aendedUs\x12/\n" +
 	"\x04exit\x18\x05 \x01(\v2\x1b.swarmbox.v1.ExecEvent.ExitR\x04exit\x12\x1f\n" +
 	"\vlast_output\x18\x06 \x01(\fR\n" +
-	"lastOutput\"\xa4\x01\n" +
+	"lastOutput\x12%\n" +
+	"\x0eoutput_dropped\x18\a \x01(\bR\routputDropped\"\xa4\x01\n" +
 	"\x11SetNetworkRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rallow_network\x18\x02 \x03(\tR\fallowNetwork\x12'\n" +
@@ -7965,7 +10216,11 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x11SetTimeoutRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\ttimeout_s\x18\x02 \x01(\x01R\btimeoutS\x12'\n" +
-	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xcd\x04\n" +
+	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"}\n" +
+	"\x14SetCpuRequestRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
+	"\x12cpu_request_millis\x18\x02 \x01(\rR\x10cpuRequestMillis\x12'\n" +
+	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xca\x06\n" +
 	"\aDetails\x12\x1d\n" +
 	"\n" +
 	"started_us\x18\x01 \x01(\x03R\tstartedUs\x12\x1f\n" +
@@ -7982,17 +10237,53 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\anetwork\x18\xec\x04 \x01(\v2\x14.swarmbox.v1.NetworkR\anetwork\x12\x17\n" +
 	"\x06paused\x18\x8c\x06 \x01(\bR\x06paused\x12 \n" +
 	"\vpause_calls\x18\x8d\x06 \x01(\rR\n" +
-	"pauseCalls\x12(\n" +
+	"pauseCalls\x12-\n" +
+	"\x12cpu_request_millis\x18\xee\x05 \x01(\rR\x10cpuRequestMillis\x126\n" +
+	"\x17full_cpu_request_millis\x18\xef\x05 \x01(\rR\x14fullCpuRequestMillis\x12<\n" +
+	"\x1aawaited_cpu_request_millis\x18\xf0\x05 \x01(\rR\x17awaitedCpuRequestMillis\x12(\n" +
 	"\x05usage\x18\a \x01(\v2\x12.swarmbox.v1.UsageR\x05usage\x12!\n" +
 	"\fmemory_kills\x18\b \x01(\rR\vmemoryKills\x12\x10\n" +
-	"\x03tag\x18x \x01(\fR\x03tag\x1a\x92\x01\n" +
+	"\x03tag\x18x \x01(\fR\x03tag\x127\n" +
+	"\bservices\x18\xf8\x05 \x03(\v2\x1a.swarmbox.v1.ServiceStatusR\bservices\x12\x1d\n" +
+	"\tisolation\x18\x82\x06 \x01(\tR\tisolation\x1a\x92\x01\n" +
 	"\aCommand\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\rR\x03pid\x12\x18\n" +
 	"\acommand\x18\x03 \x03(\tR\acommand\x12\x10\n" +
 	"\x03cwd\x18\x04 \x01(\tR\x03cwd\x12\x1a\n" +
 	"\bterminal\x18\x05 \x01(\bR\bterminal\x12\x1b\n" +
-	"\telapsed_s\x18\x06 \x01(\x01R\belapsedSJ\x04\by\x10zJ\x04\bz\x10{\"N\n" +
+	"\telapsed_s\x18\x06 \x01(\x01R\belapsedSJ\x04\by\x10zJ\x04\bz\x10{\"\x9c\x01\n" +
+	"\x0fReadLogsRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12#\n" +
+	"\rstdout_offset\x18\x03 \x01(\rR\fstdoutOffset\x12#\n" +
+	"\rstderr_offset\x18\x04 \x01(\rR\fstderrOffset\x12\x15\n" +
+	"\x06wait_s\x18\x05 \x01(\x01R\x05waitS\"~\n" +
+	"\x04Logs\x12\x16\n" +
+	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x12\x16\n" +
+	"\x06stderr\x18\x02 \x01(\fR\x06stderr\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +
+	"\x05ended\x18\x04 \x01(\bR\x05ended\x12\x1c\n" +
+	"\ttruncated\x18\x05 \x01(\bR\ttruncated\"V\n" +
+	"\x0fGetStatsRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x19\n" +
+	"\bwindow_s\x18\x03 \x01(\x01R\awindowS\"\xc9\x02\n" +
+	"\x05Stats\x12\x17\n" +
+	"\aread_us\x18\x01 \x01(\x03R\x06readUs\x12\x13\n" +
+	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12&\n" +
+	"\x0fcpu_used_millis\x18\x03 \x01(\x01R\rcpuUsedMillis\x12\x1d\n" +
+	"\n" +
+	"cpu_millis\x18\x04 \x01(\rR\tcpuMillis\x12&\n" +
+	"\x0fmemory_used_mib\x18\x05 \x01(\x01R\rmemoryUsedMib\x12\x1d\n" +
+	"\n" +
+	"cached_mib\x18\x06 \x01(\x01R\tcachedMib\x12&\n" +
+	"\x0fpeak_memory_mib\x18\a \x01(\x01R\rpeakMemoryMib\x12\x1d\n" +
+	"\n" +
+	"memory_mib\x18\b \x01(\rR\tmemoryMib\x12\"\n" +
+	"\rdisk_used_mib\x18\t \x01(\x01R\vdiskUsedMib\x12\x19\n" +
+	"\bdisk_mib\x18\n" +
+	" \x01(\rR\adiskMib\"N\n" +
 	"\x10ExecBatchRequest\x124\n" +
 	"\brequests\x18\x02 \x03(\v2\x18.swarmbox.v1.ExecRequestR\brequestsJ\x04\b\x01\x10\x02\"\xc2\x01\n" +
 	"\x0fExecBatchEvents\x129\n" +
@@ -8000,18 +10291,33 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x04Item\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12,\n" +
 	"\x05event\x18\x02 \x01(\v2\x16.swarmbox.v1.ExecEventR\x05event\x12(\n" +
-	"\x05error\x18\x03 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\"I\n" +
+	"\x05error\x18\x03 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\"\x99\x01\n" +
 	"\x0fReadFileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
-	"\x04user\x18\x1e \x01(\tR\x04user\"\xe4\x01\n" +
+	"\x04user\x18\x1e \x01(\tR\x04user\x12\x19\n" +
+	"\aservice\x18\xf8\x05 \x01(\tR\aservice\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x1b\n" +
+	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\"\xc0\x02\n" +
 	"\x10WriteFileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x04file\x18\x02 \x01(\v2\x11.swarmbox.v1.FileR\x04file\x12'\n" +
 	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\x12\n" +
 	"\x04user\x18\x1e \x01(\tR\x04user\x12@\n" +
-	"\vpermissions\x18\xac\a \x01(\v2\x18.swarmbox.v1.PermissionsH\x00R\vpermissions\x88\x01\x01B\x0e\n" +
-	"\f_permissionsJ\x04\by\x10zJ\x04\bz\x10{\"E\n" +
+	"\vpermissions\x18\xac\a \x01(\v2\x18.swarmbox.v1.PermissionsH\x00R\vpermissions\x88\x01\x01\x12\x19\n" +
+	"\aservice\x18\xf8\x05 \x01(\tR\aservice\x124\n" +
+	"\x06staged\x18\x04 \x01(\v2\x17.swarmbox.v1.StagedFileH\x01R\x06staged\x88\x01\x01B\x0e\n" +
+	"\f_permissionsB\t\n" +
+	"\a_stagedJ\x04\by\x10zJ\x04\bz\x10{\"4\n" +
+	"\n" +
+	"StagedFile\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\x81\x01\n" +
+	"\x10StageFileRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
+	"\x04file\x18\x02 \x01(\v2\x17.swarmbox.v1.StagedFileR\x04file\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x18\n" +
+	"\acontent\x18\x04 \x01(\fR\acontent\"E\n" +
 	"\vPermissions\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
@@ -8087,13 +10393,14 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x10PauseRunResponse\x123\n" +
 	"\amissing\x18\x01 \x01(\v2\x14.swarmbox.v1.MissingH\x00R\amissing\x88\x01\x01B\n" +
 	"\n" +
-	"\b_missing\"\x91\x01\n" +
+	"\b_missing\"\xb6\x01\n" +
 	"\x0eKillRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x19\n" +
 	"\apartial\x18\x80\x05 \x01(\bR\apartial\x12%\n" +
 	"\x0eabandoned_keys\x18\x03 \x03(\tR\rabandonedKeys\x12\x19\n" +
-	"\bbegan_us\x18\x05 \x01(\x03R\abeganUs\"R\n" +
+	"\bbegan_us\x18\x05 \x01(\x03R\abeganUs\x12#\n" +
+	"\rfirst_attempt\x18\x06 \x01(\bR\ffirstAttempt\"R\n" +
 	"\x0fKillRunResponse\x123\n" +
 	"\amissing\x18\x01 \x01(\v2\x14.swarmbox.v1.MissingH\x00R\amissing\x88\x01\x01B\n" +
 	"\n" +
@@ -8127,7 +10434,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"cpu_millis\x18\x02 \x01(\x03R\tcpuMillis\x12\x1d\n" +
 	"\n" +
-	"memory_mib\x18\x03 \x01(\x03R\tmemoryMib\"\x96\x02\n" +
+	"memory_mib\x18\x03 \x01(\x03R\tmemoryMib\"\xb5\x02\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\rR\x05share\x12(\n" +
@@ -8136,12 +10443,13 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06tokens\x18\x05 \x01(\rR\x06tokens\x12*\n" +
 	"\x04held\x18\x06 \x01(\v2\x16.swarmbox.v1.ResourcesR\x04held\x12\"\n" +
 	"\rcreates_per_s\x18\a \x01(\x01R\vcreatesPerS\x12\x1e\n" +
-	"\vexits_per_s\x18\b \x01(\x01R\texitsPerS\"c\n" +
+	"\vexits_per_s\x18\b \x01(\x01R\texitsPerS\x12\x1d\n" +
+	"\tisolation\x18\x82\x06 \x01(\tR\tisolation\"c\n" +
 	"\aTenants\x12-\n" +
 	"\atenants\x18\x01 \x03(\v2\x13.swarmbox.v1.TenantR\atenants\x12\x1d\n" +
 	"\aversion\x18\x02 \x01(\x04H\x00R\aversion\x88\x01\x01B\n" +
 	"\n" +
-	"\b_version\"\xaa\x02\n" +
+	"\b_version\"\xdc\x02\n" +
 	"\x10SetTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\x05share\x18\x02 \x01(\rH\x00R\x05share\x88\x01\x01\x12(\n" +
@@ -8150,8 +10458,11 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\ftoken_sha256\x18\x05 \x01(\tR\vtokenSha256\x12#\n" +
 	"\rrevoke_tokens\x18\x06 \x01(\bR\frevokeTokens\x12\x10\n" +
 	"\x03key\x18\a \x01(\tR\x03key\x12'\n" +
-	"\x0funchanged_since\x18\b \x01(\x04R\x0eunchangedSinceB\b\n" +
-	"\x06_share\"d\n" +
+	"\x0funchanged_since\x18\b \x01(\x04R\x0eunchangedSince\x12\"\n" +
+	"\tisolation\x18\x82\x06 \x01(\tH\x01R\tisolation\x88\x01\x01B\b\n" +
+	"\x06_shareB\f\n" +
+	"\n" +
+	"_isolation\"d\n" +
 	"\x13RemoveTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12'\n" +
@@ -8202,10 +10513,11 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\bretiring\x18\xb5\x06 \x01(\bR\bretiring\x12\x1b\n" +
 	"\bdraining\x18\x83\x05 \x01(\rR\bdraining\x12\x19\n" +
 	"\adrained\x18\xb6\x06 \x01(\bR\adrained\x12(\n" +
-	"\x0fmissing_workers\x18\xb7\x06 \x03(\tR\x0emissingWorkers\"A\n" +
+	"\x0fmissing_workers\x18\xb7\x06 \x03(\tR\x0emissingWorkers\"\\\n" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x19\n" +
-	"\bbegan_us\x18\x02 \x01(\x03R\abeganUs\"E\n" +
+	"\bbegan_us\x18\x02 \x01(\x03R\abeganUs\x12\x19\n" +
+	"\bwithin_s\x18\x03 \x01(\x01R\awithinS\"E\n" +
 	"\x14AcceptKeyLossRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x19\n" +
 	"\bbegan_us\x18\x02 \x01(\x03R\abeganUs*E\n" +
@@ -8236,7 +10548,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\tprocesses\x10\x05\x12\t\n" +
 	"\x05spool\x10\x06\x12\x0e\n" +
 	"\n" +
-	"tcp_memory\x10\a2\xf2\x16\n" +
+	"tcp_memory\x10\a2\x8d\x1a\n" +
 	"\bSwarmbox\x12:\n" +
 	"\x06Create\x12\x1a.swarmbox.v1.CreateRequest\x1a\x14.swarmbox.v1.Sandbox\x12D\n" +
 	"\vCreateBatch\x12\x1f.swarmbox.v1.CreateBatchRequest\x1a\x14.swarmbox.v1.Answers\x12K\n" +
@@ -8256,13 +10568,18 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x0eResizeTerminal\x12\".swarmbox.v1.ResizeTerminalRequest\x1a\x12.swarmbox.v1.Empty\x12J\n" +
 	"\tExecBatch\x12\x1d.swarmbox.v1.ExecBatchRequest\x1a\x1c.swarmbox.v1.ExecBatchEvents0\x01\x12;\n" +
 	"\bReadFile\x12\x1c.swarmbox.v1.ReadFileRequest\x1a\x11.swarmbox.v1.File\x12>\n" +
-	"\tWriteFile\x12\x1d.swarmbox.v1.WriteFileRequest\x1a\x12.swarmbox.v1.Empty\x12<\n" +
-	"\aInspect\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
+	"\tWriteFile\x12\x1d.swarmbox.v1.WriteFileRequest\x1a\x12.swarmbox.v1.Empty\x12>\n" +
+	"\tStageFile\x12\x1d.swarmbox.v1.StageFileRequest\x1a\x12.swarmbox.v1.Empty\x12<\n" +
+	"\aInspect\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x14.swarmbox.v1.Details\x12;\n" +
+	"\bReadLogs\x12\x1c.swarmbox.v1.ReadLogsRequest\x1a\x11.swarmbox.v1.Logs\x12<\n" +
+	"\bGetStats\x12\x1c.swarmbox.v1.GetStatsRequest\x1a\x12.swarmbox.v1.Stats\x12B\n" +
 	"\n" +
-	"SetTimeout\x12\x1e.swarmbox.v1.SetTimeoutRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
+	"SetTimeout\x12\x1e.swarmbox.v1.SetTimeoutRequest\x1a\x14.swarmbox.v1.Details\x12H\n" +
+	"\rSetCpuRequest\x12!.swarmbox.v1.SetCpuRequestRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
 	"\n" +
 	"SetNetwork\x12\x1e.swarmbox.v1.SetNetworkRequest\x1a\x14.swarmbox.v1.Network\x12B\n" +
-	"\vAbandonCall\x12\x1f.swarmbox.v1.AbandonCallRequest\x1a\x12.swarmbox.v1.Empty\x128\n" +
+	"\vAbandonCall\x12\x1f.swarmbox.v1.AbandonCallRequest\x1a\x12.swarmbox.v1.Empty\x12J\n" +
+	"\vStopService\x12\x1f.swarmbox.v1.StopServiceRequest\x1a\x1a.swarmbox.v1.ServiceStatus\x128\n" +
 	"\x05Pause\x12\x19.swarmbox.v1.PauseRequest\x1a\x14.swarmbox.v1.Sandbox\x129\n" +
 	"\x06Resume\x12\x19.swarmbox.v1.PauseRequest\x1a\x14.swarmbox.v1.Sandbox\x12G\n" +
 	"\bPauseRun\x12\x1c.swarmbox.v1.PauseRunRequest\x1a\x1d.swarmbox.v1.PauseRunResponse\x12H\n" +
@@ -8270,7 +10587,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x0eCreateSnapshot\x12\".swarmbox.v1.CreateSnapshotRequest\x1a\x15.swarmbox.v1.Snapshot\x12E\n" +
 	"\vGetSnapshot\x12\x1f.swarmbox.v1.GetSnapshotRequest\x1a\x15.swarmbox.v1.Snapshot\x12V\n" +
 	"\rListSnapshots\x12!.swarmbox.v1.ListSnapshotsRequest\x1a\".swarmbox.v1.ListSnapshotsResponse\x12G\n" +
-	"\bListRuns\x12\x1c.swarmbox.v1.ListRunsRequest\x1a\x1d.swarmbox.v1.ListRunsResponse\x12;\n" +
+	"\bListRuns\x12\x1c.swarmbox.v1.ListRunsRequest\x1a\x1d.swarmbox.v1.ListRunsResponse\x12H\n" +
+	"\x0eReportUnscored\x12\".swarmbox.v1.ReportUnscoredRequest\x1a\x12.swarmbox.v1.Empty\x12;\n" +
 	"\x04List\x12\x18.swarmbox.v1.ListRequest\x1a\x19.swarmbox.v1.ListResponse\x12D\n" +
 	"\aKillRun\x12\x1b.swarmbox.v1.KillRunRequest\x1a\x1c.swarmbox.v1.KillRunResponse\x12G\n" +
 	"\bReadFeed\x12\x1c.swarmbox.v1.ReadFeedRequest\x1a\x1d.swarmbox.v1.ReadFeedResponse\x12O\n" +
@@ -8300,306 +10618,364 @@ func file_api_v1_api_proto_rawDescGZIP() []byte {
 	return file_api_v1_api_proto_rawDescData
 }
 
-var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 100)
+var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
+var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 119)
 var file_api_v1_api_proto_goTypes = []any{
 	(State)(0),                      // 0: swarmbox.v1.State
 	(Reason)(0),                     // 1: swarmbox.v1.Reason
 	(Supply)(0),                     // 2: swarmbox.v1.Supply
-	(Error_Code)(0),                 // 3: swarmbox.v1.Error.Code
-	(Snapshot_State)(0),             // 4: swarmbox.v1.Snapshot.State
-	(*Empty)(nil),                   // 5: swarmbox.v1.Empty
-	(*Eviction)(nil),                // 6: swarmbox.v1.Eviction
-	(*Error)(nil),                   // 7: swarmbox.v1.Error
-	(*File)(nil),                    // 8: swarmbox.v1.File
-	(*CreateRequest)(nil),           // 9: swarmbox.v1.CreateRequest
-	(*RegistryAuth)(nil),            // 10: swarmbox.v1.RegistryAuth
-	(*PrepareImageRequest)(nil),     // 11: swarmbox.v1.PrepareImageRequest
-	(*Image)(nil),                   // 12: swarmbox.v1.Image
-	(*Pull)(nil),                    // 13: swarmbox.v1.Pull
-	(*ListImagesRequest)(nil),       // 14: swarmbox.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),      // 15: swarmbox.v1.ListImagesResponse
-	(*StoredImage)(nil),             // 16: swarmbox.v1.StoredImage
-	(*RemoveImageRequest)(nil),      // 17: swarmbox.v1.RemoveImageRequest
-	(*ImageConfig)(nil),             // 18: swarmbox.v1.ImageConfig
-	(*BuildRequest)(nil),            // 19: swarmbox.v1.BuildRequest
-	(*ContextFile)(nil),             // 20: swarmbox.v1.ContextFile
-	(*BuildEvent)(nil),              // 21: swarmbox.v1.BuildEvent
-	(*BuildFailure)(nil),            // 22: swarmbox.v1.BuildFailure
-	(*BuildNeed)(nil),               // 23: swarmbox.v1.BuildNeed
-	(*BuildPiece)(nil),              // 24: swarmbox.v1.BuildPiece
-	(*UploadBuildPieceRequest)(nil), // 25: swarmbox.v1.UploadBuildPieceRequest
-	(*CreateSnapshotRequest)(nil),   // 26: swarmbox.v1.CreateSnapshotRequest
-	(*GetSnapshotRequest)(nil),      // 27: swarmbox.v1.GetSnapshotRequest
-	(*ListSnapshotsRequest)(nil),    // 28: swarmbox.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),   // 29: swarmbox.v1.ListSnapshotsResponse
-	(*Snapshot)(nil),                // 30: swarmbox.v1.Snapshot
-	(*Sandbox)(nil),                 // 31: swarmbox.v1.Sandbox
-	(*CreateBatchRequest)(nil),      // 32: swarmbox.v1.CreateBatchRequest
-	(*Date)(nil),                    // 33: swarmbox.v1.Date
-	(*Answer)(nil),                  // 34: swarmbox.v1.Answer
-	(*Answers)(nil),                 // 35: swarmbox.v1.Answers
-	(*Schedulers)(nil),              // 36: swarmbox.v1.Schedulers
-	(*SomeAnswers)(nil),             // 37: swarmbox.v1.SomeAnswers
-	(*SandboxRequest)(nil),          // 38: swarmbox.v1.SandboxRequest
-	(*GetBatchRequest)(nil),         // 39: swarmbox.v1.GetBatchRequest
-	(*WaitRequest)(nil),             // 40: swarmbox.v1.WaitRequest
-	(*Result)(nil),                  // 41: swarmbox.v1.Result
-	(*Usage)(nil),                   // 42: swarmbox.v1.Usage
-	(*UnreadFile)(nil),              // 43: swarmbox.v1.UnreadFile
-	(*ExecRequest)(nil),             // 44: swarmbox.v1.ExecRequest
-	(*Terminal)(nil),                // 45: swarmbox.v1.Terminal
-	(*ExecEvent)(nil),               // 46: swarmbox.v1.ExecEvent
-	(*AttachExecRequest)(nil),       // 47: swarmbox.v1.AttachExecRequest
-	(*CallID)(nil),                  // 48: swarmbox.v1.CallID
-	(*AbandonCallRequest)(nil),      // 49: swarmbox.v1.AbandonCallRequest
-	(*WriteStdinRequest)(nil),       // 50: swarmbox.v1.WriteStdinRequest
-	(*WriteStdinResponse)(nil),      // 51: swarmbox.v1.WriteStdinResponse
-	(*SignalExecRequest)(nil),       // 52: swarmbox.v1.SignalExecRequest
-	(*ResizeTerminalRequest)(nil),   // 53: swarmbox.v1.ResizeTerminalRequest
-	(*CommandRecord)(nil),           // 54: swarmbox.v1.CommandRecord
-	(*SetNetworkRequest)(nil),       // 55: swarmbox.v1.SetNetworkRequest
-	(*Network)(nil),                 // 56: swarmbox.v1.Network
-	(*SetTimeoutRequest)(nil),       // 57: swarmbox.v1.SetTimeoutRequest
-	(*Details)(nil),                 // 58: swarmbox.v1.Details
-	(*ExecBatchRequest)(nil),        // 59: swarmbox.v1.ExecBatchRequest
-	(*ExecBatchEvents)(nil),         // 60: swarmbox.v1.ExecBatchEvents
-	(*ReadFileRequest)(nil),         // 61: swarmbox.v1.ReadFileRequest
-	(*WriteFileRequest)(nil),        // 62: swarmbox.v1.WriteFileRequest
-	(*Permissions)(nil),             // 63: swarmbox.v1.Permissions
-	(*Counts)(nil),                  // 64: swarmbox.v1.Counts
-	(*Missing)(nil),                 // 65: swarmbox.v1.Missing
-	(*ListRunsRequest)(nil),         // 66: swarmbox.v1.ListRunsRequest
-	(*Run)(nil),                     // 67: swarmbox.v1.Run
-	(*ListRunsResponse)(nil),        // 68: swarmbox.v1.ListRunsResponse
-	(*ListRequest)(nil),             // 69: swarmbox.v1.ListRequest
-	(*ListResponse)(nil),            // 70: swarmbox.v1.ListResponse
-	(*PauseRequest)(nil),            // 71: swarmbox.v1.PauseRequest
-	(*PauseRunRequest)(nil),         // 72: swarmbox.v1.PauseRunRequest
-	(*PauseRunResponse)(nil),        // 73: swarmbox.v1.PauseRunResponse
-	(*KillRunRequest)(nil),          // 74: swarmbox.v1.KillRunRequest
-	(*KillRunResponse)(nil),         // 75: swarmbox.v1.KillRunResponse
-	(*ReadFeedRequest)(nil),         // 76: swarmbox.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),        // 77: swarmbox.v1.ReadFeedResponse
-	(*Resources)(nil),               // 78: swarmbox.v1.Resources
-	(*Tenant)(nil),                  // 79: swarmbox.v1.Tenant
-	(*Tenants)(nil),                 // 80: swarmbox.v1.Tenants
-	(*SetTenantRequest)(nil),        // 81: swarmbox.v1.SetTenantRequest
-	(*RemoveTenantRequest)(nil),     // 82: swarmbox.v1.RemoveTenantRequest
-	(*GetFleetRequest)(nil),         // 83: swarmbox.v1.GetFleetRequest
-	(*Fleet)(nil),                   // 84: swarmbox.v1.Fleet
-	(*DrainRequest)(nil),            // 85: swarmbox.v1.DrainRequest
-	(*AcceptKeyLossRequest)(nil),    // 86: swarmbox.v1.AcceptKeyLossRequest
-	nil,                             // 87: swarmbox.v1.CreateRequest.EnvEntry
-	nil,                             // 88: swarmbox.v1.CreateRequest.LabelsEntry
-	nil,                             // 89: swarmbox.v1.ImageConfig.EnvEntry
-	nil,                             // 90: swarmbox.v1.ImageConfig.LabelsEntry
-	nil,                             // 91: swarmbox.v1.BuildRequest.BuildArgsEntry
-	nil,                             // 92: swarmbox.v1.BuildRequest.SecretsEntry
-	nil,                             // 93: swarmbox.v1.BuildRequest.RegistryAuthEntry
-	nil,                             // 94: swarmbox.v1.BuildRequest.ShownEntry
-	(*BuildPiece_Part)(nil),         // 95: swarmbox.v1.BuildPiece.Part
-	nil,                             // 96: swarmbox.v1.Sandbox.LabelsEntry
-	nil,                             // 97: swarmbox.v1.Result.LabelsEntry
-	nil,                             // 98: swarmbox.v1.ExecRequest.EnvEntry
-	(*ExecEvent_Exit)(nil),          // 99: swarmbox.v1.ExecEvent.Exit
-	(*ExecEvent_Attached)(nil),      // 100: swarmbox.v1.ExecEvent.Attached
-	(*Details_Command)(nil),         // 101: swarmbox.v1.Details.Command
-	(*ExecBatchEvents_Item)(nil),    // 102: swarmbox.v1.ExecBatchEvents.Item
-	(*Fleet_Worker)(nil),            // 103: swarmbox.v1.Fleet.Worker
-	(*Fleet_Cell)(nil),              // 104: swarmbox.v1.Fleet.Cell
+	(Notice_Outcome)(0),             // 3: swarmbox.v1.Notice.Outcome
+	(Error_Code)(0),                 // 4: swarmbox.v1.Error.Code
+	(Dependency_Condition)(0),       // 5: swarmbox.v1.Dependency.Condition
+	(ServiceStatus_Phase)(0),        // 6: swarmbox.v1.ServiceStatus.Phase
+	(Unscored_Cause)(0),             // 7: swarmbox.v1.Unscored.Cause
+	(Snapshot_State)(0),             // 8: swarmbox.v1.Snapshot.State
+	(ExecRequest_KillScope)(0),      // 9: swarmbox.v1.ExecRequest.KillScope
+	(*Empty)(nil),                   // 10: swarmbox.v1.Empty
+	(*Eviction)(nil),                // 11: swarmbox.v1.Eviction
+	(*Notice)(nil),                  // 12: swarmbox.v1.Notice
+	(*Error)(nil),                   // 13: swarmbox.v1.Error
+	(*File)(nil),                    // 14: swarmbox.v1.File
+	(*CreateRequest)(nil),           // 15: swarmbox.v1.CreateRequest
+	(*Group)(nil),                   // 16: swarmbox.v1.Group
+	(*Service)(nil),                 // 17: swarmbox.v1.Service
+	(*Dependency)(nil),              // 18: swarmbox.v1.Dependency
+	(*HealthCheck)(nil),             // 19: swarmbox.v1.HealthCheck
+	(*Volume)(nil),                  // 20: swarmbox.v1.Volume
+	(*Mount)(nil),                   // 21: swarmbox.v1.Mount
+	(*StopServiceRequest)(nil),      // 22: swarmbox.v1.StopServiceRequest
+	(*ServiceStatus)(nil),           // 23: swarmbox.v1.ServiceStatus
+	(*ReportUnscoredRequest)(nil),   // 24: swarmbox.v1.ReportUnscoredRequest
+	(*Unscored)(nil),                // 25: swarmbox.v1.Unscored
+	(*RegistryAuth)(nil),            // 26: swarmbox.v1.RegistryAuth
+	(*PrepareImageRequest)(nil),     // 27: swarmbox.v1.PrepareImageRequest
+	(*Image)(nil),                   // 28: swarmbox.v1.Image
+	(*Pull)(nil),                    // 29: swarmbox.v1.Pull
+	(*ListImagesRequest)(nil),       // 30: swarmbox.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),      // 31: swarmbox.v1.ListImagesResponse
+	(*StoredImage)(nil),             // 32: swarmbox.v1.StoredImage
+	(*RemoveImageRequest)(nil),      // 33: swarmbox.v1.RemoveImageRequest
+	(*ImageConfig)(nil),             // 34: swarmbox.v1.ImageConfig
+	(*BuildRequest)(nil),            // 35: swarmbox.v1.BuildRequest
+	(*ContextFile)(nil),             // 36: swarmbox.v1.ContextFile
+	(*BuildEvent)(nil),              // 37: swarmbox.v1.BuildEvent
+	(*BuildFailure)(nil),            // 38: swarmbox.v1.BuildFailure
+	(*BuildNeed)(nil),               // 39: swarmbox.v1.BuildNeed
+	(*BuildPiece)(nil),              // 40: swarmbox.v1.BuildPiece
+	(*UploadBuildPieceRequest)(nil), // 41: swarmbox.v1.UploadBuildPieceRequest
+	(*CreateSnapshotRequest)(nil),   // 42: swarmbox.v1.CreateSnapshotRequest
+	(*GetSnapshotRequest)(nil),      // 43: swarmbox.v1.GetSnapshotRequest
+	(*ListSnapshotsRequest)(nil),    // 44: swarmbox.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),   // 45: swarmbox.v1.ListSnapshotsResponse
+	(*Snapshot)(nil),                // 46: swarmbox.v1.Snapshot
+	(*Sandbox)(nil),                 // 47: swarmbox.v1.Sandbox
+	(*CreateBatchRequest)(nil),      // 48: swarmbox.v1.CreateBatchRequest
+	(*Date)(nil),                    // 49: swarmbox.v1.Date
+	(*Answer)(nil),                  // 50: swarmbox.v1.Answer
+	(*Answers)(nil),                 // 51: swarmbox.v1.Answers
+	(*Schedulers)(nil),              // 52: swarmbox.v1.Schedulers
+	(*SomeAnswers)(nil),             // 53: swarmbox.v1.SomeAnswers
+	(*SandboxRequest)(nil),          // 54: swarmbox.v1.SandboxRequest
+	(*GetBatchRequest)(nil),         // 55: swarmbox.v1.GetBatchRequest
+	(*WaitRequest)(nil),             // 56: swarmbox.v1.WaitRequest
+	(*Result)(nil),                  // 57: swarmbox.v1.Result
+	(*Usage)(nil),                   // 58: swarmbox.v1.Usage
+	(*UnreadFile)(nil),              // 59: swarmbox.v1.UnreadFile
+	(*ExecRequest)(nil),             // 60: swarmbox.v1.ExecRequest
+	(*Terminal)(nil),                // 61: swarmbox.v1.Terminal
+	(*ExecEvent)(nil),               // 62: swarmbox.v1.ExecEvent
+	(*AttachExecRequest)(nil),       // 63: swarmbox.v1.AttachExecRequest
+	(*CallID)(nil),                  // 64: swarmbox.v1.CallID
+	(*AbandonCallRequest)(nil),      // 65: swarmbox.v1.AbandonCallRequest
+	(*WriteStdinRequest)(nil),       // 66: swarmbox.v1.WriteStdinRequest
+	(*WriteStdinResponse)(nil),      // 67: swarmbox.v1.WriteStdinResponse
+	(*SignalExecRequest)(nil),       // 68: swarmbox.v1.SignalExecRequest
+	(*ResizeTerminalRequest)(nil),   // 69: swarmbox.v1.ResizeTerminalRequest
+	(*CommandRecord)(nil),           // 70: swarmbox.v1.CommandRecord
+	(*SetNetworkRequest)(nil),       // 71: swarmbox.v1.SetNetworkRequest
+	(*Network)(nil),                 // 72: swarmbox.v1.Network
+	(*SetTimeoutRequest)(nil),       // 73: swarmbox.v1.SetTimeoutRequest
+	(*SetCpuRequestRequest)(nil),    // 74: swarmbox.v1.SetCpuRequestRequest
+	(*Details)(nil),                 // 75: swarmbox.v1.Details
+	(*ReadLogsRequest)(nil),         // 76: swarmbox.v1.ReadLogsRequest
+	(*Logs)(nil),                    // 77: swarmbox.v1.Logs
+	(*GetStatsRequest)(nil),         // 78: swarmbox.v1.GetStatsRequest
+	(*Stats)(nil),                   // 79: swarmbox.v1.Stats
+	(*ExecBatchRequest)(nil),        // 80: swarmbox.v1.ExecBatchRequest
+	(*ExecBatchEvents)(nil),         // 81: swarmbox.v1.ExecBatchEvents
+	(*ReadFileRequest)(nil),         // 82: swarmbox.v1.ReadFileRequest
+	(*WriteFileRequest)(nil),        // 83: swarmbox.v1.WriteFileRequest
+	(*StagedFile)(nil),              // 84: swarmbox.v1.StagedFile
+	(*StageFileRequest)(nil),        // 85: swarmbox.v1.StageFileRequest
+	(*Permissions)(nil),             // 86: swarmbox.v1.Permissions
+	(*Counts)(nil),                  // 87: swarmbox.v1.Counts
+	(*Missing)(nil),                 // 88: swarmbox.v1.Missing
+	(*ListRunsRequest)(nil),         // 89: swarmbox.v1.ListRunsRequest
+	(*Run)(nil),                     // 90: swarmbox.v1.Run
+	(*ListRunsResponse)(nil),        // 91: swarmbox.v1.ListRunsResponse
+	(*ListRequest)(nil),             // 92: swarmbox.v1.ListRequest
+	(*ListResponse)(nil),            // 93: swarmbox.v1.ListResponse
+	(*PauseRequest)(nil),            // 94: swarmbox.v1.PauseRequest
+	(*PauseRunRequest)(nil),         // 95: swarmbox.v1.PauseRunRequest
+	(*PauseRunResponse)(nil),        // 96: swarmbox.v1.PauseRunResponse
+	(*KillRunRequest)(nil),          // 97: swarmbox.v1.KillRunRequest
+	(*KillRunResponse)(nil),         // 98: swarmbox.v1.KillRunResponse
+	(*ReadFeedRequest)(nil),         // 99: swarmbox.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),        // 100: swarmbox.v1.ReadFeedResponse
+	(*Resources)(nil),               // 101: swarmbox.v1.Resources
+	(*Tenant)(nil),                  // 102: swarmbox.v1.Tenant
+	(*Tenants)(nil),                 // 103: swarmbox.v1.Tenants
+	(*SetTenantRequest)(nil),        // 104: swarmbox.v1.SetTenantRequest
+	(*RemoveTenantRequest)(nil),     // 105: swarmbox.v1.RemoveTenantRequest
+	(*GetFleetRequest)(nil),         // 106: swarmbox.v1.GetFleetRequest
+	(*Fleet)(nil),                   // 107: swarmbox.v1.Fleet
+	(*DrainRequest)(nil),            // 108: swarmbox.v1.DrainRequest
+	(*AcceptKeyLossRequest)(nil),    // 109: swarmbox.v1.AcceptKeyLossRequest
+	nil,                             // 110: swarmbox.v1.CreateRequest.EnvEntry
+	nil,                             // 111: swarmbox.v1.CreateRequest.LabelsEntry
+	nil,                             // 112: swarmbox.v1.Service.EnvEntry
+	nil,                             // 113: swarmbox.v1.ImageConfig.EnvEntry
+	nil,                             // 114: swarmbox.v1.ImageConfig.LabelsEntry
+	nil,                             // 115: swarmbox.v1.BuildRequest.BuildArgsEntry
+	nil,                             // 116: swarmbox.v1.BuildRequest.SecretsEntry
+	nil,                             // 117: swarmbox.v1.BuildRequest.RegistryAuthEntry
+	nil,                             // 118: swarmbox.v1.BuildRequest.ShownEntry
+	(*BuildPiece_Part)(nil),         // 119: swarmbox.v1.BuildPiece.Part
+	nil,                             // 120: swarmbox.v1.Sandbox.LabelsEntry
+	nil,                             // 121: swarmbox.v1.Result.LabelsEntry
+	nil,                             // 122: swarmbox.v1.ExecRequest.EnvEntry
+	(*ExecEvent_Exit)(nil),          // 123: swarmbox.v1.ExecEvent.Exit
+	(*ExecEvent_Attached)(nil),      // 124: swarmbox.v1.ExecEvent.Attached
+	(*Details_Command)(nil),         // 125: swarmbox.v1.Details.Command
+	(*ExecBatchEvents_Item)(nil),    // 126: swarmbox.v1.ExecBatchEvents.Item
+	(*Fleet_Worker)(nil),            // 127: swarmbox.v1.Fleet.Worker
+	(*Fleet_Cell)(nil),              // 128: swarmbox.v1.Fleet.Cell
 }
 var file_api_v1_api_proto_depIdxs = []int32{
 	2,   // 0: swarmbox.v1.Eviction.short_of:type_name -> swarmbox.v1.Supply
-	42,  // 1: swarmbox.v1.Eviction.usage:type_name -> swarmbox.v1.Usage
-	3,   // 2: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
-	12,  // 3: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
-	87,  // 4: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
-	8,   // 5: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
-	88,  // 6: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
-	10,  // 7: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	13,  // 8: swarmbox.v1.CreateRequest.after_pull:type_name -> swarmbox.v1.Pull
-	33,  // 9: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
-	10,  // 10: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	18,  // 11: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
-	13,  // 12: swarmbox.v1.Image.pull:type_name -> swarmbox.v1.Pull
-	16,  // 13: swarmbox.v1.ListImagesResponse.images:type_name -> swarmbox.v1.StoredImage
-	10,  // 14: swarmbox.v1.RemoveImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	89,  // 15: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
-	90,  // 16: swarmbox.v1.ImageConfig.labels:type_name -> swarmbox.v1.ImageConfig.LabelsEntry
-	91,  // 17: swarmbox.v1.BuildRequest.build_args:type_name -> swarmbox.v1.BuildRequest.BuildArgsEntry
-	92,  // 18: swarmbox.v1.BuildRequest.secrets:type_name -> swarmbox.v1.BuildRequest.SecretsEntry
-	93,  // 19: swarmbox.v1.BuildRequest.registry_auth:type_name -> swarmbox.v1.BuildRequest.RegistryAuthEntry
-	20,  // 20: swarmbox.v1.BuildRequest.files:type_name -> swarmbox.v1.ContextFile
-	94,  // 21: swarmbox.v1.BuildRequest.shown:type_name -> swarmbox.v1.BuildRequest.ShownEntry
-	22,  // 22: swarmbox.v1.BuildEvent.failure:type_name -> swarmbox.v1.BuildFailure
-	23,  // 23: swarmbox.v1.BuildEvent.need:type_name -> swarmbox.v1.BuildNeed
-	99,  // 24: swarmbox.v1.BuildFailure.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	24,  // 25: swarmbox.v1.BuildNeed.upload:type_name -> swarmbox.v1.BuildPiece
-	95,  // 26: swarmbox.v1.BuildPiece.parts:type_name -> swarmbox.v1.BuildPiece.Part
-	30,  // 27: swarmbox.v1.ListSnapshotsResponse.snapshots:type_name -> swarmbox.v1.Snapshot
-	4,   // 28: swarmbox.v1.Snapshot.state:type_name -> swarmbox.v1.Snapshot.State
-	7,   // 29: swarmbox.v1.Snapshot.error:type_name -> swarmbox.v1.Error
-	9,   // 30: swarmbox.v1.Snapshot.fork:type_name -> swarmbox.v1.CreateRequest
-	0,   // 31: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
-	1,   // 32: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
-	96,  // 33: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
-	6,   // 34: swarmbox.v1.Sandbox.eviction:type_name -> swarmbox.v1.Eviction
-	9,   // 35: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
-	33,  // 36: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
-	31,  // 37: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
-	7,   // 38: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
-	34,  // 39: swarmbox.v1.Answers.answers:type_name -> swarmbox.v1.Answer
-	65,  // 40: swarmbox.v1.Answers.missing:type_name -> swarmbox.v1.Missing
-	36,  // 41: swarmbox.v1.Answers.schedulers:type_name -> swarmbox.v1.Schedulers
-	34,  // 42: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
-	1,   // 43: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
-	8,   // 44: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
-	97,  // 45: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
-	43,  // 46: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
-	42,  // 47: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
-	54,  // 48: swarmbox.v1.Result.commands:type_name -> swarmbox.v1.CommandRecord
-	98,  // 49: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
-	45,  // 50: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
-	48,  // 51: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
-	99,  // 52: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	100, // 53: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
-	48,  // 54: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
-	48,  // 55: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
-	48,  // 56: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
-	45,  // 57: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
-	48,  // 58: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
-	99,  // 59: swarmbox.v1.CommandRecord.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	48,  // 60: swarmbox.v1.SetNetworkRequest.call:type_name -> swarmbox.v1.CallID
-	48,  // 61: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
-	101, // 62: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
-	56,  // 63: swarmbox.v1.Details.network:type_name -> swarmbox.v1.Network
-	42,  // 64: swarmbox.v1.Details.usage:type_name -> swarmbox.v1.Usage
-	44,  // 65: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
-	102, // 66: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
-	8,   // 67: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
-	48,  // 68: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
-	63,  // 69: swarmbox.v1.WriteFileRequest.permissions:type_name -> swarmbox.v1.Permissions
-	64,  // 70: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	67,  // 71: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
-	65,  // 72: swarmbox.v1.ListRunsResponse.missing:type_name -> swarmbox.v1.Missing
-	0,   // 73: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	31,  // 74: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	65,  // 75: swarmbox.v1.ListResponse.missing:type_name -> swarmbox.v1.Missing
-	65,  // 76: swarmbox.v1.PauseRunResponse.missing:type_name -> swarmbox.v1.Missing
-	65,  // 77: swarmbox.v1.KillRunResponse.missing:type_name -> swarmbox.v1.Missing
-	41,  // 78: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
-	65,  // 79: swarmbox.v1.ReadFeedResponse.missing:type_name -> swarmbox.v1.Missing
-	78,  // 80: swarmbox.v1.Tenant.cap:type_name -> swarmbox.v1.Resources
-	78,  // 81: swarmbox.v1.Tenant.reserve:type_name -> swarmbox.v1.Resources
-	78,  // 82: swarmbox.v1.Tenant.held:type_name -> swarmbox.v1.Resources
-	79,  // 83: swarmbox.v1.Tenants.tenants:type_name -> swarmbox.v1.Tenant
-	78,  // 84: swarmbox.v1.SetTenantRequest.cap:type_name -> swarmbox.v1.Resources
-	78,  // 85: swarmbox.v1.SetTenantRequest.reserve:type_name -> swarmbox.v1.Resources
-	104, // 86: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
-	103, // 87: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
-	10,  // 88: swarmbox.v1.BuildRequest.RegistryAuthEntry.value:type_name -> swarmbox.v1.RegistryAuth
-	1,   // 89: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
-	42,  // 90: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
-	46,  // 91: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
-	7,   // 92: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
-	78,  // 93: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
-	78,  // 94: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
-	2,   // 95: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
-	78,  // 96: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
-	78,  // 97: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
-	64,  // 98: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
-	9,   // 99: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
-	32,  // 100: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
-	32,  // 101: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
-	38,  // 102: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
-	39,  // 103: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
-	40,  // 104: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
-	38,  // 105: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
-	40,  // 106: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
-	44,  // 107: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
-	47,  // 108: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	50,  // 109: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	52,  // 110: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	53,  // 111: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	59,  // 112: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
-	61,  // 113: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	62,  // 114: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	38,  // 115: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	57,  // 116: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	55,  // 117: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
-	49,  // 118: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	71,  // 119: swarmbox.v1.Swarmbox.Pause:input_type -> swarmbox.v1.PauseRequest
-	71,  // 120: swarmbox.v1.Swarmbox.Resume:input_type -> swarmbox.v1.PauseRequest
-	72,  // 121: swarmbox.v1.Swarmbox.PauseRun:input_type -> swarmbox.v1.PauseRunRequest
-	72,  // 122: swarmbox.v1.Swarmbox.ResumeRun:input_type -> swarmbox.v1.PauseRunRequest
-	26,  // 123: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
-	27,  // 124: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
-	28,  // 125: swarmbox.v1.Swarmbox.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
-	66,  // 126: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	69,  // 127: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
-	74,  // 128: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	76,  // 129: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	76,  // 130: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
-	11,  // 131: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
-	14,  // 132: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
-	17,  // 133: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
-	19,  // 134: swarmbox.v1.Swarmbox.Build:input_type -> swarmbox.v1.BuildRequest
-	25,  // 135: swarmbox.v1.Swarmbox.UploadBuildPiece:input_type -> swarmbox.v1.UploadBuildPieceRequest
-	81,  // 136: swarmbox.v1.Swarmbox.SetTenant:input_type -> swarmbox.v1.SetTenantRequest
-	82,  // 137: swarmbox.v1.Swarmbox.RemoveTenant:input_type -> swarmbox.v1.RemoveTenantRequest
-	5,   // 138: swarmbox.v1.Swarmbox.ListTenants:input_type -> swarmbox.v1.Empty
-	83,  // 139: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	85,  // 140: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	86,  // 141: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	31,  // 142: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	35,  // 143: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	37,  // 144: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	31,  // 145: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	35,  // 146: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	31,  // 147: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	31,  // 148: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	41,  // 149: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	46,  // 150: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	46,  // 151: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	51,  // 152: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	5,   // 153: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
-	5,   // 154: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	60,  // 155: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
-	8,   // 156: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	5,   // 157: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	58,  // 158: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
-	58,  // 159: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
-	56,  // 160: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
-	5,   // 161: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
-	31,  // 162: swarmbox.v1.Swarmbox.Pause:output_type -> swarmbox.v1.Sandbox
-	31,  // 163: swarmbox.v1.Swarmbox.Resume:output_type -> swarmbox.v1.Sandbox
-	73,  // 164: swarmbox.v1.Swarmbox.PauseRun:output_type -> swarmbox.v1.PauseRunResponse
-	73,  // 165: swarmbox.v1.Swarmbox.ResumeRun:output_type -> swarmbox.v1.PauseRunResponse
-	30,  // 166: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
-	30,  // 167: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
-	29,  // 168: swarmbox.v1.Swarmbox.ListSnapshots:output_type -> swarmbox.v1.ListSnapshotsResponse
-	68,  // 169: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	70,  // 170: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	75,  // 171: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
-	77,  // 172: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	77,  // 173: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
-	12,  // 174: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
-	15,  // 175: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	5,   // 176: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
-	21,  // 177: swarmbox.v1.Swarmbox.Build:output_type -> swarmbox.v1.BuildEvent
-	5,   // 178: swarmbox.v1.Swarmbox.UploadBuildPiece:output_type -> swarmbox.v1.Empty
-	79,  // 179: swarmbox.v1.Swarmbox.SetTenant:output_type -> swarmbox.v1.Tenant
-	5,   // 180: swarmbox.v1.Swarmbox.RemoveTenant:output_type -> swarmbox.v1.Empty
-	80,  // 181: swarmbox.v1.Swarmbox.ListTenants:output_type -> swarmbox.v1.Tenants
-	84,  // 182: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	5,   // 183: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	5,   // 184: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	142, // [142:185] is the sub-list for method output_type
-	99,  // [99:142] is the sub-list for method input_type
-	99,  // [99:99] is the sub-list for extension type_name
-	99,  // [99:99] is the sub-list for extension extendee
-	0,   // [0:99] is the sub-list for field type_name
+	58,  // 1: swarmbox.v1.Eviction.usage:type_name -> swarmbox.v1.Usage
+	3,   // 2: swarmbox.v1.Notice.outcome:type_name -> swarmbox.v1.Notice.Outcome
+	4,   // 3: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
+	28,  // 4: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
+	110, // 5: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
+	14,  // 6: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
+	111, // 7: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
+	26,  // 8: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	29,  // 9: swarmbox.v1.CreateRequest.after_pull:type_name -> swarmbox.v1.Pull
+	49,  // 10: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
+	16,  // 11: swarmbox.v1.CreateRequest.group:type_name -> swarmbox.v1.Group
+	17,  // 12: swarmbox.v1.Group.services:type_name -> swarmbox.v1.Service
+	20,  // 13: swarmbox.v1.Group.volumes:type_name -> swarmbox.v1.Volume
+	26,  // 14: swarmbox.v1.Service.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	29,  // 15: swarmbox.v1.Service.after_pull:type_name -> swarmbox.v1.Pull
+	112, // 16: swarmbox.v1.Service.env:type_name -> swarmbox.v1.Service.EnvEntry
+	21,  // 17: swarmbox.v1.Service.mounts:type_name -> swarmbox.v1.Mount
+	18,  // 18: swarmbox.v1.Service.depends_on:type_name -> swarmbox.v1.Dependency
+	19,  // 19: swarmbox.v1.Service.health_check:type_name -> swarmbox.v1.HealthCheck
+	5,   // 20: swarmbox.v1.Dependency.condition:type_name -> swarmbox.v1.Dependency.Condition
+	6,   // 21: swarmbox.v1.ServiceStatus.phase:type_name -> swarmbox.v1.ServiceStatus.Phase
+	123, // 22: swarmbox.v1.ServiceStatus.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	25,  // 23: swarmbox.v1.ReportUnscoredRequest.counts:type_name -> swarmbox.v1.Unscored
+	7,   // 24: swarmbox.v1.Unscored.cause:type_name -> swarmbox.v1.Unscored.Cause
+	26,  // 25: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	34,  // 26: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
+	29,  // 27: swarmbox.v1.Image.pull:type_name -> swarmbox.v1.Pull
+	32,  // 28: swarmbox.v1.ListImagesResponse.images:type_name -> swarmbox.v1.StoredImage
+	26,  // 29: swarmbox.v1.RemoveImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	113, // 30: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
+	114, // 31: swarmbox.v1.ImageConfig.labels:type_name -> swarmbox.v1.ImageConfig.LabelsEntry
+	115, // 32: swarmbox.v1.BuildRequest.build_args:type_name -> swarmbox.v1.BuildRequest.BuildArgsEntry
+	116, // 33: swarmbox.v1.BuildRequest.secrets:type_name -> swarmbox.v1.BuildRequest.SecretsEntry
+	117, // 34: swarmbox.v1.BuildRequest.registry_auth:type_name -> swarmbox.v1.BuildRequest.RegistryAuthEntry
+	36,  // 35: swarmbox.v1.BuildRequest.files:type_name -> swarmbox.v1.ContextFile
+	118, // 36: swarmbox.v1.BuildRequest.shown:type_name -> swarmbox.v1.BuildRequest.ShownEntry
+	38,  // 37: swarmbox.v1.BuildEvent.failure:type_name -> swarmbox.v1.BuildFailure
+	39,  // 38: swarmbox.v1.BuildEvent.need:type_name -> swarmbox.v1.BuildNeed
+	123, // 39: swarmbox.v1.BuildFailure.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	40,  // 40: swarmbox.v1.BuildNeed.upload:type_name -> swarmbox.v1.BuildPiece
+	119, // 41: swarmbox.v1.BuildPiece.parts:type_name -> swarmbox.v1.BuildPiece.Part
+	46,  // 42: swarmbox.v1.ListSnapshotsResponse.snapshots:type_name -> swarmbox.v1.Snapshot
+	8,   // 43: swarmbox.v1.Snapshot.state:type_name -> swarmbox.v1.Snapshot.State
+	13,  // 44: swarmbox.v1.Snapshot.error:type_name -> swarmbox.v1.Error
+	15,  // 45: swarmbox.v1.Snapshot.fork:type_name -> swarmbox.v1.CreateRequest
+	0,   // 46: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
+	1,   // 47: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
+	120, // 48: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
+	11,  // 49: swarmbox.v1.Sandbox.eviction:type_name -> swarmbox.v1.Eviction
+	12,  // 50: swarmbox.v1.Sandbox.notice:type_name -> swarmbox.v1.Notice
+	15,  // 51: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
+	49,  // 52: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
+	47,  // 53: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
+	13,  // 54: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
+	50,  // 55: swarmbox.v1.Answers.answers:type_name -> swarmbox.v1.Answer
+	88,  // 56: swarmbox.v1.Answers.missing:type_name -> swarmbox.v1.Missing
+	52,  // 57: swarmbox.v1.Answers.schedulers:type_name -> swarmbox.v1.Schedulers
+	50,  // 58: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
+	1,   // 59: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
+	14,  // 60: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
+	121, // 61: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
+	59,  // 62: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
+	58,  // 63: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
+	70,  // 64: swarmbox.v1.Result.commands:type_name -> swarmbox.v1.CommandRecord
+	23,  // 65: swarmbox.v1.Result.services:type_name -> swarmbox.v1.ServiceStatus
+	122, // 66: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
+	61,  // 67: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
+	64,  // 68: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
+	9,   // 69: swarmbox.v1.ExecRequest.kill_scope:type_name -> swarmbox.v1.ExecRequest.KillScope
+	123, // 70: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	124, // 71: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
+	64,  // 72: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
+	64,  // 73: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
+	64,  // 74: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
+	61,  // 75: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
+	64,  // 76: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
+	123, // 77: swarmbox.v1.CommandRecord.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	64,  // 78: swarmbox.v1.SetNetworkRequest.call:type_name -> swarmbox.v1.CallID
+	64,  // 79: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
+	64,  // 80: swarmbox.v1.SetCpuRequestRequest.call:type_name -> swarmbox.v1.CallID
+	125, // 81: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
+	72,  // 82: swarmbox.v1.Details.network:type_name -> swarmbox.v1.Network
+	58,  // 83: swarmbox.v1.Details.usage:type_name -> swarmbox.v1.Usage
+	23,  // 84: swarmbox.v1.Details.services:type_name -> swarmbox.v1.ServiceStatus
+	60,  // 85: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
+	126, // 86: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
+	14,  // 87: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
+	64,  // 88: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
+	86,  // 89: swarmbox.v1.WriteFileRequest.permissions:type_name -> swarmbox.v1.Permissions
+	84,  // 90: swarmbox.v1.WriteFileRequest.staged:type_name -> swarmbox.v1.StagedFile
+	84,  // 91: swarmbox.v1.StageFileRequest.file:type_name -> swarmbox.v1.StagedFile
+	87,  // 92: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	90,  // 93: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
+	88,  // 94: swarmbox.v1.ListRunsResponse.missing:type_name -> swarmbox.v1.Missing
+	0,   // 95: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	47,  // 96: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	88,  // 97: swarmbox.v1.ListResponse.missing:type_name -> swarmbox.v1.Missing
+	88,  // 98: swarmbox.v1.PauseRunResponse.missing:type_name -> swarmbox.v1.Missing
+	88,  // 99: swarmbox.v1.KillRunResponse.missing:type_name -> swarmbox.v1.Missing
+	57,  // 100: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
+	88,  // 101: swarmbox.v1.ReadFeedResponse.missing:type_name -> swarmbox.v1.Missing
+	101, // 102: swarmbox.v1.Tenant.cap:type_name -> swarmbox.v1.Resources
+	101, // 103: swarmbox.v1.Tenant.reserve:type_name -> swarmbox.v1.Resources
+	101, // 104: swarmbox.v1.Tenant.held:type_name -> swarmbox.v1.Resources
+	102, // 105: swarmbox.v1.Tenants.tenants:type_name -> swarmbox.v1.Tenant
+	101, // 106: swarmbox.v1.SetTenantRequest.cap:type_name -> swarmbox.v1.Resources
+	101, // 107: swarmbox.v1.SetTenantRequest.reserve:type_name -> swarmbox.v1.Resources
+	128, // 108: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
+	127, // 109: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
+	26,  // 110: swarmbox.v1.BuildRequest.RegistryAuthEntry.value:type_name -> swarmbox.v1.RegistryAuth
+	1,   // 111: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
+	58,  // 112: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
+	62,  // 113: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
+	13,  // 114: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
+	101, // 115: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
+	101, // 116: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
+	2,   // 117: swarmbox.v1.Fleet.Worker.short_of:type_name -> swarmbox.v1.Supply
+	101, // 118: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
+	101, // 119: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
+	87,  // 120: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
+	15,  // 121: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
+	48,  // 122: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
+	48,  // 123: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
+	54,  // 124: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
+	55,  // 125: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
+	56,  // 126: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
+	54,  // 127: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
+	56,  // 128: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
+	60,  // 129: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
+	63,  // 130: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	66,  // 131: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	68,  // 132: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	69,  // 133: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	80,  // 134: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
+	82,  // 135: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	83,  // 136: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	85,  // 137: swarmbox.v1.Swarmbox.StageFile:input_type -> swarmbox.v1.StageFileRequest
+	54,  // 138: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	76,  // 139: swarmbox.v1.Swarmbox.ReadLogs:input_type -> swarmbox.v1.ReadLogsRequest
+	78,  // 140: swarmbox.v1.Swarmbox.GetStats:input_type -> swarmbox.v1.GetStatsRequest
+	73,  // 141: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	74,  // 142: swarmbox.v1.Swarmbox.SetCpuRequest:input_type -> swarmbox.v1.SetCpuRequestRequest
+	71,  // 143: swarmbox.v1.Swarmbox.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
+	65,  // 144: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	22,  // 145: swarmbox.v1.Swarmbox.StopService:input_type -> swarmbox.v1.StopServiceRequest
+	94,  // 146: swarmbox.v1.Swarmbox.Pause:input_type -> swarmbox.v1.PauseRequest
+	94,  // 147: swarmbox.v1.Swarmbox.Resume:input_type -> swarmbox.v1.PauseRequest
+	95,  // 148: swarmbox.v1.Swarmbox.PauseRun:input_type -> swarmbox.v1.PauseRunRequest
+	95,  // 149: swarmbox.v1.Swarmbox.ResumeRun:input_type -> swarmbox.v1.PauseRunRequest
+	42,  // 150: swarmbox.v1.Swarmbox.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	43,  // 151: swarmbox.v1.Swarmbox.GetSnapshot:input_type -> swarmbox.v1.GetSnapshotRequest
+	44,  // 152: swarmbox.v1.Swarmbox.ListSnapshots:input_type -> swarmbox.v1.ListSnapshotsRequest
+	89,  // 153: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	24,  // 154: swarmbox.v1.Swarmbox.ReportUnscored:input_type -> swarmbox.v1.ReportUnscoredRequest
+	92,  // 155: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
+	97,  // 156: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
+	99,  // 157: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
+	99,  // 158: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	27,  // 159: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
+	30,  // 160: swarmbox.v1.Swarmbox.ListImages:input_type -> swarmbox.v1.ListImagesRequest
+	33,  // 161: swarmbox.v1.Swarmbox.RemoveImage:input_type -> swarmbox.v1.RemoveImageRequest
+	35,  // 162: swarmbox.v1.Swarmbox.Build:input_type -> swarmbox.v1.BuildRequest
+	41,  // 163: swarmbox.v1.Swarmbox.UploadBuildPiece:input_type -> swarmbox.v1.UploadBuildPieceRequest
+	104, // 164: swarmbox.v1.Swarmbox.SetTenant:input_type -> swarmbox.v1.SetTenantRequest
+	105, // 165: swarmbox.v1.Swarmbox.RemoveTenant:input_type -> swarmbox.v1.RemoveTenantRequest
+	10,  // 166: swarmbox.v1.Swarmbox.ListTenants:input_type -> swarmbox.v1.Empty
+	106, // 167: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	108, // 168: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	109, // 169: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	47,  // 170: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	51,  // 171: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	53,  // 172: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	47,  // 173: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	51,  // 174: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	47,  // 175: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	47,  // 176: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	57,  // 177: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	62,  // 178: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	62,  // 179: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	67,  // 180: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	10,  // 181: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
+	10,  // 182: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	81,  // 183: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
+	14,  // 184: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	10,  // 185: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	10,  // 186: swarmbox.v1.Swarmbox.StageFile:output_type -> swarmbox.v1.Empty
+	75,  // 187: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
+	77,  // 188: swarmbox.v1.Swarmbox.ReadLogs:output_type -> swarmbox.v1.Logs
+	79,  // 189: swarmbox.v1.Swarmbox.GetStats:output_type -> swarmbox.v1.Stats
+	75,  // 190: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
+	75,  // 191: swarmbox.v1.Swarmbox.SetCpuRequest:output_type -> swarmbox.v1.Details
+	72,  // 192: swarmbox.v1.Swarmbox.SetNetwork:output_type -> swarmbox.v1.Network
+	10,  // 193: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
+	23,  // 194: swarmbox.v1.Swarmbox.StopService:output_type -> swarmbox.v1.ServiceStatus
+	47,  // 195: swarmbox.v1.Swarmbox.Pause:output_type -> swarmbox.v1.Sandbox
+	47,  // 196: swarmbox.v1.Swarmbox.Resume:output_type -> swarmbox.v1.Sandbox
+	96,  // 197: swarmbox.v1.Swarmbox.PauseRun:output_type -> swarmbox.v1.PauseRunResponse
+	96,  // 198: swarmbox.v1.Swarmbox.ResumeRun:output_type -> swarmbox.v1.PauseRunResponse
+	46,  // 199: swarmbox.v1.Swarmbox.CreateSnapshot:output_type -> swarmbox.v1.Snapshot
+	46,  // 200: swarmbox.v1.Swarmbox.GetSnapshot:output_type -> swarmbox.v1.Snapshot
+	45,  // 201: swarmbox.v1.Swarmbox.ListSnapshots:output_type -> swarmbox.v1.ListSnapshotsResponse
+	91,  // 202: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	10,  // 203: swarmbox.v1.Swarmbox.ReportUnscored:output_type -> swarmbox.v1.Empty
+	93,  // 204: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	98,  // 205: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.KillRunResponse
+	100, // 206: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	100, // 207: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	28,  // 208: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
+	31,  // 209: swarmbox.v1.Swarmbox.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	10,  // 210: swarmbox.v1.Swarmbox.RemoveImage:output_type -> swarmbox.v1.Empty
+	37,  // 211: swarmbox.v1.Swarmbox.Build:output_type -> swarmbox.v1.BuildEvent
+	10,  // 212: swarmbox.v1.Swarmbox.UploadBuildPiece:output_type -> swarmbox.v1.Empty
+	102, // 213: swarmbox.v1.Swarmbox.SetTenant:output_type -> swarmbox.v1.Tenant
+	10,  // 214: swarmbox.v1.Swarmbox.RemoveTenant:output_type -> swarmbox.v1.Empty
+	103, // 215: swarmbox.v1.Swarmbox.ListTenants:output_type -> swarmbox.v1.Tenants
+	107, // 216: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	10,  // 217: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	10,  // 218: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	170, // [170:219] is the sub-list for method output_type
+	121, // [121:170] is the sub-list for method input_type
+	121, // [121:121] is the sub-list for extension type_name
+	121, // [121:121] is the sub-list for extension extendee
+	0,   // [0:121] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_api_proto_init() }
@@ -8607,32 +10983,33 @@ func file_api_v1_api_proto_init() {
 	if File_api_v1_api_proto != nil {
 		return
 	}
-	file_api_v1_api_proto_msgTypes[2].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[6].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[26].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[3].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[36].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[45].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[50].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[57].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[60].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[62].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[63].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[65].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[68].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[70].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[72].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[75].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[76].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[98].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[41].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[47].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[56].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[61].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[73].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[78].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[80].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[81].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[83].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[86].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[88].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[90].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[93].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[94].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[117].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_api_proto_rawDesc), len(file_api_v1_api_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   100,
+			NumEnums:      10,
+			NumMessages:   119,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,10 +37,15 @@ const (
 	Swarmbox_ExecBatch_FullMethodName        = "/swarmbox.v1.Swarmbox/ExecBatch"
 	Swarmbox_ReadFile_FullMethodName         = "/swarmbox.v1.Swarmbox/ReadFile"
 	Swarmbox_WriteFile_FullMethodName        = "/swarmbox.v1.Swarmbox/WriteFile"
+	Swarmbox_StageFile_FullMethodName        = "/swarmbox.v1.Swarmbox/StageFile"
 	Swarmbox_Inspect_FullMethodName          = "/swarmbox.v1.Swarmbox/Inspect"
+	Swarmbox_ReadLogs_FullMethodName         = "/swarmbox.v1.Swarmbox/ReadLogs"
+	Swarmbox_GetStats_FullMethodName         = "/swarmbox.v1.Swarmbox/GetStats"
 	Swarmbox_SetTimeout_FullMethodName       = "/swarmbox.v1.Swarmbox/SetTimeout"
+	Swarmbox_SetCpuRequest_FullMethodName    = "/swarmbox.v1.Swarmbox/SetCpuRequest"
 	Swarmbox_SetNetwork_FullMethodName       = "/swarmbox.v1.Swarmbox/SetNetwork"
 	Swarmbox_AbandonCall_FullMethodName      = "/swarmbox.v1.Swarmbox/AbandonCall"
+	Swarmbox_StopService_FullMethodName      = "/swarmbox.v1.Swarmbox/StopService"
 	Swarmbox_Pause_FullMethodName            = "/swarmbox.v1.Swarmbox/Pause"
 	Swarmbox_Resume_FullMethodName           = "/swarmbox.v1.Swarmbox/Resume"
 	Swarmbox_PauseRun_FullMethodName         = "/swarmbox.v1.Swarmbox/PauseRun"
@@ -49,6 +54,7 @@ const (
 	Swarmbox_GetSnapshot_FullMethodName      = "/swarmbox.v1.Swarmbox/GetSnapshot"
 	Swarmbox_ListSnapshots_FullMethodName    = "/swarmbox.v1.Swarmbox/ListSnapshots"
 	Swarmbox_ListRuns_FullMethodName         = "/swarmbox.v1.Swarmbox/ListRuns"
+	Swarmbox_ReportUnscored_FullMethodName   = "/swarmbox.v1.Swarmbox/ReportUnscored"
 	Swarmbox_List_FullMethodName             = "/swarmbox.v1.Swarmbox/List"
 	Swarmbox_KillRun_FullMethodName          = "/swarmbox.v1.Swarmbox/KillRun"
 	Swarmbox_ReadFeed_FullMethodName         = "/swarmbox.v1.Swarmbox/ReadFeed"
@@ -108,16 +114,28 @@ type SwarmboxClient interface {
 	ReadFile(ctx context.Context, in *ReadFileRequest, opts ...grpc.CallOption) (*File, error)
 	// WriteFile writes a file in a live sandbox, making its parent directories.
 	WriteFile(ctx context.Context, in *WriteFileRequest, opts ...grpc.CallOption) (*Empty, error)
+	// StageFile gives a sandbox's worker one piece of a file of any size, for a later WriteFile. Pieces may come in any order, and again.
+	StageFile(ctx context.Context, in *StageFileRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Inspect asks a live sandbox's worker for its deadline and its running commands.
 	Inspect(ctx context.Context, in *SandboxRequest, opts ...grpc.CallOption) (*Details, error)
+	// ReadLogs returns what a sandbox's own program has printed, from two offsets, while it runs and after. See docs/debugging.md.
+	ReadLogs(ctx context.Context, in *ReadLogsRequest, opts ...grpc.CallOption) (*Logs, error)
+	// GetStats reads a live sandbox's use of CPU, memory and disk. Nothing is sampled between calls.
+	GetStats(ctx context.Context, in *GetStatsRequest, opts ...grpc.CallOption) (*Stats, error)
 	// SetTimeout moves a live sandbox's deadline, to earlier or later.
 	SetTimeout(ctx context.Context, in *SetTimeoutRequest, opts ...grpc.CallOption) (*Details, error)
+	// SetCpuRequest changes the CPU that is reserved for a live sandbox. Its full request waits in turn, ahead of creates: send
+	// the call again while the answer has awaited_cpu_request_millis. Any other raise is refused if there is no room now.
+	SetCpuRequest(ctx context.Context, in *SetCpuRequestRequest, opts ...grpc.CallOption) (*Details, error)
 	// SetNetwork replaces a live sandbox's allow_network. Once it has answered, nothing else is
 	// reachable, on open connections either.
 	SetNetwork(ctx context.Context, in *SetNetworkRequest, opts ...grpc.CallOption) (*Network, error)
 	// AbandonCall returns once a call that has a CallID is not running and never will. What it has
 	// already done stays done.
 	AbandonCall(ctx context.Context, in *AbandonCallRequest, opts ...grpc.CallOption) (*Empty, error)
+	// StopService kills one service of a group, and returns once it has ended. The others run on, even if it is the main one.
+	// One that has ended is left as it is.
+	StopService(ctx context.Context, in *StopServiceRequest, opts ...grpc.CallOption) (*ServiceStatus, error)
 	// Pause stops a live sandbox's processes and timeouts, and gives its CPU back. If its processes cannot all be stopped, it
 	// runs on, and the call gets unavailable. See docs/pausing.md.
 	Pause(ctx context.Context, in *PauseRequest, opts ...grpc.CallOption) (*Sandbox, error)
@@ -138,6 +156,8 @@ type SwarmboxClient interface {
 	ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
 	// ListRuns counts the sandboxes of each run, a page at a time, in order of name.
 	ListRuns(ctx context.Context, in *ListRunsRequest, opts ...grpc.CallOption) (*ListRunsResponse, error)
+	// ReportUnscored adds to this scheduler's metrics of a run. Only a client knows what it did not score. A retry counts twice.
+	ReportUnscored(ctx context.Context, in *ReportUnscoredRequest, opts ...grpc.CallOption) (*Empty, error)
 	// List pages through the sandboxes of a run that have started and not expired. It also gives those that are slow to start.
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	// KillRun kills every sandbox of a run that was created before the call, and none that is created
@@ -153,7 +173,7 @@ type SwarmboxClient interface {
 	// PrepareImage fetches an image from its registry and converts it, unless that has been done, and
 	// says how far it has got. A create does the same, so this is only needed to show progress or to get ahead.
 	PrepareImage(ctx context.Context, in *PrepareImageRequest, opts ...grpc.CallOption) (*Image, error)
-	// ListImages returns a page of the names that have been pulled, in no order.
+	// ListImages returns a page of the names that have been pulled or built, in no order.
 	ListImages(ctx context.Context, in *ListImagesRequest, opts ...grpc.CallOption) (*ListImagesResponse, error)
 	// RemoveImage forgets a name. Sandboxes go on, and a later create pulls it again. Layers that nothing else has are deleted within a day.
 	RemoveImage(ctx context.Context, in *RemoveImageRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -383,6 +403,16 @@ func (c *swarmboxClient) WriteFile(ctx context.Context, in *WriteFileRequest, op
 	return out, nil
 }
 
+func (c *swarmboxClient) StageFile(ctx context.Context, in *StageFileRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Swarmbox_StageFile_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *swarmboxClient) Inspect(ctx context.Context, in *SandboxRequest, opts ...grpc.CallOption) (*Details, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Details)
@@ -393,10 +423,40 @@ func (c *swarmboxClient) Inspect(ctx context.Context, in *SandboxRequest, opts .
 	return out, nil
 }
 
+func (c *swarmboxClient) ReadLogs(ctx context.Context, in *ReadLogsRequest, opts ...grpc.CallOption) (*Logs, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Logs)
+	err := c.cc.Invoke(ctx, Swarmbox_ReadLogs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *swarmboxClient) GetStats(ctx context.Context, in *GetStatsRequest, opts ...grpc.CallOption) (*Stats, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Stats)
+	err := c.cc.Invoke(ctx, Swarmbox_GetStats_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *swarmboxClient) SetTimeout(ctx context.Context, in *SetTimeoutRequest, opts ...grpc.CallOption) (*Details, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Details)
 	err := c.cc.Invoke(ctx, Swarmbox_SetTimeout_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *swarmboxClient) SetCpuRequest(ctx context.Context, in *SetCpuRequestRequest, opts ...grpc.CallOption) (*Details, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Details)
+	err := c.cc.Invoke(ctx, Swarmbox_SetCpuRequest_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -417,6 +477,16 @@ func (c *swarmboxClient) AbandonCall(ctx context.Context, in *AbandonCallRequest
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Swarmbox_AbandonCall_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *swarmboxClient) StopService(ctx context.Context, in *StopServiceRequest, opts ...grpc.CallOption) (*ServiceStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ServiceStatus)
+	err := c.cc.Invoke(ctx, Swarmbox_StopService_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -497,6 +567,16 @@ func (c *swarmboxClient) ListRuns(ctx context.Context, in *ListRunsRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListRunsResponse)
 	err := c.cc.Invoke(ctx, Swarmbox_ListRuns_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *swarmboxClient) ReportUnscored(ctx context.Context, in *ReportUnscoredRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Swarmbox_ReportUnscored_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -713,16 +793,28 @@ type SwarmboxServer interface {
 	ReadFile(context.Context, *ReadFileRequest) (*File, error)
 	// WriteFile writes a file in a live sandbox, making its parent directories.
 	WriteFile(context.Context, *WriteFileRequest) (*Empty, error)
+	// StageFile gives a sandbox's worker one piece of a file of any size, for a later WriteFile. Pieces may come in any order, and again.
+	StageFile(context.Context, *StageFileRequest) (*Empty, error)
 	// Inspect asks a live sandbox's worker for its deadline and its running commands.
 	Inspect(context.Context, *SandboxRequest) (*Details, error)
+	// ReadLogs returns what a sandbox's own program has printed, from two offsets, while it runs and after. See docs/debugging.md.
+	ReadLogs(context.Context, *ReadLogsRequest) (*Logs, error)
+	// GetStats reads a live sandbox's use of CPU, memory and disk. Nothing is sampled between calls.
+	GetStats(context.Context, *GetStatsRequest) (*Stats, error)
 	// SetTimeout moves a live sandbox's deadline, to earlier or later.
 	SetTimeout(context.Context, *SetTimeoutRequest) (*Details, error)
+	// SetCpuRequest changes the CPU that is reserved for a live sandbox. Its full request waits in turn, ahead of creates: send
+	// the call again while the answer has awaited_cpu_request_millis. Any other raise is refused if there is no room now.
+	SetCpuRequest(context.Context, *SetCpuRequestRequest) (*Details, error)
 	// SetNetwork replaces a live sandbox's allow_network. Once it has answered, nothing else is
 	// reachable, on open connections either.
 	SetNetwork(context.Context, *SetNetworkRequest) (*Network, error)
 	// AbandonCall returns once a call that has a CallID is not running and never will. What it has
 	// already done stays done.
 	AbandonCall(context.Context, *AbandonCallRequest) (*Empty, error)
+	// StopService kills one service of a group, and returns once it has ended. The others run on, even if it is the main one.
+	// One that has ended is left as it is.
+	StopService(context.Context, *StopServiceRequest) (*ServiceStatus, error)
 	// Pause stops a live sandbox's processes and timeouts, and gives its CPU back. If its processes cannot all be stopped, it
 	// runs on, and the call gets unavailable. See docs/pausing.md.
 	Pause(context.Context, *PauseRequest) (*Sandbox, error)
@@ -743,6 +835,8 @@ type SwarmboxServer interface {
 	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
 	// ListRuns counts the sandboxes of each run, a page at a time, in order of name.
 	ListRuns(context.Context, *ListRunsRequest) (*ListRunsResponse, error)
+	// ReportUnscored adds to this scheduler's metrics of a run. Only a client knows what it did not score. A retry counts twice.
+	ReportUnscored(context.Context, *ReportUnscoredRequest) (*Empty, error)
 	// List pages through the sandboxes of a run that have started and not expired. It also gives those that are slow to start.
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// KillRun kills every sandbox of a run that was created before the call, and none that is created
@@ -758,7 +852,7 @@ type SwarmboxServer interface {
 	// PrepareImage fetches an image from its registry and converts it, unless that has been done, and
 	// says how far it has got. A create does the same, so this is only needed to show progress or to get ahead.
 	PrepareImage(context.Context, *PrepareImageRequest) (*Image, error)
-	// ListImages returns a page of the names that have been pulled, in no order.
+	// ListImages returns a page of the names that have been pulled or built, in no order.
 	ListImages(context.Context, *ListImagesRequest) (*ListImagesResponse, error)
 	// RemoveImage forgets a name. Sandboxes go on, and a later create pulls it again. Layers that nothing else has are deleted within a day.
 	RemoveImage(context.Context, *RemoveImageRequest) (*Empty, error)
@@ -840,17 +934,32 @@ func (UnimplementedSwarmboxServer) ReadFile(context.Context, *ReadFileRequest) (
 func (UnimplementedSwarmboxServer) WriteFile(context.Context, *WriteFileRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method WriteFile not implemented")
 }
+func (UnimplementedSwarmboxServer) StageFile(context.Context, *StageFileRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method StageFile not implemented")
+}
 func (UnimplementedSwarmboxServer) Inspect(context.Context, *SandboxRequest) (*Details, error) {
 	return nil, status.Error(codes.Unimplemented, "method Inspect not implemented")
 }
+func (UnimplementedSwarmboxServer) ReadLogs(context.Context, *ReadLogsRequest) (*Logs, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLogs not implemented")
+}
+func (UnimplementedSwarmboxServer) GetStats(context.Context, *GetStatsRequest) (*Stats, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetStats not implemented")
+}
 func (UnimplementedSwarmboxServer) SetTimeout(context.Context, *SetTimeoutRequest) (*Details, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetTimeout not implemented")
+}
+func (UnimplementedSwarmboxServer) SetCpuRequest(context.Context, *SetCpuRequestRequest) (*Details, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetCpuRequest not implemented")
 }
 func (UnimplementedSwarmboxServer) SetNetwork(context.Context, *SetNetworkRequest) (*Network, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetNetwork not implemented")
 }
 func (UnimplementedSwarmboxServer) AbandonCall(context.Context, *AbandonCallRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AbandonCall not implemented")
+}
+func (UnimplementedSwarmboxServer) StopService(context.Context, *StopServiceRequest) (*ServiceStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method StopService not implemented")
 }
 func (UnimplementedSwarmboxServer) Pause(context.Context, *PauseRequest) (*Sandbox, error) {
 	return nil, status.Error(codes.Unimplemented, "method Pause not implemented")
@@ -875,6 +984,9 @@ func (UnimplementedSwarmboxServer) ListSnapshots(context.Context, *ListSnapshots
 }
 func (UnimplementedSwarmboxServer) ListRuns(context.Context, *ListRunsRequest) (*ListRunsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRuns not implemented")
+}
+func (UnimplementedSwarmboxServer) ReportUnscored(context.Context, *ReportUnscoredRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportUnscored not implemented")
 }
 func (UnimplementedSwarmboxServer) List(context.Context, *ListRequest) (*ListResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
@@ -1202,6 +1314,24 @@ func _Swarmbox_WriteFile_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Swarmbox_StageFile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StageFileRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).StageFile(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_StageFile_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).StageFile(ctx, req.(*StageFileRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Swarmbox_Inspect_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SandboxRequest)
 	if err := dec(in); err != nil {
@@ -1220,6 +1350,42 @@ func _Swarmbox_Inspect_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Swarmbox_ReadLogs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadLogsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).ReadLogs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_ReadLogs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).ReadLogs(ctx, req.(*ReadLogsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Swarmbox_GetStats_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetStatsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).GetStats(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_GetStats_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).GetStats(ctx, req.(*GetStatsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Swarmbox_SetTimeout_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetTimeoutRequest)
 	if err := dec(in); err != nil {
@@ -1234,6 +1400,24 @@ func _Swarmbox_SetTimeout_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(SwarmboxServer).SetTimeout(ctx, req.(*SetTimeoutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Swarmbox_SetCpuRequest_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetCpuRequestRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).SetCpuRequest(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_SetCpuRequest_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).SetCpuRequest(ctx, req.(*SetCpuRequestRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1270,6 +1454,24 @@ func _Swarmbox_AbandonCall_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(SwarmboxServer).AbandonCall(ctx, req.(*AbandonCallRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Swarmbox_StopService_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StopServiceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).StopService(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_StopService_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).StopService(ctx, req.(*StopServiceRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1414,6 +1616,24 @@ func _Swarmbox_ListRuns_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(SwarmboxServer).ListRuns(ctx, req.(*ListRunsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Swarmbox_ReportUnscored_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReportUnscoredRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).ReportUnscored(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_ReportUnscored_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).ReportUnscored(ctx, req.(*ReportUnscoredRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1730,12 +1950,28 @@ var Swarmbox_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Swarmbox_WriteFile_Handler,
 		},
 		{
+			MethodName: "StageFile",
+			Handler:    _Swarmbox_StageFile_Handler,
+		},
+		{
 			MethodName: "Inspect",
 			Handler:    _Swarmbox_Inspect_Handler,
 		},
 		{
+			MethodName: "ReadLogs",
+			Handler:    _Swarmbox_ReadLogs_Handler,
+		},
+		{
+			MethodName: "GetStats",
+			Handler:    _Swarmbox_GetStats_Handler,
+		},
+		{
 			MethodName: "SetTimeout",
 			Handler:    _Swarmbox_SetTimeout_Handler,
+		},
+		{
+			MethodName: "SetCpuRequest",
+			Handler:    _Swarmbox_SetCpuRequest_Handler,
 		},
 		{
 			MethodName: "SetNetwork",
@@ -1744,6 +1980,10 @@ var Swarmbox_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AbandonCall",
 			Handler:    _Swarmbox_AbandonCall_Handler,
+		},
+		{
+			MethodName: "StopService",
+			Handler:    _Swarmbox_StopService_Handler,
 		},
 		{
 			MethodName: "Pause",
@@ -1776,6 +2016,10 @@ var Swarmbox_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRuns",
 			Handler:    _Swarmbox_ListRuns_Handler,
+		},
+		{
+			MethodName: "ReportUnscored",
+			Handler:    _Swarmbox_ReportUnscored_Handler,
 		},
 		{
 			MethodName: "List",

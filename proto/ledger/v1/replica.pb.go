@@ -929,7 +929,9 @@ type Record struct {
 	// Set once the founding binds the replica. Every record has it, so that a damaged log still says whose it is.
 	Founding uint64 `protobuf:"fixed64,9,opt,name=founding,proto3" json:"founding,omitempty"`
 	// With the owner: the run that wrote it.
-	Boot          uint64 `protobuf:"fixed64,10,opt,name=boot,proto3" json:"boot,omitempty"`
+	Boot uint64 `protobuf:"fixed64,10,opt,name=boot,proto3" json:"boot,omitempty"`
+	// With the owner, and whenever one has passed to another boot: the tenures that the replica knows, by replica.
+	Tenures       []*Tenure `protobuf:"bytes,11,rep,name=tenures,proto3" json:"tenures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,6 +1034,13 @@ func (x *Record) GetBoot() uint64 {
 		return x.Boot
 	}
 	return 0
+}
+
+func (x *Record) GetTenures() []*Tenure {
+	if x != nil {
+		return x.Tenures
+	}
+	return nil
 }
 
 // Watermark says how far a replica's disk has got. It is kept in memory, outside the replica's directory.
@@ -1188,7 +1197,7 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x06R\x04file\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xc5\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xfb\x02\n" +
 	"\x06Record\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1203,7 +1212,8 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\arestart\x18\b \x01(\bR\arestart\x12\x1a\n" +
 	"\bfounding\x18\t \x01(\x06R\bfounding\x12\x12\n" +
 	"\x04boot\x18\n" +
-	" \x01(\x06R\x04boot\"{\n" +
+	" \x01(\x06R\x04boot\x124\n" +
+	"\atenures\x18\v \x03(\v2\x1a.swarmbox.ledger.v1.TenureR\atenures\"{\n" +
 	"\tWatermark\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x124\n" +
@@ -1258,14 +1268,15 @@ var file_ledger_v1_replica_proto_depIdxs = []int32{
 	4,  // 13: swarmbox.ledger.v1.CheckpointFile.position:type_name -> swarmbox.ledger.v1.Position
 	5,  // 14: swarmbox.ledger.v1.Record.entries:type_name -> swarmbox.ledger.v1.LogEntry
 	8,  // 15: swarmbox.ledger.v1.Record.checkpoint:type_name -> swarmbox.ledger.v1.CheckpointFile
-	3,  // 16: swarmbox.ledger.v1.Watermark.tenures:type_name -> swarmbox.ledger.v1.Tenure
-	0,  // 17: swarmbox.ledger.v1.Replica.Deliver:input_type -> swarmbox.ledger.v1.Delivery
-	13, // 18: swarmbox.ledger.v1.Replica.Deliver:output_type -> swarmbox.v1.Empty
-	18, // [18:19] is the sub-list for method output_type
-	17, // [17:18] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	3,  // 16: swarmbox.ledger.v1.Record.tenures:type_name -> swarmbox.ledger.v1.Tenure
+	3,  // 17: swarmbox.ledger.v1.Watermark.tenures:type_name -> swarmbox.ledger.v1.Tenure
+	0,  // 18: swarmbox.ledger.v1.Replica.Deliver:input_type -> swarmbox.ledger.v1.Delivery
+	13, // 19: swarmbox.ledger.v1.Replica.Deliver:output_type -> swarmbox.v1.Empty
+	19, // [19:20] is the sub-list for method output_type
+	18, // [18:19] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_replica_proto_init() }

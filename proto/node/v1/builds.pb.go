@@ -40,7 +40,11 @@ type BuildStepRequest struct {
 	// Forget any image that the root has.
 	Replace bool `protobuf:"varint,7,opt,name=replace,proto3" json:"replace,omitempty"`
 	// Of the calls that replace one root with one key, only the first takes effect.
-	Key           string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
+	// As in RemoveImageRequest, for a call that replaces the root with nothing.
+	BeganUs int64 `protobuf:"varint,70,opt,name=began_us,json=beganUs,proto3" json:"began_us,omitempty"`
+	// If it makes a named image: that name, with its tenant, for lists.
+	Name          string `protobuf:"bytes,790,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +131,20 @@ func (x *BuildStepRequest) GetReplace() bool {
 func (x *BuildStepRequest) GetKey() string {
 	if x != nil {
 		return x.Key
+	}
+	return ""
+}
+
+func (x *BuildStepRequest) GetBeganUs() int64 {
+	if x != nil {
+		return x.BeganUs
+	}
+	return 0
+}
+
+func (x *BuildStepRequest) GetName() string {
+	if x != nil {
+		return x.Name
 	}
 	return ""
 }
@@ -218,7 +236,7 @@ type ImageEdit struct {
 	Unpack bool `protobuf:"varint,7,opt,name=unpack,proto3" json:"unpack,omitempty"`
 	// If set, the named files must have it.
 	Sha256 []byte `protobuf:"bytes,8,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	// First remove what is at the destination.
+	// It is a mount, which covers what is at the destination.
 	Replace bool `protobuf:"varint,9,opt,name=replace,proto3" json:"replace,omitempty"`
 	// In place of all that, make the destination as it is in from.
 	Restore       bool `protobuf:"varint,10,opt,name=restore,proto3" json:"restore,omitempty"`
@@ -522,7 +540,7 @@ var File_node_v1_builds_proto protoreflect.FileDescriptor
 
 const file_node_v1_builds_proto_rawDesc = "" +
 	"\n" +
-	"\x14node/v1/builds.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x14node/v1/images.proto\"\x9b\x02\n" +
+	"\x14node/v1/builds.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x14node/v1/images.proto\"\xcb\x02\n" +
 	"\x10BuildStepRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x19\n" +
 	"\bis_named\x18\x02 \x01(\bR\aisNamed\x12/\n" +
@@ -531,7 +549,9 @@ const file_node_v1_builds_proto_rawDesc = "" +
 	"\x06config\x18\x05 \x01(\v2\x18.swarmbox.v1.ImageConfigR\x06config\x12\x16\n" +
 	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x18\n" +
 	"\areplace\x18\a \x01(\bR\areplace\x12\x10\n" +
-	"\x03key\x18\b \x01(\tR\x03key\"\xa6\x01\n" +
+	"\x03key\x18\b \x01(\tR\x03key\x12\x19\n" +
+	"\bbegan_us\x18F \x01(\x03R\abeganUs\x12\x13\n" +
+	"\x04name\x18\x96\x06 \x01(\tR\x04name\"\xa6\x01\n" +
 	"\x11BuildStepResponse\x12-\n" +
 	"\x05image\x18\x01 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12\x1b\n" +
 	"\tunder_way\x18\x02 \x01(\bR\bunderWay\x121\n" +

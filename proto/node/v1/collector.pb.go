@@ -1119,7 +1119,7 @@ const file_node_v1_collector_proto_rawDesc = "" +
 	"\rRecallRequest\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.swarmbox.node.v1.ExtentR\aextents\"$\n" +
 	"\x0eRecallResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x03(\fR\x04data2\xb2\v\n" +
+	"\x04data\x18\x01 \x03(\fR\x04data2\xf9\v\n" +
 	"\tCollector\x12E\n" +
 	"\x04Ship\x12\x1d.swarmbox.node.v1.ShipRequest\x1a\x1e.swarmbox.node.v1.ShipResponse\x12@\n" +
 	"\x04Read\x12\x18.swarmbox.node.v1.Extent\x1a\x1e.swarmbox.node.v1.ReadResponse\x12V\n" +
@@ -1132,7 +1132,9 @@ const file_node_v1_collector_proto_rawDesc = "" +
 	"\vRemoveImage\x12\x1f.swarmbox.v1.RemoveImageRequest\x1a\x12.swarmbox.v1.Empty\x12_\n" +
 	"\fConvertLayer\x12%.swarmbox.node.v1.ConvertLayerRequest\x1a&.swarmbox.node.v1.ConvertLayerProgress0\x01\x12T\n" +
 	"\tFindLayer\x12\".swarmbox.node.v1.FindLayerRequest\x1a#.swarmbox.node.v1.FindLayerResponse\x12T\n" +
-	"\tReadLayer\x12\".swarmbox.node.v1.ReadLayerRequest\x1a#.swarmbox.node.v1.ReadLayerResponse\x12Q\n" +
+	"\tReadLayer\x12\".swarmbox.node.v1.ReadLayerRequest\x1a#.swarmbox.node.v1.ReadLayerResponse\x12E\n" +
+	"\n" +
+	"CacheLayer\x12#.swarmbox.node.v1.CacheLayerRequest\x1a\x12.swarmbox.v1.Empty\x12Q\n" +
 	"\bUseImage\x12!.swarmbox.node.v1.UseImageRequest\x1a\".swarmbox.node.v1.UseImageResponse\x12T\n" +
 	"\x0eFindCollectors\x12 .swarmbox.node.v1.CellCollectors\x1a .swarmbox.node.v1.CellCollectors\x12G\n" +
 	"\n" +
@@ -1182,23 +1184,24 @@ var file_node_v1_collector_proto_goTypes = []any{
 	(*ConvertLayerRequest)(nil),    // 22: swarmbox.node.v1.ConvertLayerRequest
 	(*FindLayerRequest)(nil),       // 23: swarmbox.node.v1.FindLayerRequest
 	(*ReadLayerRequest)(nil),       // 24: swarmbox.node.v1.ReadLayerRequest
-	(*UseImageRequest)(nil),        // 25: swarmbox.node.v1.UseImageRequest
-	(*CellCollectors)(nil),         // 26: swarmbox.node.v1.CellCollectors
-	(*StoreLayerRequest)(nil),      // 27: swarmbox.node.v1.StoreLayerRequest
-	(*KeepImageRequest)(nil),       // 28: swarmbox.node.v1.KeepImageRequest
-	(*BuildStepRequest)(nil),       // 29: swarmbox.node.v1.BuildStepRequest
-	(*StorePieceRequest)(nil),      // 30: swarmbox.node.v1.StorePieceRequest
-	(*v1.Empty)(nil),               // 31: swarmbox.v1.Empty
-	(*FoundSnapshot)(nil),          // 32: swarmbox.node.v1.FoundSnapshot
-	(*StoredSnapshots)(nil),        // 33: swarmbox.node.v1.StoredSnapshots
-	(*PrepareImageResponse)(nil),   // 34: swarmbox.node.v1.PrepareImageResponse
-	(*v1.ListImagesResponse)(nil),  // 35: swarmbox.v1.ListImagesResponse
-	(*ConvertLayerProgress)(nil),   // 36: swarmbox.node.v1.ConvertLayerProgress
-	(*FindLayerResponse)(nil),      // 37: swarmbox.node.v1.FindLayerResponse
-	(*ReadLayerResponse)(nil),      // 38: swarmbox.node.v1.ReadLayerResponse
-	(*UseImageResponse)(nil),       // 39: swarmbox.node.v1.UseImageResponse
-	(*KeepImageResponse)(nil),      // 40: swarmbox.node.v1.KeepImageResponse
-	(*BuildStepResponse)(nil),      // 41: swarmbox.node.v1.BuildStepResponse
+	(*CacheLayerRequest)(nil),      // 25: swarmbox.node.v1.CacheLayerRequest
+	(*UseImageRequest)(nil),        // 26: swarmbox.node.v1.UseImageRequest
+	(*CellCollectors)(nil),         // 27: swarmbox.node.v1.CellCollectors
+	(*StoreLayerRequest)(nil),      // 28: swarmbox.node.v1.StoreLayerRequest
+	(*KeepImageRequest)(nil),       // 29: swarmbox.node.v1.KeepImageRequest
+	(*BuildStepRequest)(nil),       // 30: swarmbox.node.v1.BuildStepRequest
+	(*StorePieceRequest)(nil),      // 31: swarmbox.node.v1.StorePieceRequest
+	(*v1.Empty)(nil),               // 32: swarmbox.v1.Empty
+	(*FoundSnapshot)(nil),          // 33: swarmbox.node.v1.FoundSnapshot
+	(*StoredSnapshots)(nil),        // 34: swarmbox.node.v1.StoredSnapshots
+	(*PrepareImageResponse)(nil),   // 35: swarmbox.node.v1.PrepareImageResponse
+	(*v1.ListImagesResponse)(nil),  // 36: swarmbox.v1.ListImagesResponse
+	(*ConvertLayerProgress)(nil),   // 37: swarmbox.node.v1.ConvertLayerProgress
+	(*FindLayerResponse)(nil),      // 38: swarmbox.node.v1.FindLayerResponse
+	(*ReadLayerResponse)(nil),      // 39: swarmbox.node.v1.ReadLayerResponse
+	(*UseImageResponse)(nil),       // 40: swarmbox.node.v1.UseImageResponse
+	(*KeepImageResponse)(nil),      // 41: swarmbox.node.v1.KeepImageResponse
+	(*BuildStepResponse)(nil),      // 42: swarmbox.node.v1.BuildStepResponse
 }
 var file_node_v1_collector_proto_depIdxs = []int32{
 	14, // 0: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
@@ -1228,33 +1231,35 @@ var file_node_v1_collector_proto_depIdxs = []int32{
 	22, // 24: swarmbox.node.v1.Collector.ConvertLayer:input_type -> swarmbox.node.v1.ConvertLayerRequest
 	23, // 25: swarmbox.node.v1.Collector.FindLayer:input_type -> swarmbox.node.v1.FindLayerRequest
 	24, // 26: swarmbox.node.v1.Collector.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
-	25, // 27: swarmbox.node.v1.Collector.UseImage:input_type -> swarmbox.node.v1.UseImageRequest
-	26, // 28: swarmbox.node.v1.Collector.FindCollectors:input_type -> swarmbox.node.v1.CellCollectors
-	27, // 29: swarmbox.node.v1.Collector.StoreLayer:input_type -> swarmbox.node.v1.StoreLayerRequest
-	28, // 30: swarmbox.node.v1.Collector.KeepImage:input_type -> swarmbox.node.v1.KeepImageRequest
-	29, // 31: swarmbox.node.v1.Collector.BuildStep:input_type -> swarmbox.node.v1.BuildStepRequest
-	30, // 32: swarmbox.node.v1.Collector.StorePiece:input_type -> swarmbox.node.v1.StorePieceRequest
-	31, // 33: swarmbox.node.v1.Collector.StampImages:input_type -> swarmbox.v1.Empty
-	2,  // 34: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	8,  // 35: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	32, // 36: swarmbox.node.v1.Collector.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
-	33, // 37: swarmbox.node.v1.Collector.ListSnapshots:output_type -> swarmbox.node.v1.StoredSnapshots
-	10, // 38: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	34, // 39: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	35, // 40: swarmbox.node.v1.Collector.ListImages:output_type -> swarmbox.v1.ListImagesResponse
-	31, // 41: swarmbox.node.v1.Collector.RemoveImage:output_type -> swarmbox.v1.Empty
-	36, // 42: swarmbox.node.v1.Collector.ConvertLayer:output_type -> swarmbox.node.v1.ConvertLayerProgress
-	37, // 43: swarmbox.node.v1.Collector.FindLayer:output_type -> swarmbox.node.v1.FindLayerResponse
-	38, // 44: swarmbox.node.v1.Collector.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
-	39, // 45: swarmbox.node.v1.Collector.UseImage:output_type -> swarmbox.node.v1.UseImageResponse
-	26, // 46: swarmbox.node.v1.Collector.FindCollectors:output_type -> swarmbox.node.v1.CellCollectors
-	31, // 47: swarmbox.node.v1.Collector.StoreLayer:output_type -> swarmbox.v1.Empty
-	40, // 48: swarmbox.node.v1.Collector.KeepImage:output_type -> swarmbox.node.v1.KeepImageResponse
-	41, // 49: swarmbox.node.v1.Collector.BuildStep:output_type -> swarmbox.node.v1.BuildStepResponse
-	31, // 50: swarmbox.node.v1.Collector.StorePiece:output_type -> swarmbox.v1.Empty
-	31, // 51: swarmbox.node.v1.Collector.StampImages:output_type -> swarmbox.v1.Empty
-	34, // [34:52] is the sub-list for method output_type
-	16, // [16:34] is the sub-list for method input_type
+	25, // 27: swarmbox.node.v1.Collector.CacheLayer:input_type -> swarmbox.node.v1.CacheLayerRequest
+	26, // 28: swarmbox.node.v1.Collector.UseImage:input_type -> swarmbox.node.v1.UseImageRequest
+	27, // 29: swarmbox.node.v1.Collector.FindCollectors:input_type -> swarmbox.node.v1.CellCollectors
+	28, // 30: swarmbox.node.v1.Collector.StoreLayer:input_type -> swarmbox.node.v1.StoreLayerRequest
+	29, // 31: swarmbox.node.v1.Collector.KeepImage:input_type -> swarmbox.node.v1.KeepImageRequest
+	30, // 32: swarmbox.node.v1.Collector.BuildStep:input_type -> swarmbox.node.v1.BuildStepRequest
+	31, // 33: swarmbox.node.v1.Collector.StorePiece:input_type -> swarmbox.node.v1.StorePieceRequest
+	32, // 34: swarmbox.node.v1.Collector.StampImages:input_type -> swarmbox.v1.Empty
+	2,  // 35: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	8,  // 36: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	33, // 37: swarmbox.node.v1.Collector.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	34, // 38: swarmbox.node.v1.Collector.ListSnapshots:output_type -> swarmbox.node.v1.StoredSnapshots
+	10, // 39: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	35, // 40: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	36, // 41: swarmbox.node.v1.Collector.ListImages:output_type -> swarmbox.v1.ListImagesResponse
+	32, // 42: swarmbox.node.v1.Collector.RemoveImage:output_type -> swarmbox.v1.Empty
+	37, // 43: swarmbox.node.v1.Collector.ConvertLayer:output_type -> swarmbox.node.v1.ConvertLayerProgress
+	38, // 44: swarmbox.node.v1.Collector.FindLayer:output_type -> swarmbox.node.v1.FindLayerResponse
+	39, // 45: swarmbox.node.v1.Collector.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
+	32, // 46: swarmbox.node.v1.Collector.CacheLayer:output_type -> swarmbox.v1.Empty
+	40, // 47: swarmbox.node.v1.Collector.UseImage:output_type -> swarmbox.node.v1.UseImageResponse
+	27, // 48: swarmbox.node.v1.Collector.FindCollectors:output_type -> swarmbox.node.v1.CellCollectors
+	32, // 49: swarmbox.node.v1.Collector.StoreLayer:output_type -> swarmbox.v1.Empty
+	41, // 50: swarmbox.node.v1.Collector.KeepImage:output_type -> swarmbox.node.v1.KeepImageResponse
+	42, // 51: swarmbox.node.v1.Collector.BuildStep:output_type -> swarmbox.node.v1.BuildStepResponse
+	32, // 52: swarmbox.node.v1.Collector.StorePiece:output_type -> swarmbox.v1.Empty
+	32, // 53: swarmbox.node.v1.Collector.StampImages:output_type -> swarmbox.v1.Empty
+	35, // [35:54] is the sub-list for method output_type
+	16, // [16:35] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name

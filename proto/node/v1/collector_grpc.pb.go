@@ -33,6 +33,7 @@ const (
 	Collector_ConvertLayer_FullMethodName   = "/swarmbox.node.v1.Collector/ConvertLayer"
 	Collector_FindLayer_FullMethodName      = "/swarmbox.node.v1.Collector/FindLayer"
 	Collector_ReadLayer_FullMethodName      = "/swarmbox.node.v1.Collector/ReadLayer"
+	Collector_CacheLayer_FullMethodName     = "/swarmbox.node.v1.Collector/CacheLayer"
 	Collector_UseImage_FullMethodName       = "/swarmbox.node.v1.Collector/UseImage"
 	Collector_FindCollectors_FullMethodName = "/swarmbox.node.v1.Collector/FindCollectors"
 	Collector_StoreLayer_FullMethodName     = "/swarmbox.node.v1.Collector/StoreLayer"
@@ -64,8 +65,10 @@ type CollectorClient interface {
 	ConvertLayer(ctx context.Context, in *ConvertLayerRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ConvertLayerProgress], error)
 	// FindLayer names some workers that have lately had a layer, and the chunks to fetch before a start.
 	FindLayer(ctx context.Context, in *FindLayerRequest, opts ...grpc.CallOption) (*FindLayerResponse, error)
-	// ReadLayer sends parts of a layer from the store. The caller checks them.
+	// ReadLayer sends ranges of a layer, from the collector's disk or the store. The caller checks them.
 	ReadLayer(ctx context.Context, in *ReadLayerRequest, opts ...grpc.CallOption) (*ReadLayerResponse, error)
+	// CacheLayer returns once the collector's disk has some parts of a layer.
+	CacheLayer(ctx context.Context, in *CacheLayerRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	// UseImage keeps an image's layers in the store for some hours, whatever becomes of its names.
 	UseImage(ctx context.Context, in *UseImageRequest, opts ...grpc.CallOption) (*UseImageResponse, error)
 	// FindCollectors asks another cell's ledger where its collectors are now.
@@ -209,6 +212,16 @@ func (c *collectorClient) ReadLayer(ctx context.Context, in *ReadLayerRequest, o
 	return out, nil
 }
 
+func (c *collectorClient) CacheLayer(ctx context.Context, in *CacheLayerRequest, opts ...grpc.CallOption) (*v1.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Empty)
+	err := c.cc.Invoke(ctx, Collector_CacheLayer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *collectorClient) UseImage(ctx context.Context, in *UseImageRequest, opts ...grpc.CallOption) (*UseImageResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(UseImageResponse)
@@ -304,8 +317,10 @@ type CollectorServer interface {
 	ConvertLayer(*ConvertLayerRequest, grpc.ServerStreamingServer[ConvertLayerProgress]) error
 	// FindLayer names some workers that have lately had a layer, and the chunks to fetch before a start.
 	FindLayer(context.Context, *FindLayerRequest) (*FindLayerResponse, error)
-	// ReadLayer sends parts of a layer from the store. The caller checks them.
+	// ReadLayer sends ranges of a layer, from the collector's disk or the store. The caller checks them.
 	ReadLayer(context.Context, *ReadLayerRequest) (*ReadLayerResponse, error)
+	// CacheLayer returns once the collector's disk has some parts of a layer.
+	CacheLayer(context.Context, *CacheLayerRequest) (*v1.Empty, error)
 	// UseImage keeps an image's layers in the store for some hours, whatever becomes of its names.
 	UseImage(context.Context, *UseImageRequest) (*UseImageResponse, error)
 	// FindCollectors asks another cell's ledger where its collectors are now.
@@ -362,6 +377,9 @@ func (UnimplementedCollectorServer) FindLayer(context.Context, *FindLayerRequest
 }
 func (UnimplementedCollectorServer) ReadLayer(context.Context, *ReadLayerRequest) (*ReadLayerResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadLayer not implemented")
+}
+func (UnimplementedCollectorServer) CacheLayer(context.Context, *CacheLayerRequest) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CacheLayer not implemented")
 }
 func (UnimplementedCollectorServer) UseImage(context.Context, *UseImageRequest) (*UseImageResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UseImage not implemented")
@@ -596,6 +614,24 @@ func _Collector_ReadLayer_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Collector_CacheLayer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CacheLayerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CollectorServer).CacheLayer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Collector_CacheLayer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CollectorServer).CacheLayer(ctx, req.(*CacheLayerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Collector_UseImage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(UseImageRequest)
 	if err := dec(in); err != nil {
@@ -757,6 +793,10 @@ var Collector_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadLayer",
 			Handler:    _Collector_ReadLayer_Handler,
+		},
+		{
+			MethodName: "CacheLayer",
+			Handler:    _Collector_CacheLayer_Handler,
 		},
 		{
 			MethodName: "UseImage",

@@ -103,6 +103,8 @@ type Change struct {
 	Abandoned bool `protobuf:"varint,80,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// Set if it is lost by an eviction.
 	Eviction *v1.Eviction `protobuf:"bytes,600,opt,name=eviction,proto3" json:"eviction,omitempty"`
+	// Set if it is lost to a notice.
+	Notice *v1.Notice `protobuf:"bytes,750,opt,name=notice,proto3" json:"notice,omitempty"`
 	// Only while it is running.
 	Paused        bool `protobuf:"varint,780,opt,name=paused,proto3" json:"paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -216,6 +218,13 @@ func (x *Change) GetEviction() *v1.Eviction {
 	return nil
 }
 
+func (x *Change) GetNotice() *v1.Notice {
+	if x != nil {
+		return x.Notice
+	}
+	return nil
+}
+
 func (x *Change) GetPaused() bool {
 	if x != nil {
 		return x.Paused
@@ -231,7 +240,7 @@ const file_node_v1_common_proto_rawDesc = "" +
 	"\x02ID\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xd4\x03\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\x82\x04\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
@@ -244,7 +253,8 @@ const file_node_v1_common_proto_rawDesc = "" +
 	"\vresult_lost\x18\t \x01(\bR\n" +
 	"resultLost\x12\x1c\n" +
 	"\tabandoned\x18P \x01(\bR\tabandoned\x122\n" +
-	"\beviction\x18\xd8\x04 \x01(\v2\x15.swarmbox.v1.EvictionR\beviction\x12\x17\n" +
+	"\beviction\x18\xd8\x04 \x01(\v2\x15.swarmbox.v1.EvictionR\beviction\x12,\n" +
+	"\x06notice\x18\xee\x05 \x01(\v2\x13.swarmbox.v1.NoticeR\x06notice\x12\x17\n" +
 	"\x06paused\x18\x8c\x06 \x01(\bR\x06paused\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -270,17 +280,19 @@ var file_node_v1_common_proto_goTypes = []any{
 	(v1.State)(0),       // 3: swarmbox.v1.State
 	(v1.Reason)(0),      // 4: swarmbox.v1.Reason
 	(*v1.Eviction)(nil), // 5: swarmbox.v1.Eviction
+	(*v1.Notice)(nil),   // 6: swarmbox.v1.Notice
 }
 var file_node_v1_common_proto_depIdxs = []int32{
 	3, // 0: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
 	4, // 1: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
 	2, // 2: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
 	5, // 3: swarmbox.node.v1.Change.eviction:type_name -> swarmbox.v1.Eviction
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: swarmbox.node.v1.Change.notice:type_name -> swarmbox.v1.Notice
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_common_proto_init() }

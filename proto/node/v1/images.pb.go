@@ -24,6 +24,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReadLayerRequest_Mode int32
+
+const (
+	// A collector reads from the store what it lacks. A worker sends only what it has.
+	ReadLayerRequest_needed ReadLayerRequest_Mode = 0
+	// The caller can do without. Either fetches what it lacks, but only if it has room to keep that.
+	ReadLayerRequest_optional ReadLayerRequest_Mode = 1
+	// A collector reads the store, and drops a cached part that differs.
+	ReadLayerRequest_from_store ReadLayerRequest_Mode = 2
+	// A collector reads only its disk.
+	ReadLayerRequest_from_cache ReadLayerRequest_Mode = 3
+)
+
+// Enum value maps for ReadLayerRequest_Mode.
+var (
+	ReadLayerRequest_Mode_name = map[int32]string{
+		0: "needed",
+		1: "optional",
+		2: "from_store",
+		3: "from_cache",
+	}
+	ReadLayerRequest_Mode_value = map[string]int32{
+		"needed":     0,
+		"optional":   1,
+		"from_store": 2,
+		"from_cache": 3,
+	}
+)
+
+func (x ReadLayerRequest_Mode) Enum() *ReadLayerRequest_Mode {
+	p := new(ReadLayerRequest_Mode)
+	*p = x
+	return p
+}
+
+func (x ReadLayerRequest_Mode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReadLayerRequest_Mode) Descriptor() protoreflect.EnumDescriptor {
+	return file_node_v1_images_proto_enumTypes[0].Descriptor()
+}
+
+func (ReadLayerRequest_Mode) Type() protoreflect.EnumType {
+	return &file_node_v1_images_proto_enumTypes[0]
+}
+
+func (x ReadLayerRequest_Mode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReadLayerRequest_Mode.Descriptor instead.
+func (ReadLayerRequest_Mode) EnumDescriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{12, 0}
+}
+
 // Image is an OCI image that has been converted, or a snapshot.
 type Image struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -40,12 +96,12 @@ type Image struct {
 	ConfirmedBy string `protobuf:"bytes,30,opt,name=confirmed_by,json=confirmedBy,proto3" json:"confirmed_by,omitempty"`
 	// The store has had the name's record of this.
 	Recorded bool `protobuf:"varint,7,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	// Its manifest has all of its volumes. Older records lack them.
+	HasVolumes bool `protobuf:"varint,40,opt,name=has_volumes,json=hasVolumes,proto3" json:"has_volumes,omitempty"`
 	// If it is a snapshot, when that expires, in microseconds since 1970.
 	ExpiresUs int64 `protobuf:"varint,580,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
 	// If it is a snapshot, whose.
 	Tenant string `protobuf:"bytes,800,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// The names in it whose numbers no sandbox has: USER or :GROUP.
-	HighNames []string `protobuf:"bytes,9,rep,name=high_names,json=highNames,proto3" json:"high_names,omitempty"`
 	// The worker that made its last layer, if one did. Others read from there until the store has it.
 	Maker *Peer `protobuf:"bytes,10,opt,name=maker,proto3" json:"maker,omitempty"`
 	// Where its arc begins on the ring of workers, which a few images of one base share. 0 leaves that to its name.
@@ -144,6 +200,13 @@ func (x *Image) GetRecorded() bool {
 	return false
 }
 
+func (x *Image) GetHasVolumes() bool {
+	if x != nil {
+		return x.HasVolumes
+	}
+	return false
+}
+
 func (x *Image) GetExpiresUs() int64 {
 	if x != nil {
 		return x.ExpiresUs
@@ -156,13 +219,6 @@ func (x *Image) GetTenant() string {
 		return x.Tenant
 	}
 	return ""
-}
-
-func (x *Image) GetHighNames() []string {
-	if x != nil {
-		return x.HighNames
-	}
-	return nil
 }
 
 func (x *Image) GetMaker() *Peer {
@@ -268,7 +324,9 @@ type PrepareImageRequest struct {
 	// What the scheduler has for the name, if this cell keeps it. Another collector may have given it that.
 	Known *Image `protobuf:"bytes,4,opt,name=known,proto3" json:"known,omitempty"`
 	// All of the cluster's collectors. It is sent now and then.
-	Collectors    []*Peer `protobuf:"bytes,6,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	Collectors []*Peer `protobuf:"bytes,6,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	// Another collector may be converting it. If this one has nothing for the name, and nor has the store, it is to do nothing.
+	OnlyIfPulled  bool `protobuf:"varint,7,opt,name=only_if_pulled,json=onlyIfPulled,proto3" json:"only_if_pulled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +403,13 @@ func (x *PrepareImageRequest) GetCollectors() []*Peer {
 	return nil
 }
 
+func (x *PrepareImageRequest) GetOnlyIfPulled() bool {
+	if x != nil {
+		return x.OnlyIfPulled
+	}
+	return false
+}
+
 // PrepareImageResponse has a status, an image or an error. An error comes with a status if the name's digest is known.
 type PrepareImageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -419,9 +484,11 @@ func (x *PrepareImageResponse) GetGoodForMs() uint32 {
 
 // Peer is where a worker or a collector is.
 type Peer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cell    uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Set only for collectors, in the list that their own ledger gives them.
+	Zone          string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,6 +537,13 @@ func (x *Peer) GetAddress() string {
 	return ""
 }
 
+func (x *Peer) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type ConvertLayerRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Image        string                 `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
@@ -480,7 +554,11 @@ type ConvertLayerRequest struct {
 	// Its place in the image, from 1, for errors.
 	Number uint32 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	// Convert it even if the store has a record of it.
-	Again         bool `protobuf:"varint,6,opt,name=again,proto3" json:"again,omitempty"`
+	Again bool `protobuf:"varint,6,opt,name=again,proto3" json:"again,omitempty"`
+	// The collectors of the image's cell, some of which are to cache it.
+	CellCollectors []*Peer `protobuf:"bytes,7,rep,name=cell_collectors,json=cellCollectors,proto3" json:"cell_collectors,omitempty"`
+	// The store is down, so it is enough that those have it.
+	WithoutStore  bool `protobuf:"varint,8,opt,name=without_store,json=withoutStore,proto3" json:"without_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +631,20 @@ func (x *ConvertLayerRequest) GetNumber() uint32 {
 func (x *ConvertLayerRequest) GetAgain() bool {
 	if x != nil {
 		return x.Again
+	}
+	return false
+}
+
+func (x *ConvertLayerRequest) GetCellCollectors() []*Peer {
+	if x != nil {
+		return x.CellCollectors
+	}
+	return nil
+}
+
+func (x *ConvertLayerRequest) GetWithoutStore() bool {
+	if x != nil {
+		return x.WithoutStore
 	}
 	return false
 }
@@ -642,7 +734,9 @@ type FindLayerRequest struct {
 	// If set, the caller has some of the layer, and will send that to others.
 	Holder *LayerHolder `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	// If set, what the caller's sandboxes read first.
-	Reads         *StartupReads `protobuf:"bytes,3,opt,name=reads,proto3" json:"reads,omitempty"`
+	Reads *StartupReads `protobuf:"bytes,3,opt,name=reads,proto3" json:"reads,omitempty"`
+	// The holder is fetching the layer now, and will fetch for others too.
+	IsFetching    bool `protobuf:"varint,4,opt,name=is_fetching,json=isFetching,proto3" json:"is_fetching,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,11 +792,20 @@ func (x *FindLayerRequest) GetReads() *StartupReads {
 	return nil
 }
 
+func (x *FindLayerRequest) GetIsFetching() bool {
+	if x != nil {
+		return x.IsFetching
+	}
+	return false
+}
+
 type FindLayerResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Holders []*LayerHolder         `protobuf:"bytes,1,rep,name=holders,proto3" json:"holders,omitempty"`
 	// The numbers of the chunks that sandboxes usually read first, in order.
 	StartupChunks []uint32 `protobuf:"varint,2,rep,packed,name=startup_chunks,json=startupChunks,proto3" json:"startup_chunks,omitempty"`
+	// If many workers are fetching the layer, those through which the holder that asked may read.
+	Relays        []*Peer `protobuf:"bytes,3,rep,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,6 +850,13 @@ func (x *FindLayerResponse) GetHolders() []*LayerHolder {
 func (x *FindLayerResponse) GetStartupChunks() []uint32 {
 	if x != nil {
 		return x.StartupChunks
+	}
+	return nil
+}
+
+func (x *FindLayerResponse) GetRelays() []*Peer {
+	if x != nil {
+		return x.Relays
 	}
 	return nil
 }
@@ -906,6 +1016,7 @@ type ReadLayerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layer         *ImageLayer            `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`
 	Ranges        []*ByteRange           `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Mode          ReadLayerRequest_Mode  `protobuf:"varint,3,opt,name=mode,proto3,enum=swarmbox.node.v1.ReadLayerRequest_Mode" json:"mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -954,6 +1065,74 @@ func (x *ReadLayerRequest) GetRanges() []*ByteRange {
 	return nil
 }
 
+func (x *ReadLayerRequest) GetMode() ReadLayerRequest_Mode {
+	if x != nil {
+		return x.Mode
+	}
+	return ReadLayerRequest_needed
+}
+
+type CacheLayerRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Layer  *ImageLayer            `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`
+	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The part that begins there. If this is empty, the collector reads what it lacks of that span from the store.
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheLayerRequest) Reset() {
+	*x = CacheLayerRequest{}
+	mi := &file_node_v1_images_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheLayerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheLayerRequest) ProtoMessage() {}
+
+func (x *CacheLayerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_images_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheLayerRequest.ProtoReflect.Descriptor instead.
+func (*CacheLayerRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_images_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CacheLayerRequest) GetLayer() *ImageLayer {
+	if x != nil {
+		return x.Layer
+	}
+	return nil
+}
+
+func (x *CacheLayerRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *CacheLayerRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type ByteRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -964,7 +1143,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_node_v1_images_proto_msgTypes[13]
+	mi := &file_node_v1_images_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1155,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[13]
+	mi := &file_node_v1_images_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1168,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{13}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ByteRange) GetOffset() uint64 {
@@ -1016,7 +1195,7 @@ type ReadLayerResponse struct {
 
 func (x *ReadLayerResponse) Reset() {
 	*x = ReadLayerResponse{}
-	mi := &file_node_v1_images_proto_msgTypes[14]
+	mi := &file_node_v1_images_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1207,7 @@ func (x *ReadLayerResponse) String() string {
 func (*ReadLayerResponse) ProtoMessage() {}
 
 func (x *ReadLayerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[14]
+	mi := &file_node_v1_images_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1220,7 @@ func (x *ReadLayerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLayerResponse.ProtoReflect.Descriptor instead.
 func (*ReadLayerResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{14}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadLayerResponse) GetData() []byte {
@@ -1062,7 +1241,7 @@ type UseImageRequest struct {
 
 func (x *UseImageRequest) Reset() {
 	*x = UseImageRequest{}
-	mi := &file_node_v1_images_proto_msgTypes[15]
+	mi := &file_node_v1_images_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1253,7 @@ func (x *UseImageRequest) String() string {
 func (*UseImageRequest) ProtoMessage() {}
 
 func (x *UseImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[15]
+	mi := &file_node_v1_images_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1266,7 @@ func (x *UseImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UseImageRequest.ProtoReflect.Descriptor instead.
 func (*UseImageRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{15}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UseImageRequest) GetFile() *ImageFile {
@@ -1114,7 +1293,7 @@ type UseImageResponse struct {
 
 func (x *UseImageResponse) Reset() {
 	*x = UseImageResponse{}
-	mi := &file_node_v1_images_proto_msgTypes[16]
+	mi := &file_node_v1_images_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1305,7 @@ func (x *UseImageResponse) String() string {
 func (*UseImageResponse) ProtoMessage() {}
 
 func (x *UseImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[16]
+	mi := &file_node_v1_images_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1318,7 @@ func (x *UseImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UseImageResponse.ProtoReflect.Descriptor instead.
 func (*UseImageResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{16}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UseImageResponse) GetCollectors() []*Peer {
@@ -1160,7 +1339,7 @@ type CellCollectors struct {
 
 func (x *CellCollectors) Reset() {
 	*x = CellCollectors{}
-	mi := &file_node_v1_images_proto_msgTypes[17]
+	mi := &file_node_v1_images_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1351,7 @@ func (x *CellCollectors) String() string {
 func (*CellCollectors) ProtoMessage() {}
 
 func (x *CellCollectors) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[17]
+	mi := &file_node_v1_images_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1364,7 @@ func (x *CellCollectors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellCollectors.ProtoReflect.Descriptor instead.
 func (*CellCollectors) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{17}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CellCollectors) GetCell() uint32 {
@@ -1213,7 +1392,7 @@ type StoreLayerRequest struct {
 
 func (x *StoreLayerRequest) Reset() {
 	*x = StoreLayerRequest{}
-	mi := &file_node_v1_images_proto_msgTypes[18]
+	mi := &file_node_v1_images_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1404,7 @@ func (x *StoreLayerRequest) String() string {
 func (*StoreLayerRequest) ProtoMessage() {}
 
 func (x *StoreLayerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[18]
+	mi := &file_node_v1_images_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1417,7 @@ func (x *StoreLayerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLayerRequest.ProtoReflect.Descriptor instead.
 func (*StoreLayerRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{18}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoreLayerRequest) GetLayer() *ImageLayer {
@@ -1269,7 +1448,7 @@ type KeepImageRequest struct {
 
 func (x *KeepImageRequest) Reset() {
 	*x = KeepImageRequest{}
-	mi := &file_node_v1_images_proto_msgTypes[19]
+	mi := &file_node_v1_images_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1460,7 @@ func (x *KeepImageRequest) String() string {
 func (*KeepImageRequest) ProtoMessage() {}
 
 func (x *KeepImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[19]
+	mi := &file_node_v1_images_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1473,7 @@ func (x *KeepImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepImageRequest.ProtoReflect.Descriptor instead.
 func (*KeepImageRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{19}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeepImageRequest) GetRoot() string {
@@ -1337,7 +1516,7 @@ type KeepImageResponse struct {
 
 func (x *KeepImageResponse) Reset() {
 	*x = KeepImageResponse{}
-	mi := &file_node_v1_images_proto_msgTypes[20]
+	mi := &file_node_v1_images_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1528,7 @@ func (x *KeepImageResponse) String() string {
 func (*KeepImageResponse) ProtoMessage() {}
 
 func (x *KeepImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[20]
+	mi := &file_node_v1_images_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1541,7 @@ func (x *KeepImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepImageResponse.ProtoReflect.Descriptor instead.
 func (*KeepImageResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{20}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KeepImageResponse) GetMissing() []*ImageLayer {
@@ -1400,7 +1579,7 @@ type ImageRecord struct {
 
 func (x *ImageRecord) Reset() {
 	*x = ImageRecord{}
-	mi := &file_node_v1_images_proto_msgTypes[21]
+	mi := &file_node_v1_images_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1591,7 @@ func (x *ImageRecord) String() string {
 func (*ImageRecord) ProtoMessage() {}
 
 func (x *ImageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[21]
+	mi := &file_node_v1_images_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1604,7 @@ func (x *ImageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageRecord.ProtoReflect.Descriptor instead.
 func (*ImageRecord) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{21}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ImageRecord) GetImage() *Image {
@@ -1490,7 +1669,7 @@ type ChunksNeeded struct {
 
 func (x *ChunksNeeded) Reset() {
 	*x = ChunksNeeded{}
-	mi := &file_node_v1_images_proto_msgTypes[22]
+	mi := &file_node_v1_images_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1681,7 @@ func (x *ChunksNeeded) String() string {
 func (*ChunksNeeded) ProtoMessage() {}
 
 func (x *ChunksNeeded) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_images_proto_msgTypes[22]
+	mi := &file_node_v1_images_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1694,7 @@ func (x *ChunksNeeded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunksNeeded.ProtoReflect.Descriptor instead.
 func (*ChunksNeeded) Descriptor() ([]byte, []int) {
-	return file_node_v1_images_proto_rawDescGZIP(), []int{22}
+	return file_node_v1_images_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChunksNeeded) GetId() uint64 {
@@ -1571,7 +1750,7 @@ var File_node_v1_images_proto protoreflect.FileDescriptor
 
 const file_node_v1_images_proto_rawDesc = "" +
 	"\n" +
-	"\x14node/v1/images.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x16node/v1/manifest.proto\"\x8e\x04\n" +
+	"\x14node/v1/images.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x16node/v1/manifest.proto\"\x96\x04\n" +
 	"\x05Image\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.swarmbox.v1.ImageConfigR\x06config\x12/\n" +
@@ -1582,21 +1761,22 @@ const file_node_v1_images_proto_rawDesc = "" +
 	"collectors\x12!\n" +
 	"\fconfirmed_ms\x18\x06 \x01(\x03R\vconfirmedMs\x12!\n" +
 	"\fconfirmed_by\x18\x1e \x01(\tR\vconfirmedBy\x12\x1a\n" +
-	"\brecorded\x18\a \x01(\bR\brecorded\x12\x1e\n" +
+	"\brecorded\x18\a \x01(\bR\brecorded\x12\x1f\n" +
+	"\vhas_volumes\x18( \x01(\bR\n" +
+	"hasVolumes\x12\x1e\n" +
 	"\n" +
 	"expires_us\x18\xc4\x04 \x01(\x03R\texpiresUs\x12\x17\n" +
-	"\x06tenant\x18\xa0\x06 \x01(\tR\x06tenant\x12\x1d\n" +
-	"\n" +
-	"high_names\x18\t \x03(\tR\thighNames\x12,\n" +
+	"\x06tenant\x18\xa0\x06 \x01(\tR\x06tenant\x12,\n" +
 	"\x05maker\x18\n" +
 	" \x01(\v2\x16.swarmbox.node.v1.PeerR\x05maker\x12\x14\n" +
 	"\x05point\x18\x0f \x01(\x06R\x05point\x12/\n" +
 	"\x06puller\x18\xb0\x04 \x01(\v2\x16.swarmbox.node.v1.PeerR\x06puller\x12!\n" +
-	"\fsource_cells\x18\x10 \x03(\rR\vsourceCellsJ\x04\b\b\x10\t\"a\n" +
+	"\fsource_cells\x18\x10 \x03(\rR\vsourceCellsJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"a\n" +
 	"\tImageFile\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1a\n" +
-	"\bmanifest\x18\x05 \x01(\fR\bmanifestJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x89\x02\n" +
+	"\bmanifest\x18\x05 \x01(\fR\bmanifestJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xaf\x02\n" +
 	"\x13PrepareImageRequest\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12>\n" +
 	"\rregistry_auth\x18\x02 \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\x12\x18\n" +
@@ -1605,36 +1785,43 @@ const file_node_v1_images_proto_rawDesc = "" +
 	"\x05known\x18\x04 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05known\x126\n" +
 	"\n" +
 	"collectors\x18\x06 \x03(\v2\x16.swarmbox.node.v1.PeerR\n" +
-	"collectors\"\xbb\x01\n" +
+	"collectors\x12$\n" +
+	"\x0eonly_if_pulled\x18\a \x01(\bR\fonlyIfPulled\"\xbb\x01\n" +
 	"\x14PrepareImageResponse\x12*\n" +
 	"\x06status\x18\x01 \x01(\v2\x12.swarmbox.v1.ImageR\x06status\x12-\n" +
 	"\x05image\x18\x02 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12\x1e\n" +
-	"\vgood_for_ms\x18\x04 \x01(\rR\tgoodForMs\"4\n" +
+	"\vgood_for_ms\x18\x04 \x01(\rR\tgoodForMs\"H\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xc7\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\"\xad\x02\n" +
 	"\x13ConvertLayerRequest\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12>\n" +
 	"\rregistry_auth\x18\x02 \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\tR\x06digest\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\rR\x06number\x12\x14\n" +
-	"\x05again\x18\x06 \x01(\bR\x05again\"\xd3\x01\n" +
+	"\x05again\x18\x06 \x01(\bR\x05again\x12?\n" +
+	"\x0fcell_collectors\x18\a \x03(\v2\x16.swarmbox.node.v1.PeerR\x0ecellCollectors\x12#\n" +
+	"\rwithout_store\x18\b \x01(\bR\fwithoutStore\"\xd3\x01\n" +
 	"\x14ConvertLayerProgress\x12)\n" +
 	"\x10downloaded_bytes\x18\x01 \x01(\x03R\x0fdownloadedBytes\x12\x1c\n" +
 	"\n" +
 	"in_the_way\x18\x02 \x01(\bR\binTheWay\x122\n" +
 	"\x05layer\x18\x03 \x01(\v2\x1c.swarmbox.node.v1.ImageLayerR\x05layer\x12(\n" +
 	"\x05error\x18\x04 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12\x14\n" +
-	"\x05point\x18\x05 \x01(\x06R\x05point\"\x97\x01\n" +
+	"\x05point\x18\x05 \x01(\x06R\x05point\"\xb8\x01\n" +
 	"\x10FindLayerRequest\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x125\n" +
 	"\x06holder\x18\x02 \x01(\v2\x1d.swarmbox.node.v1.LayerHolderR\x06holder\x124\n" +
-	"\x05reads\x18\x03 \x01(\v2\x1e.swarmbox.node.v1.StartupReadsR\x05reads\"s\n" +
+	"\x05reads\x18\x03 \x01(\v2\x1e.swarmbox.node.v1.StartupReadsR\x05reads\x12\x1f\n" +
+	"\vis_fetching\x18\x04 \x01(\bR\n" +
+	"isFetching\"\xa3\x01\n" +
 	"\x11FindLayerResponse\x127\n" +
 	"\aholders\x18\x01 \x03(\v2\x1d.swarmbox.node.v1.LayerHolderR\aholders\x12%\n" +
-	"\x0estartup_chunks\x18\x02 \x03(\rR\rstartupChunks\"V\n" +
+	"\x0estartup_chunks\x18\x02 \x03(\rR\rstartupChunks\x12.\n" +
+	"\x06relays\x18\x03 \x03(\v2\x16.swarmbox.node.v1.PeerR\x06relays\"V\n" +
 	"\vLayerHolder\x12.\n" +
 	"\x06worker\x18\x01 \x01(\v2\x16.swarmbox.node.v1.PeerR\x06worker\x12\x17\n" +
 	"\ahas_all\x18\x02 \x01(\bR\x06hasAll\"<\n" +
@@ -1642,10 +1829,23 @@ const file_node_v1_images_proto_rawDesc = "" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x16\n" +
 	"\x06chunks\x18\x02 \x03(\rR\x06chunks\"I\n" +
 	"\rStartupRecord\x128\n" +
-	"\areports\x18\x01 \x03(\v2\x1e.swarmbox.node.v1.StartupReadsR\areports\"{\n" +
+	"\areports\x18\x01 \x03(\v2\x1e.swarmbox.node.v1.StartupReadsR\areports\"\xfa\x01\n" +
 	"\x10ReadLayerRequest\x122\n" +
 	"\x05layer\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.ImageLayerR\x05layer\x123\n" +
-	"\x06ranges\x18\x02 \x03(\v2\x1b.swarmbox.node.v1.ByteRangeR\x06ranges\"9\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x1b.swarmbox.node.v1.ByteRangeR\x06ranges\x12;\n" +
+	"\x04mode\x18\x03 \x01(\x0e2'.swarmbox.node.v1.ReadLayerRequest.ModeR\x04mode\"@\n" +
+	"\x04Mode\x12\n" +
+	"\n" +
+	"\x06needed\x10\x00\x12\f\n" +
+	"\boptional\x10\x01\x12\x0e\n" +
+	"\n" +
+	"from_store\x10\x02\x12\x0e\n" +
+	"\n" +
+	"from_cache\x10\x03\"s\n" +
+	"\x11CacheLayerRequest\x122\n" +
+	"\x05layer\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.ImageLayerR\x05layer\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"9\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\rR\x05bytes\"'\n" +
@@ -1700,71 +1900,78 @@ func file_node_v1_images_proto_rawDescGZIP() []byte {
 	return file_node_v1_images_proto_rawDescData
 }
 
-var file_node_v1_images_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_node_v1_images_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_node_v1_images_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_node_v1_images_proto_goTypes = []any{
-	(*Image)(nil),                // 0: swarmbox.node.v1.Image
-	(*ImageFile)(nil),            // 1: swarmbox.node.v1.ImageFile
-	(*PrepareImageRequest)(nil),  // 2: swarmbox.node.v1.PrepareImageRequest
-	(*PrepareImageResponse)(nil), // 3: swarmbox.node.v1.PrepareImageResponse
-	(*Peer)(nil),                 // 4: swarmbox.node.v1.Peer
-	(*ConvertLayerRequest)(nil),  // 5: swarmbox.node.v1.ConvertLayerRequest
-	(*ConvertLayerProgress)(nil), // 6: swarmbox.node.v1.ConvertLayerProgress
-	(*FindLayerRequest)(nil),     // 7: swarmbox.node.v1.FindLayerRequest
-	(*FindLayerResponse)(nil),    // 8: swarmbox.node.v1.FindLayerResponse
-	(*LayerHolder)(nil),          // 9: swarmbox.node.v1.LayerHolder
-	(*StartupReads)(nil),         // 10: swarmbox.node.v1.StartupReads
-	(*StartupRecord)(nil),        // 11: swarmbox.node.v1.StartupRecord
-	(*ReadLayerRequest)(nil),     // 12: swarmbox.node.v1.ReadLayerRequest
-	(*ByteRange)(nil),            // 13: swarmbox.node.v1.ByteRange
-	(*ReadLayerResponse)(nil),    // 14: swarmbox.node.v1.ReadLayerResponse
-	(*UseImageRequest)(nil),      // 15: swarmbox.node.v1.UseImageRequest
-	(*UseImageResponse)(nil),     // 16: swarmbox.node.v1.UseImageResponse
-	(*CellCollectors)(nil),       // 17: swarmbox.node.v1.CellCollectors
-	(*StoreLayerRequest)(nil),    // 18: swarmbox.node.v1.StoreLayerRequest
-	(*KeepImageRequest)(nil),     // 19: swarmbox.node.v1.KeepImageRequest
-	(*KeepImageResponse)(nil),    // 20: swarmbox.node.v1.KeepImageResponse
-	(*ImageRecord)(nil),          // 21: swarmbox.node.v1.ImageRecord
-	(*ChunksNeeded)(nil),         // 22: swarmbox.node.v1.ChunksNeeded
-	(*v1.ImageConfig)(nil),       // 23: swarmbox.v1.ImageConfig
-	(*v1.RegistryAuth)(nil),      // 24: swarmbox.v1.RegistryAuth
-	(*v1.Image)(nil),             // 25: swarmbox.v1.Image
-	(*v1.Error)(nil),             // 26: swarmbox.v1.Error
-	(*ImageLayer)(nil),           // 27: swarmbox.node.v1.ImageLayer
+	(ReadLayerRequest_Mode)(0),   // 0: swarmbox.node.v1.ReadLayerRequest.Mode
+	(*Image)(nil),                // 1: swarmbox.node.v1.Image
+	(*ImageFile)(nil),            // 2: swarmbox.node.v1.ImageFile
+	(*PrepareImageRequest)(nil),  // 3: swarmbox.node.v1.PrepareImageRequest
+	(*PrepareImageResponse)(nil), // 4: swarmbox.node.v1.PrepareImageResponse
+	(*Peer)(nil),                 // 5: swarmbox.node.v1.Peer
+	(*ConvertLayerRequest)(nil),  // 6: swarmbox.node.v1.ConvertLayerRequest
+	(*ConvertLayerProgress)(nil), // 7: swarmbox.node.v1.ConvertLayerProgress
+	(*FindLayerRequest)(nil),     // 8: swarmbox.node.v1.FindLayerRequest
+	(*FindLayerResponse)(nil),    // 9: swarmbox.node.v1.FindLayerResponse
+	(*LayerHolder)(nil),          // 10: swarmbox.node.v1.LayerHolder
+	(*StartupReads)(nil),         // 11: swarmbox.node.v1.StartupReads
+	(*StartupRecord)(nil),        // 12: swarmbox.node.v1.StartupRecord
+	(*ReadLayerRequest)(nil),     // 13: swarmbox.node.v1.ReadLayerRequest
+	(*CacheLayerRequest)(nil),    // 14: swarmbox.node.v1.CacheLayerRequest
+	(*ByteRange)(nil),            // 15: swarmbox.node.v1.ByteRange
+	(*ReadLayerResponse)(nil),    // 16: swarmbox.node.v1.ReadLayerResponse
+	(*UseImageRequest)(nil),      // 17: swarmbox.node.v1.UseImageRequest
+	(*UseImageResponse)(nil),     // 18: swarmbox.node.v1.UseImageResponse
+	(*CellCollectors)(nil),       // 19: swarmbox.node.v1.CellCollectors
+	(*StoreLayerRequest)(nil),    // 20: swarmbox.node.v1.StoreLayerRequest
+	(*KeepImageRequest)(nil),     // 21: swarmbox.node.v1.KeepImageRequest
+	(*KeepImageResponse)(nil),    // 22: swarmbox.node.v1.KeepImageResponse
+	(*ImageRecord)(nil),          // 23: swarmbox.node.v1.ImageRecord
+	(*ChunksNeeded)(nil),         // 24: swarmbox.node.v1.ChunksNeeded
+	(*v1.ImageConfig)(nil),       // 25: swarmbox.v1.ImageConfig
+	(*v1.RegistryAuth)(nil),      // 26: swarmbox.v1.RegistryAuth
+	(*v1.Image)(nil),             // 27: swarmbox.v1.Image
+	(*v1.Error)(nil),             // 28: swarmbox.v1.Error
+	(*ImageLayer)(nil),           // 29: swarmbox.node.v1.ImageLayer
 }
 var file_node_v1_images_proto_depIdxs = []int32{
-	23, // 0: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
-	1,  // 1: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
-	4,  // 2: swarmbox.node.v1.Image.maker:type_name -> swarmbox.node.v1.Peer
-	4,  // 3: swarmbox.node.v1.Image.puller:type_name -> swarmbox.node.v1.Peer
-	24, // 4: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	0,  // 5: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
-	4,  // 6: swarmbox.node.v1.PrepareImageRequest.collectors:type_name -> swarmbox.node.v1.Peer
-	25, // 7: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
-	0,  // 8: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
-	26, // 9: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
-	24, // 10: swarmbox.node.v1.ConvertLayerRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	27, // 11: swarmbox.node.v1.ConvertLayerProgress.layer:type_name -> swarmbox.node.v1.ImageLayer
-	26, // 12: swarmbox.node.v1.ConvertLayerProgress.error:type_name -> swarmbox.v1.Error
-	9,  // 13: swarmbox.node.v1.FindLayerRequest.holder:type_name -> swarmbox.node.v1.LayerHolder
-	10, // 14: swarmbox.node.v1.FindLayerRequest.reads:type_name -> swarmbox.node.v1.StartupReads
-	9,  // 15: swarmbox.node.v1.FindLayerResponse.holders:type_name -> swarmbox.node.v1.LayerHolder
-	4,  // 16: swarmbox.node.v1.LayerHolder.worker:type_name -> swarmbox.node.v1.Peer
-	10, // 17: swarmbox.node.v1.StartupRecord.reports:type_name -> swarmbox.node.v1.StartupReads
-	27, // 18: swarmbox.node.v1.ReadLayerRequest.layer:type_name -> swarmbox.node.v1.ImageLayer
-	13, // 19: swarmbox.node.v1.ReadLayerRequest.ranges:type_name -> swarmbox.node.v1.ByteRange
-	1,  // 20: swarmbox.node.v1.UseImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
-	12, // 21: swarmbox.node.v1.UseImageRequest.failed:type_name -> swarmbox.node.v1.ReadLayerRequest
-	4,  // 22: swarmbox.node.v1.UseImageResponse.collectors:type_name -> swarmbox.node.v1.Peer
-	27, // 23: swarmbox.node.v1.StoreLayerRequest.layer:type_name -> swarmbox.node.v1.ImageLayer
-	0,  // 24: swarmbox.node.v1.KeepImageRequest.image:type_name -> swarmbox.node.v1.Image
-	27, // 25: swarmbox.node.v1.KeepImageResponse.missing:type_name -> swarmbox.node.v1.ImageLayer
-	0,  // 26: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
-	26, // 27: swarmbox.node.v1.ImageRecord.error:type_name -> swarmbox.v1.Error
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	25, // 0: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
+	2,  // 1: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
+	5,  // 2: swarmbox.node.v1.Image.maker:type_name -> swarmbox.node.v1.Peer
+	5,  // 3: swarmbox.node.v1.Image.puller:type_name -> swarmbox.node.v1.Peer
+	26, // 4: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	1,  // 5: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
+	5,  // 6: swarmbox.node.v1.PrepareImageRequest.collectors:type_name -> swarmbox.node.v1.Peer
+	27, // 7: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
+	1,  // 8: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
+	28, // 9: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
+	26, // 10: swarmbox.node.v1.ConvertLayerRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	5,  // 11: swarmbox.node.v1.ConvertLayerRequest.cell_collectors:type_name -> swarmbox.node.v1.Peer
+	29, // 12: swarmbox.node.v1.ConvertLayerProgress.layer:type_name -> swarmbox.node.v1.ImageLayer
+	28, // 13: swarmbox.node.v1.ConvertLayerProgress.error:type_name -> swarmbox.v1.Error
+	10, // 14: swarmbox.node.v1.FindLayerRequest.holder:type_name -> swarmbox.node.v1.LayerHolder
+	11, // 15: swarmbox.node.v1.FindLayerRequest.reads:type_name -> swarmbox.node.v1.StartupReads
+	10, // 16: swarmbox.node.v1.FindLayerResponse.holders:type_name -> swarmbox.node.v1.LayerHolder
+	5,  // 17: swarmbox.node.v1.FindLayerResponse.relays:type_name -> swarmbox.node.v1.Peer
+	5,  // 18: swarmbox.node.v1.LayerHolder.worker:type_name -> swarmbox.node.v1.Peer
+	11, // 19: swarmbox.node.v1.StartupRecord.reports:type_name -> swarmbox.node.v1.StartupReads
+	29, // 20: swarmbox.node.v1.ReadLayerRequest.layer:type_name -> swarmbox.node.v1.ImageLayer
+	15, // 21: swarmbox.node.v1.ReadLayerRequest.ranges:type_name -> swarmbox.node.v1.ByteRange
+	0,  // 22: swarmbox.node.v1.ReadLayerRequest.mode:type_name -> swarmbox.node.v1.ReadLayerRequest.Mode
+	29, // 23: swarmbox.node.v1.CacheLayerRequest.layer:type_name -> swarmbox.node.v1.ImageLayer
+	2,  // 24: swarmbox.node.v1.UseImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
+	13, // 25: swarmbox.node.v1.UseImageRequest.failed:type_name -> swarmbox.node.v1.ReadLayerRequest
+	5,  // 26: swarmbox.node.v1.UseImageResponse.collectors:type_name -> swarmbox.node.v1.Peer
+	29, // 27: swarmbox.node.v1.StoreLayerRequest.layer:type_name -> swarmbox.node.v1.ImageLayer
+	1,  // 28: swarmbox.node.v1.KeepImageRequest.image:type_name -> swarmbox.node.v1.Image
+	29, // 29: swarmbox.node.v1.KeepImageResponse.missing:type_name -> swarmbox.node.v1.ImageLayer
+	1,  // 30: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
+	28, // 31: swarmbox.node.v1.ImageRecord.error:type_name -> swarmbox.v1.Error
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_images_proto_init() }
@@ -1778,13 +1985,14 @@ func file_node_v1_images_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_images_proto_rawDesc), len(file_node_v1_images_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   23,
+			NumEnums:      1,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_node_v1_images_proto_goTypes,
 		DependencyIndexes: file_node_v1_images_proto_depIdxs,
+		EnumInfos:         file_node_v1_images_proto_enumTypes,
 		MessageInfos:      file_node_v1_images_proto_msgTypes,
 	}.Build()
 	File_node_v1_images_proto = out.File

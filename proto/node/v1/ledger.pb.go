@@ -1732,10 +1732,8 @@ func (x *Digest) GetMissingWorkers() []string {
 }
 
 type StatusRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Ids   []*ID                  `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
-	// The caller decodes the labels itself. A scheduler that has yet to be upgraded does not.
-	EncodedLabels bool `protobuf:"varint,910,opt,name=encoded_labels,json=encodedLabels,proto3" json:"encoded_labels,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []*ID                  `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1777,13 +1775,6 @@ func (x *StatusRequest) GetIds() []*ID {
 	return nil
 }
 
-func (x *StatusRequest) GetEncodedLabels() bool {
-	if x != nil {
-		return x.EncodedLabels
-	}
-	return false
-}
-
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Either sandbox or error is set.
@@ -1794,8 +1785,9 @@ type Status struct {
 	// Its result, once stored.
 	Result *Extent `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
 	// The ledger has yet to hear of it, and its worker's news is held up while its lease goes on. That can last for long.
+	// With an error, it says that the worker's state is overdue, which its verdict will end.
 	HeldUp bool `protobuf:"varint,160,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
-	// The sandbox's, as a swarmbox.ledger.v1.Labels, if they were asked for encoded.
+	// The sandbox's, as a swarmbox.ledger.v1.Labels, which the caller decodes.
 	Labels        []byte `protobuf:"bytes,910,opt,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2298,14 +2290,12 @@ func (x *KeysKeptResponse) GetRuns() []uint32 {
 type ListRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the live sandboxes that this is for, if set.
-	ForKill *KeptKill `protobuf:"bytes,640,opt,name=for_kill,json=forKill,proto3" json:"for_kill,omitempty"`
-	Run     string    `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	State   v1.State  `protobuf:"varint,2,opt,name=state,proto3,enum=swarmbox.v1.State" json:"state,omitempty"`
-	After   *ID       `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
-	Limit   uint32    `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	Label   string    `protobuf:"bytes,120,opt,name=label,proto3" json:"label,omitempty"`
-	// As in StatusRequest.
-	EncodedLabels bool `protobuf:"varint,910,opt,name=encoded_labels,json=encodedLabels,proto3" json:"encoded_labels,omitempty"`
+	ForKill       *KeptKill `protobuf:"bytes,640,opt,name=for_kill,json=forKill,proto3" json:"for_kill,omitempty"`
+	Run           string    `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	State         v1.State  `protobuf:"varint,2,opt,name=state,proto3,enum=swarmbox.v1.State" json:"state,omitempty"`
+	After         *ID       `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         uint32    `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Label         string    `protobuf:"bytes,120,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2380,13 +2370,6 @@ func (x *ListRequest) GetLabel() string {
 		return x.Label
 	}
 	return ""
-}
-
-func (x *ListRequest) GetEncodedLabels() bool {
-	if x != nil {
-		return x.EncodedLabels
-	}
-	return false
 }
 
 type ListResponse struct {
@@ -3819,7 +3802,9 @@ type AnnounceResponse struct {
 	// A segment that its life outlasted by this long, outages aside, has only results whose statuses had expired.
 	RecentMs int64 `protobuf:"varint,200,opt,name=recent_ms,json=recentMs,proto3" json:"recent_ms,omitempty"`
 	// DueNotes has something.
-	NotesDue      bool `protobuf:"varint,100,opt,name=notes_due,json=notesDue,proto3" json:"notes_due,omitempty"`
+	NotesDue bool `protobuf:"varint,100,opt,name=notes_due,json=notesDue,proto3" json:"notes_due,omitempty"`
+	// The cell's live collectors, with their zones.
+	Collectors    []*Peer `protobuf:"bytes,101,rep,name=collectors,proto3" json:"collectors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3973,6 +3958,13 @@ func (x *AnnounceResponse) GetNotesDue() bool {
 	return false
 }
 
+func (x *AnnounceResponse) GetCollectors() []*Peer {
+	if x != nil {
+		return x.Collectors
+	}
+	return nil
+}
+
 type CommitRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Segment   *Segment               `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
@@ -4079,8 +4071,10 @@ type CommitResponse struct {
 	// A receipt for this commit, which the collector stores before it acknowledges anything. The notes of a cell that has no workers get none.
 	Receipt []byte `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The proof after this commit, and the life that it is of.
-	StoreProof    *StoreProof `protobuf:"bytes,1060,opt,name=store_proof,json=storeProof,proto3" json:"store_proof,omitempty"`
-	Life          uint64      `protobuf:"fixed64,1061,opt,name=life,proto3" json:"life,omitempty"`
+	StoreProof *StoreProof `protobuf:"bytes,1060,opt,name=store_proof,json=storeProof,proto3" json:"store_proof,omitempty"`
+	Life       uint64      `protobuf:"fixed64,1061,opt,name=life,proto3" json:"life,omitempty"`
+	// How long the commit took at the ledger, without its way there and back.
+	TookUs        uint32 `protobuf:"varint,4,opt,name=took_us,json=tookUs,proto3" json:"took_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4146,6 +4140,13 @@ func (x *CommitResponse) GetStoreProof() *StoreProof {
 func (x *CommitResponse) GetLife() uint64 {
 	if x != nil {
 		return x.Life
+	}
+	return 0
+}
+
+func (x *CommitResponse) GetTookUs() uint32 {
+	if x != nil {
+		return x.TookUs
 	}
 	return 0
 }
@@ -5010,7 +5011,7 @@ var File_node_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_node_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x14node/v1/ledger.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x17node/v1/collector.proto\x1a\x14node/v1/common.proto\x1a\x11node/v1/map.proto\x1a\x15node/v1/witness.proto\"\xff\x03\n" +
+	"\x14node/v1/ledger.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x17node/v1/collector.proto\x1a\x14node/v1/common.proto\x1a\x14node/v1/images.proto\x1a\x11node/v1/map.proto\x1a\x15node/v1/witness.proto\"\xff\x03\n" +
 	"\n" +
 	"WorkerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -5195,10 +5196,9 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x1aO\n" +
 	"\fShortOfEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x13.swarmbox.v1.SupplyR\x05value:\x028\x01\"_\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x13.swarmbox.v1.SupplyR\x05value:\x028\x01\"?\n" +
 	"\rStatusRequest\x12&\n" +
-	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\x12&\n" +
-	"\x0eencoded_labels\x18\x8e\a \x01(\bR\rencodedLabels\"\xe1\x01\n" +
+	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03idsJ\x06\b\x8e\a\x10\x8f\a\"\xe1\x01\n" +
 	"\x06Status\x12.\n" +
 	"\asandbox\x18\x01 \x01(\v2\x14.swarmbox.v1.SandboxR\asandbox\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12\x18\n" +
@@ -5240,15 +5240,14 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x10KeysKeptResponse\x12\x1d\n" +
 	"\n" +
 	"longest_ms\x18\x01 \x01(\x03R\tlongestMs\x12\x12\n" +
-	"\x04runs\x18\x02 \x03(\aR\x04runs\"\x81\x02\n" +
+	"\x04runs\x18\x02 \x03(\aR\x04runs\"\xe1\x01\n" +
 	"\vListRequest\x126\n" +
 	"\bfor_kill\x18\x80\x05 \x01(\v2\x1a.swarmbox.node.v1.KeptKillR\aforKill\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.swarmbox.v1.StateR\x05state\x12*\n" +
 	"\x05after\x18\x03 \x01(\v2\x14.swarmbox.node.v1.IDR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x14\n" +
-	"\x05label\x18x \x01(\tR\x05label\x12&\n" +
-	"\x0eencoded_labels\x18\x8e\a \x01(\bR\rencodedLabels\"\x86\x01\n" +
+	"\x05label\x18x \x01(\tR\x05labelJ\x06\b\x8e\a\x10\x8f\a\"\x86\x01\n" +
 	"\fListResponse\x122\n" +
 	"\tsandboxes\x18\x01 \x03(\v2\x14.swarmbox.v1.SandboxR\tsandboxes\x12\x14\n" +
 	"\x05stale\x18F \x01(\bR\x05stale\x12\x13\n" +
@@ -5368,7 +5367,7 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"NamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc3\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfb\x04\n" +
 	"\x10AnnounceResponse\x121\n" +
 	"\x06owners\x18\xa5\b \x01(\v2\x18.swarmbox.node.v1.OwnersR\x06owners\x12>\n" +
 	"\vstore_proof\x18\xa4\b \x01(\v2\x1c.swarmbox.node.v1.StoreProofR\n" +
@@ -5391,7 +5390,10 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\ffile_through\x18\x05 \x01(\x04R\vfileThrough\x12\x18\n" +
 	"\areindex\x18< \x01(\bR\areindex\x12\x1c\n" +
 	"\trecent_ms\x18\xc8\x01 \x01(\x03R\brecentMs\x12\x1b\n" +
-	"\tnotes_due\x18d \x01(\bR\bnotesDueJ\x04\b\x03\x10\x04\"\xf5\x03\n" +
+	"\tnotes_due\x18d \x01(\bR\bnotesDue\x126\n" +
+	"\n" +
+	"collectors\x18e \x03(\v2\x16.swarmbox.node.v1.PeerR\n" +
+	"collectorsJ\x04\b\x03\x10\x04\"\xf5\x03\n" +
 	"\rCommitRequest\x123\n" +
 	"\asegment\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\asegment\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12?\n" +
@@ -5408,14 +5410,15 @@ const file_node_v1_ledger_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x16\n" +
 	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x12\n" +
 	"\x04size\x18\x06 \x01(\rR\x04size\x12\x18\n" +
-	"\adamaged\x18< \x01(\bR\adamaged\"\xb2\x01\n" +
+	"\adamaged\x18< \x01(\bR\adamaged\"\xcb\x01\n" +
 	"\x0eCommitResponse\x12\x17\n" +
 	"\atoo_old\x18\x01 \x01(\bR\x06tooOld\x12\x18\n" +
 	"\arefused\x18\x02 \x03(\rR\arefused\x12\x18\n" +
 	"\areceipt\x18\x03 \x01(\fR\areceipt\x12>\n" +
 	"\vstore_proof\x18\xa4\b \x01(\v2\x1c.swarmbox.node.v1.StoreProofR\n" +
 	"storeProof\x12\x13\n" +
-	"\x04life\x18\xa5\b \x01(\x06R\x04life\"\xdb\x01\n" +
+	"\x04life\x18\xa5\b \x01(\x06R\x04life\x12\x17\n" +
+	"\atook_us\x18\x04 \x01(\rR\x06tookUs\"\xdb\x01\n" +
 	"\vFeedRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
@@ -5601,18 +5604,19 @@ var file_node_v1_ledger_proto_goTypes = []any{
 	(v1.State)(0),                   // 70: swarmbox.v1.State
 	(*Binding)(nil),                 // 71: swarmbox.node.v1.Binding
 	(*Segment)(nil),                 // 72: swarmbox.node.v1.Segment
-	(*Notes)(nil),                   // 73: swarmbox.node.v1.Notes
-	(*v1.Empty)(nil),                // 74: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),      // 75: swarmbox.v1.ListRunsRequest
-	(*v1.AcceptKeyLossRequest)(nil), // 76: swarmbox.v1.AcceptKeyLossRequest
-	(*FoundRequest)(nil),            // 77: swarmbox.node.v1.FoundRequest
-	(*MapNews)(nil),                 // 78: swarmbox.node.v1.MapNews
-	(*ClusterMap_Move)(nil),         // 79: swarmbox.node.v1.ClusterMap.Move
-	(*Segments)(nil),                // 80: swarmbox.node.v1.Segments
-	(*v1.ListRunsResponse)(nil),     // 81: swarmbox.v1.ListRunsResponse
-	(*CopyChunk)(nil),               // 82: swarmbox.node.v1.CopyChunk
-	(*CellDescription)(nil),         // 83: swarmbox.node.v1.CellDescription
-	(*ReplicaDescription)(nil),      // 84: swarmbox.node.v1.ReplicaDescription
+	(*Peer)(nil),                    // 73: swarmbox.node.v1.Peer
+	(*Notes)(nil),                   // 74: swarmbox.node.v1.Notes
+	(*v1.Empty)(nil),                // 75: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),      // 76: swarmbox.v1.ListRunsRequest
+	(*v1.AcceptKeyLossRequest)(nil), // 77: swarmbox.v1.AcceptKeyLossRequest
+	(*FoundRequest)(nil),            // 78: swarmbox.node.v1.FoundRequest
+	(*MapNews)(nil),                 // 79: swarmbox.node.v1.MapNews
+	(*ClusterMap_Move)(nil),         // 80: swarmbox.node.v1.ClusterMap.Move
+	(*Segments)(nil),                // 81: swarmbox.node.v1.Segments
+	(*v1.ListRunsResponse)(nil),     // 82: swarmbox.v1.ListRunsResponse
+	(*CopyChunk)(nil),               // 83: swarmbox.node.v1.CopyChunk
+	(*CellDescription)(nil),         // 84: swarmbox.node.v1.CellDescription
+	(*ReplicaDescription)(nil),      // 85: swarmbox.node.v1.ReplicaDescription
 }
 var file_node_v1_ledger_proto_depIdxs = []int32{
 	59,  // 0: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
@@ -5679,113 +5683,114 @@ var file_node_v1_ledger_proto_depIdxs = []int32{
 	56,  // 61: swarmbox.node.v1.Owners.names:type_name -> swarmbox.node.v1.Owners.NamesEntry
 	42,  // 62: swarmbox.node.v1.AnnounceResponse.owners:type_name -> swarmbox.node.v1.Owners
 	51,  // 63: swarmbox.node.v1.AnnounceResponse.store_proof:type_name -> swarmbox.node.v1.StoreProof
-	72,  // 64: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	57,  // 65: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	73,  // 66: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	51,  // 67: swarmbox.node.v1.CommitResponse.store_proof:type_name -> swarmbox.node.v1.StoreProof
-	69,  // 68: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	66,  // 69: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	66,  // 70: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	48,  // 71: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	58,  // 72: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	72,  // 73: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	72,  // 74: swarmbox.node.v1.StoreProof.segment:type_name -> swarmbox.node.v1.Segment
-	63,  // 75: swarmbox.node.v1.Exits.Incarnation.seqs:type_name -> swarmbox.node.v1.SeqSet
-	59,  // 76: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	64,  // 77: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
-	62,  // 78: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	69,  // 79: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	2,   // 80: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	5,   // 81: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	5,   // 82: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
-	74,  // 83: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	12,  // 84: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	10,  // 85: swarmbox.node.v1.Ledger.Meet:input_type -> swarmbox.node.v1.MeetRequest
-	8,   // 86: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
-	14,  // 87: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	14,  // 88: swarmbox.node.v1.Ledger.FindWorkers:input_type -> swarmbox.node.v1.StatusRequest
-	22,  // 89: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	75,  // 90: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	74,  // 91: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	25,  // 92: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	26,  // 93: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	26,  // 94: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
-	27,  // 95: swarmbox.node.v1.Ledger.ReadPauses:input_type -> swarmbox.node.v1.ReadPausesRequest
-	19,  // 96: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
-	20,  // 97: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
-	19,  // 98: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
-	19,  // 99: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
-	74,  // 100: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
-	33,  // 101: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	35,  // 102: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	36,  // 103: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	38,  // 104: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	76,  // 105: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	74,  // 106: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	74,  // 107: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
-	77,  // 108: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	78,  // 109: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
-	61,  // 110: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
-	61,  // 111: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
-	79,  // 112: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
-	41,  // 113: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	44,  // 114: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	46,  // 115: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	47,  // 116: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	50,  // 117: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	40,  // 118: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	66,  // 119: swarmbox.node.v1.Ledger.Owner:input_type -> swarmbox.node.v1.ID
-	80,  // 120: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	39,  // 121: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	74,  // 122: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	4,   // 123: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	6,   // 124: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	24,  // 125: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.node.v1.Moment
-	24,  // 126: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	13,  // 127: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	11,  // 128: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
-	9,   // 129: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
-	16,  // 130: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	16,  // 131: swarmbox.node.v1.Ledger.FindWorkers:output_type -> swarmbox.node.v1.StatusResponse
-	23,  // 132: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	81,  // 133: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	24,  // 134: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	74,  // 135: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	29,  // 136: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
-	30,  // 137: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
-	28,  // 138: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
-	74,  // 139: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
-	19,  // 140: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
-	74,  // 141: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
-	18,  // 142: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
-	21,  // 143: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
-	34,  // 144: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	82,  // 145: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	37,  // 146: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	74,  // 147: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	74,  // 148: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	83,  // 149: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	84,  // 150: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
-	74,  // 151: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	78,  // 152: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
-	74,  // 153: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
-	74,  // 154: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
-	74,  // 155: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
-	43,  // 156: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	45,  // 157: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	49,  // 158: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	49,  // 159: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	74,  // 160: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	74,  // 161: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	1,   // 162: swarmbox.node.v1.Ledger.Owner:output_type -> swarmbox.node.v1.WorkerInfo
-	80,  // 163: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	80,  // 164: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	73,  // 165: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	123, // [123:166] is the sub-list for method output_type
-	80,  // [80:123] is the sub-list for method input_type
-	80,  // [80:80] is the sub-list for extension type_name
-	80,  // [80:80] is the sub-list for extension extendee
-	0,   // [0:80] is the sub-list for field type_name
+	73,  // 64: swarmbox.node.v1.AnnounceResponse.collectors:type_name -> swarmbox.node.v1.Peer
+	72,  // 65: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	57,  // 66: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	74,  // 67: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	51,  // 68: swarmbox.node.v1.CommitResponse.store_proof:type_name -> swarmbox.node.v1.StoreProof
+	69,  // 69: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	66,  // 70: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	66,  // 71: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	48,  // 72: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	58,  // 73: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	72,  // 74: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	72,  // 75: swarmbox.node.v1.StoreProof.segment:type_name -> swarmbox.node.v1.Segment
+	63,  // 76: swarmbox.node.v1.Exits.Incarnation.seqs:type_name -> swarmbox.node.v1.SeqSet
+	59,  // 77: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	64,  // 78: swarmbox.node.v1.Digest.ShortOfEntry.value:type_name -> swarmbox.v1.Supply
+	62,  // 79: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	69,  // 80: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	2,   // 81: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	5,   // 82: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	5,   // 83: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
+	75,  // 84: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	12,  // 85: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	10,  // 86: swarmbox.node.v1.Ledger.Meet:input_type -> swarmbox.node.v1.MeetRequest
+	8,   // 87: swarmbox.node.v1.Ledger.Demand:input_type -> swarmbox.node.v1.DemandRequest
+	14,  // 88: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	14,  // 89: swarmbox.node.v1.Ledger.FindWorkers:input_type -> swarmbox.node.v1.StatusRequest
+	22,  // 90: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	76,  // 91: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	75,  // 92: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	25,  // 93: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	26,  // 94: swarmbox.node.v1.Ledger.DatePause:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	26,  // 95: swarmbox.node.v1.Ledger.SetRunPaused:input_type -> swarmbox.node.v1.SetRunPausedRequest
+	27,  // 96: swarmbox.node.v1.Ledger.ReadPauses:input_type -> swarmbox.node.v1.ReadPausesRequest
+	19,  // 97: swarmbox.node.v1.Ledger.KeepKills:input_type -> swarmbox.node.v1.KeptKills
+	20,  // 98: swarmbox.node.v1.Ledger.TakeKills:input_type -> swarmbox.node.v1.TakeKillsRequest
+	19,  // 99: swarmbox.node.v1.Ledger.DropKills:input_type -> swarmbox.node.v1.KeptKills
+	19,  // 100: swarmbox.node.v1.Ledger.FindKills:input_type -> swarmbox.node.v1.KeptKills
+	75,  // 101: swarmbox.node.v1.Ledger.KeysKept:input_type -> swarmbox.v1.Empty
+	33,  // 102: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	35,  // 103: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	36,  // 104: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	38,  // 105: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	77,  // 106: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	75,  // 107: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	75,  // 108: swarmbox.node.v1.Ledger.Identify:input_type -> swarmbox.v1.Empty
+	78,  // 109: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	79,  // 110: swarmbox.node.v1.Ledger.ReadMap:input_type -> swarmbox.node.v1.MapNews
+	61,  // 111: swarmbox.node.v1.Ledger.CopyMap:input_type -> swarmbox.node.v1.ClusterMap
+	61,  // 112: swarmbox.node.v1.Ledger.ChangeMap:input_type -> swarmbox.node.v1.ClusterMap
+	80,  // 113: swarmbox.node.v1.Ledger.EndMove:input_type -> swarmbox.node.v1.ClusterMap.Move
+	41,  // 114: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	44,  // 115: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	46,  // 116: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	47,  // 117: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	50,  // 118: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	40,  // 119: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	66,  // 120: swarmbox.node.v1.Ledger.Owner:input_type -> swarmbox.node.v1.ID
+	81,  // 121: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	39,  // 122: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	75,  // 123: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	4,   // 124: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	6,   // 125: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	24,  // 126: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.node.v1.Moment
+	24,  // 127: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	13,  // 128: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	11,  // 129: swarmbox.node.v1.Ledger.Meet:output_type -> swarmbox.node.v1.MeetResponse
+	9,   // 130: swarmbox.node.v1.Ledger.Demand:output_type -> swarmbox.node.v1.DemandResponse
+	16,  // 131: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	16,  // 132: swarmbox.node.v1.Ledger.FindWorkers:output_type -> swarmbox.node.v1.StatusResponse
+	23,  // 133: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	82,  // 134: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	24,  // 135: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	75,  // 136: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	29,  // 137: swarmbox.node.v1.Ledger.DatePause:output_type -> swarmbox.node.v1.PauseDate
+	30,  // 138: swarmbox.node.v1.Ledger.SetRunPaused:output_type -> swarmbox.node.v1.SetRunPausedResponse
+	28,  // 139: swarmbox.node.v1.Ledger.ReadPauses:output_type -> swarmbox.node.v1.PauseCalls
+	75,  // 140: swarmbox.node.v1.Ledger.KeepKills:output_type -> swarmbox.v1.Empty
+	19,  // 141: swarmbox.node.v1.Ledger.TakeKills:output_type -> swarmbox.node.v1.KeptKills
+	75,  // 142: swarmbox.node.v1.Ledger.DropKills:output_type -> swarmbox.v1.Empty
+	18,  // 143: swarmbox.node.v1.Ledger.FindKills:output_type -> swarmbox.node.v1.FoundKills
+	21,  // 144: swarmbox.node.v1.Ledger.KeysKept:output_type -> swarmbox.node.v1.KeysKeptResponse
+	34,  // 145: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	83,  // 146: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	37,  // 147: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	75,  // 148: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	75,  // 149: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	84,  // 150: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	85,  // 151: swarmbox.node.v1.Ledger.Identify:output_type -> swarmbox.node.v1.ReplicaDescription
+	75,  // 152: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	79,  // 153: swarmbox.node.v1.Ledger.ReadMap:output_type -> swarmbox.node.v1.MapNews
+	75,  // 154: swarmbox.node.v1.Ledger.CopyMap:output_type -> swarmbox.v1.Empty
+	75,  // 155: swarmbox.node.v1.Ledger.ChangeMap:output_type -> swarmbox.v1.Empty
+	75,  // 156: swarmbox.node.v1.Ledger.EndMove:output_type -> swarmbox.v1.Empty
+	43,  // 157: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	45,  // 158: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	49,  // 159: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	49,  // 160: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	75,  // 161: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	75,  // 162: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	1,   // 163: swarmbox.node.v1.Ledger.Owner:output_type -> swarmbox.node.v1.WorkerInfo
+	81,  // 164: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	81,  // 165: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	74,  // 166: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	124, // [124:167] is the sub-list for method output_type
+	81,  // [81:124] is the sub-list for method input_type
+	81,  // [81:81] is the sub-list for extension type_name
+	81,  // [81:81] is the sub-list for extension extendee
+	0,   // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_ledger_proto_init() }
@@ -5795,6 +5800,7 @@ func file_node_v1_ledger_proto_init() {
 	}
 	file_node_v1_collector_proto_init()
 	file_node_v1_common_proto_init()
+	file_node_v1_images_proto_init()
 	file_node_v1_map_proto_init()
 	file_node_v1_witness_proto_init()
 	file_node_v1_ledger_proto_msgTypes[0].OneofWrappers = []any{}

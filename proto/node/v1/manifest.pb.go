@@ -97,7 +97,11 @@ type ImageManifest struct {
 	// The lowest is first.
 	Layers []*ImageLayer `protobuf:"bytes,1,rep,name=layers,proto3" json:"layers,omitempty"`
 	// It is made if no layer has it.
-	WorkingDir    string `protobuf:"bytes,2,opt,name=working_dir,json=workingDir,proto3" json:"working_dir,omitempty"`
+	WorkingDir string `protobuf:"bytes,2,opt,name=working_dir,json=workingDir,proto3" json:"working_dir,omitempty"`
+	// Likewise, but not for a build's steps.
+	Volumes []string `protobuf:"bytes,3,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	// What only a container has goes over so many layers, or else over those from a registry. See images.BeingBuilt.
+	BuiltLayers   uint32 `protobuf:"varint,4,opt,name=built_layers,json=builtLayers,proto3" json:"built_layers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +148,20 @@ func (x *ImageManifest) GetWorkingDir() string {
 		return x.WorkingDir
 	}
 	return ""
+}
+
+func (x *ImageManifest) GetVolumes() []string {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
+func (x *ImageManifest) GetBuiltLayers() uint32 {
+	if x != nil {
+		return x.BuiltLayers
+	}
+	return 0
 }
 
 // ImageLayer names a layer's file, which has its chunks and then its index.
@@ -358,11 +376,13 @@ var File_node_v1_manifest_proto protoreflect.FileDescriptor
 
 const file_node_v1_manifest_proto_rawDesc = "" +
 	"\n" +
-	"\x16node/v1/manifest.proto\x12\x10swarmbox.node.v1\"f\n" +
+	"\x16node/v1/manifest.proto\x12\x10swarmbox.node.v1\"\xa3\x01\n" +
 	"\rImageManifest\x124\n" +
 	"\x06layers\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.ImageLayerR\x06layers\x12\x1f\n" +
 	"\vworking_dir\x18\x02 \x01(\tR\n" +
-	"workingDir\"\xaa\x01\n" +
+	"workingDir\x12\x18\n" +
+	"\avolumes\x18\x03 \x03(\tR\avolumes\x12!\n" +
+	"\fbuilt_layers\x18\x04 \x01(\rR\vbuiltLayers\"\xaa\x01\n" +
 	"\n" +
 	"ImageLayer\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x1f\n" +

@@ -777,6 +777,7 @@ type Tenancy_Tenant struct {
 	TokenSha256 []string      `protobuf:"bytes,5,rep,name=token_sha256,json=tokenSha256,proto3" json:"token_sha256,omitempty"`
 	// The version of the map in which it last changed.
 	ChangedIn     uint64 `protobuf:"varint,6,opt,name=changed_in,json=changedIn,proto3" json:"changed_in,omitempty"`
+	Isolation     string `protobuf:"bytes,770,opt,name=isolation,proto3" json:"isolation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +854,13 @@ func (x *Tenancy_Tenant) GetChangedIn() uint64 {
 	return 0
 }
 
+func (x *Tenancy_Tenant) GetIsolation() string {
+	if x != nil {
+		return x.Isolation
+	}
+	return ""
+}
+
 var File_node_v1_map_proto protoreflect.FileDescriptor
 
 const file_node_v1_map_proto_rawDesc = "" +
@@ -895,14 +903,14 @@ const file_node_v1_map_proto_rawDesc = "" +
 	"\x03map\x18\x02 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x17\n" +
 	"\acell_id\x18\x03 \x01(\tR\x06cellId\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\rR\x04from\x12&\n" +
-	"\x0fonly_if_current\x18\x04 \x01(\bR\ronlyIfCurrent\"\x8e\x03\n" +
+	"\x0fonly_if_current\x18\x04 \x01(\bR\ronlyIfCurrent\"\xad\x03\n" +
 	"\aTenancy\x12:\n" +
 	"\atenants\x18\x01 \x03(\v2 .swarmbox.node.v1.Tenancy.TenantR\atenants\x12\x1d\n" +
 	"\n" +
 	"removed_in\x18\x02 \x01(\x04R\tremovedIn\x12\x14\n" +
 	"\x05calls\x18\x03 \x03(\x06R\x05calls\x12\x18\n" +
 	"\aremoved\x18\x04 \x03(\tR\aremoved\x12%\n" +
-	"\x0elists_removals\x18\x05 \x01(\bR\rlistsRemovals\x1a\xd0\x01\n" +
+	"\x0elists_removals\x18\x05 \x01(\bR\rlistsRemovals\x1a\xef\x01\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\rR\x05share\x12(\n" +
@@ -910,7 +918,8 @@ const file_node_v1_map_proto_rawDesc = "" +
 	"\areserve\x18\x04 \x01(\v2\x16.swarmbox.v1.ResourcesR\areserve\x12!\n" +
 	"\ftoken_sha256\x18\x05 \x03(\tR\vtokenSha256\x12\x1d\n" +
 	"\n" +
-	"changed_in\x18\x06 \x01(\x04R\tchangedIn\"\x8b\x02\n" +
+	"changed_in\x18\x06 \x01(\x04R\tchangedIn\x12\x1d\n" +
+	"\tisolation\x18\x82\x06 \x01(\tR\tisolation\"\x8b\x02\n" +
 	"\x0fCellDescription\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\tR\x06cellId\x12\x1a\n" +
 	"\bfounding\x18\x02 \x01(\x06R\bfounding\x12.\n" +

@@ -168,6 +168,7 @@ func (m *Tenancy_Tenant) CloneVT() *Tenancy_Tenant {
 	r.Name = m.Name
 	r.Share = m.Share
 	r.ChangedIn = m.ChangedIn
+	r.Isolation = m.Isolation
 	if rhs := m.Cap; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Resources }); ok {
 			r.Cap = vtpb.CloneVT()
@@ -748,6 +749,15 @@ func (m *Tenancy_Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Isolation) > 0 {
+		i -= len(m.Isolation)
+		copy(dAtA[i:], m.Isolation)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Isolation)))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.ChangedIn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangedIn))
@@ -1334,6 +1344,10 @@ func (m *Tenancy_Tenant) SizeVT() (n int) {
 	}
 	if m.ChangedIn != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangedIn))
+	}
+	l = len(m.Isolation)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2831,6 +2845,38 @@ func (m *Tenancy_Tenant) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 770:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Isolation", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Isolation = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5000,6 +5046,42 @@ func (m *Tenancy_Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 770:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Isolation", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Isolation = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

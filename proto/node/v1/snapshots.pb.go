@@ -34,7 +34,9 @@ type FindSnapshotRequest struct {
 	// For a collector: delete it, if it is stored. For its worker: it has been deleted.
 	Remove bool `protobuf:"varint,4,opt,name=remove,proto3" json:"remove,omitempty"`
 	// With abandoned: its worker's word that it is stored, if that has a stamp.
-	Vouched       *FoundSnapshot `protobuf:"bytes,5,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Vouched *FoundSnapshot `protobuf:"bytes,5,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// With remove, for its worker: delete it only if it has yet to be packed. For a collector: its worker has, so no record can come.
+	NeverStored   bool `protobuf:"varint,6,opt,name=never_stored,json=neverStored,proto3" json:"never_stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +106,13 @@ func (x *FindSnapshotRequest) GetVouched() *FoundSnapshot {
 	return nil
 }
 
+func (x *FindSnapshotRequest) GetNeverStored() bool {
+	if x != nil {
+		return x.NeverStored
+	}
+	return false
+}
+
 // FoundSnapshot has no state if the node knows nothing of the snapshot.
 type FoundSnapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -119,9 +128,13 @@ type FoundSnapshot struct {
 	// With pending: its worker has asked for its record to be written, so others may have seen it stored.
 	MayBeStored bool `protobuf:"varint,6,opt,name=may_be_stored,json=mayBeStored,proto3" json:"may_be_stored,omitempty"`
 	// With stored, from its worker: as in KeepImageResponse.
-	Stamp         uint64 `protobuf:"fixed64,7,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stamp uint64 `protobuf:"fixed64,7,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// With pending, in place of image: its files have been read but not yet packed, so only its worker can run it. Its file is empty.
+	Draft *Image `protobuf:"bytes,8,opt,name=draft,proto3" json:"draft,omitempty"`
+	// Its sandbox was killed as it was taken.
+	HasEndedSandbox bool `protobuf:"varint,9,opt,name=has_ended_sandbox,json=hasEndedSandbox,proto3" json:"has_ended_sandbox,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FoundSnapshot) Reset() {
@@ -201,6 +214,20 @@ func (x *FoundSnapshot) GetStamp() uint64 {
 		return x.Stamp
 	}
 	return 0
+}
+
+func (x *FoundSnapshot) GetDraft() *Image {
+	if x != nil {
+		return x.Draft
+	}
+	return nil
+}
+
+func (x *FoundSnapshot) GetHasEndedSandbox() bool {
+	if x != nil {
+		return x.HasEndedSandbox
+	}
+	return false
 }
 
 // StoredSnapshotsRequest is the API's ListSnapshotsRequest, for the snapshots of one cell's sandboxes.
@@ -323,13 +350,14 @@ var File_node_v1_snapshots_proto protoreflect.FileDescriptor
 
 const file_node_v1_snapshots_proto_rawDesc = "" +
 	"\n" +
-	"\x17node/v1/snapshots.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x14node/v1/images.proto\"\xc2\x01\n" +
+	"\x17node/v1/snapshots.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x14node/v1/images.proto\"\xe5\x01\n" +
 	"\x13FindSnapshotRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tabandoned\x18\x02 \x01(\bR\tabandoned\x12&\n" +
 	"\x0fno_other_mender\x18\x03 \x01(\bR\rnoOtherMender\x12\x16\n" +
 	"\x06remove\x18\x04 \x01(\bR\x06remove\x129\n" +
-	"\avouched\x18\x05 \x01(\v2\x1f.swarmbox.node.v1.FoundSnapshotR\avouched\"\xa8\x02\n" +
+	"\avouched\x18\x05 \x01(\v2\x1f.swarmbox.node.v1.FoundSnapshotR\avouched\x12!\n" +
+	"\fnever_stored\x18\x06 \x01(\bR\vneverStored\"\x83\x03\n" +
 	"\rFoundSnapshot\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.swarmbox.v1.Snapshot.StateR\x05state\x12-\n" +
 	"\x05image\x18\x02 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12(\n" +
@@ -337,7 +365,9 @@ const file_node_v1_snapshots_proto_rawDesc = "" +
 	"\x04fork\x18\x04 \x01(\v2\x1a.swarmbox.v1.CreateRequestR\x04fork\x12!\n" +
 	"\fneeds_mender\x18\x05 \x01(\bR\vneedsMender\x12\"\n" +
 	"\rmay_be_stored\x18\x06 \x01(\bR\vmayBeStored\x12\x14\n" +
-	"\x05stamp\x18\a \x01(\x06R\x05stamp\"s\n" +
+	"\x05stamp\x18\a \x01(\x06R\x05stamp\x12-\n" +
+	"\x05draft\x18\b \x01(\v2\x17.swarmbox.node.v1.ImageR\x05draft\x12*\n" +
+	"\x11has_ended_sandbox\x18\t \x01(\bR\x0fhasEndedSandbox\"s\n" +
 	"\x16StoredSnapshotsRequest\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1d\n" +
 	"\n" +
@@ -381,13 +411,14 @@ var file_node_v1_snapshots_proto_depIdxs = []int32{
 	6, // 2: swarmbox.node.v1.FoundSnapshot.image:type_name -> swarmbox.node.v1.Image
 	7, // 3: swarmbox.node.v1.FoundSnapshot.error:type_name -> swarmbox.v1.Error
 	8, // 4: swarmbox.node.v1.FoundSnapshot.fork:type_name -> swarmbox.v1.CreateRequest
-	4, // 5: swarmbox.node.v1.StoredSnapshots.images:type_name -> swarmbox.node.v1.StoredSnapshots.ImagesEntry
-	6, // 6: swarmbox.node.v1.StoredSnapshots.ImagesEntry.value:type_name -> swarmbox.node.v1.Image
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 5: swarmbox.node.v1.FoundSnapshot.draft:type_name -> swarmbox.node.v1.Image
+	4, // 6: swarmbox.node.v1.StoredSnapshots.images:type_name -> swarmbox.node.v1.StoredSnapshots.ImagesEntry
+	6, // 7: swarmbox.node.v1.StoredSnapshots.ImagesEntry.value:type_name -> swarmbox.node.v1.Image
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_snapshots_proto_init() }

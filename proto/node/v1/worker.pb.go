@@ -93,7 +93,11 @@ type PlaceRequest struct {
 	// As in the API's CreateBatchRequest.
 	Void bool `protobuf:"varint,120,opt,name=void,proto3" json:"void,omitempty"`
 	// Digest.steady_ms of the worker's cell, as the scheduler reckons it now. Zero if it is unknown.
-	SteadyMs      int64 `protobuf:"varint,180,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
+	SteadyMs int64 `protobuf:"varint,180,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
+	// The worker is to refuse a fork if it has so many of the same snapshot already. Zero means any number.
+	MostSiblings uint32 `protobuf:"varint,750,opt,name=most_siblings,json=mostSiblings,proto3" json:"most_siblings,omitempty"`
+	// The scheduler has gathered these from single creates, which is a relay's job. So the worker is to ask the witnesses itself.
+	Direct        bool `protobuf:"varint,5,opt,name=direct,proto3" json:"direct,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +179,20 @@ func (x *PlaceRequest) GetSteadyMs() int64 {
 		return x.SteadyMs
 	}
 	return 0
+}
+
+func (x *PlaceRequest) GetMostSiblings() uint32 {
+	if x != nil {
+		return x.MostSiblings
+	}
+	return 0
+}
+
+func (x *PlaceRequest) GetDirect() bool {
+	if x != nil {
+		return x.Direct
+	}
+	return false
 }
 
 // Placement is the answer for one spec. With no winner and no refusal, the outcome is unknown.
@@ -259,7 +277,9 @@ type PlaceResponse struct {
 	Last bool `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
 	// In the last: how long the offer and its claim waited for a CPU, at the worker and at the witness that relayed it.
 	// Time on links and waits for disks are no part of it.
-	QueuedUs      uint32 `protobuf:"varint,6,opt,name=queued_us,json=queuedUs,proto3" json:"queued_us,omitempty"`
+	QueuedUs uint32 `protobuf:"varint,6,opt,name=queued_us,json=queuedUs,proto3" json:"queued_us,omitempty"`
+	// In the last: how long the offer waited on the worker's own host before it was admitted or refused.
+	HostWaitUs    uint32 `protobuf:"varint,7,opt,name=host_wait_us,json=hostWaitUs,proto3" json:"host_wait_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +345,13 @@ func (x *PlaceResponse) GetLast() bool {
 func (x *PlaceResponse) GetQueuedUs() uint32 {
 	if x != nil {
 		return x.QueuedUs
+	}
+	return 0
+}
+
+func (x *PlaceResponse) GetHostWaitUs() uint32 {
+	if x != nil {
+		return x.HostWaitUs
 	}
 	return 0
 }
@@ -424,7 +451,9 @@ type Traffic struct {
 	Port  uint32                 `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
 	Data  []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// Nothing more will come in this direction.
-	End           bool `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	End bool `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	// In the caller's first, if the port is that of a group's service.
+	Service       string `protobuf:"bytes,5,opt,name=service,proto3" json:"service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,20 +516,128 @@ func (x *Traffic) GetEnd() bool {
 	return false
 }
 
+func (x *Traffic) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+// UploadPiece is part of a request. The first has all of it but the content, and the content's size.
+type UploadPiece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Request:
+	//
+	//	*UploadPiece_Exec
+	//	*UploadPiece_WriteFile
+	Request       isUploadPiece_Request `protobuf_oneof:"request"`
+	Size          uint64                `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Content       []byte                `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadPiece) Reset() {
+	*x = UploadPiece{}
+	mi := &file_node_v1_worker_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadPiece) ProtoMessage() {}
+
+func (x *UploadPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_worker_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadPiece.ProtoReflect.Descriptor instead.
+func (*UploadPiece) Descriptor() ([]byte, []int) {
+	return file_node_v1_worker_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UploadPiece) GetRequest() isUploadPiece_Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *UploadPiece) GetExec() *v1.ExecRequest {
+	if x != nil {
+		if x, ok := x.Request.(*UploadPiece_Exec); ok {
+			return x.Exec
+		}
+	}
+	return nil
+}
+
+func (x *UploadPiece) GetWriteFile() *v1.WriteFileRequest {
+	if x != nil {
+		if x, ok := x.Request.(*UploadPiece_WriteFile); ok {
+			return x.WriteFile
+		}
+	}
+	return nil
+}
+
+func (x *UploadPiece) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *UploadPiece) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+type isUploadPiece_Request interface {
+	isUploadPiece_Request()
+}
+
+type UploadPiece_Exec struct {
+	Exec *v1.ExecRequest `protobuf:"bytes,1,opt,name=exec,proto3,oneof"`
+}
+
+type UploadPiece_WriteFile struct {
+	WriteFile *v1.WriteFileRequest `protobuf:"bytes,2,opt,name=write_file,json=writeFile,proto3,oneof"`
+}
+
+func (*UploadPiece_Exec) isUploadPiece_Request() {}
+
+func (*UploadPiece_WriteFile) isUploadPiece_Request() {}
+
 // FilePiece is part of a file. The first has no content, and describes the file.
 type FilePiece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When it was opened. It may turn out longer or shorter.
-	Size          uint64 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
-	Executable    bool   `protobuf:"varint,2,opt,name=executable,proto3" json:"executable,omitempty"`
-	Content       []byte `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
+	Size       uint64 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Executable bool   `protobuf:"varint,2,opt,name=executable,proto3" json:"executable,omitempty"`
+	Content    []byte `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
+	// As in the API's File.
+	Identity      uint64 `protobuf:"fixed64,4,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FilePiece) Reset() {
 	*x = FilePiece{}
-	mi := &file_node_v1_worker_proto_msgTypes[5]
+	mi := &file_node_v1_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +649,7 @@ func (x *FilePiece) String() string {
 func (*FilePiece) ProtoMessage() {}
 
 func (x *FilePiece) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_worker_proto_msgTypes[5]
+	mi := &file_node_v1_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +662,7 @@ func (x *FilePiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilePiece.ProtoReflect.Descriptor instead.
 func (*FilePiece) Descriptor() ([]byte, []int) {
-	return file_node_v1_worker_proto_rawDescGZIP(), []int{5}
+	return file_node_v1_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FilePiece) GetSize() uint64 {
@@ -549,11 +686,18 @@ func (x *FilePiece) GetContent() []byte {
 	return nil
 }
 
+func (x *FilePiece) GetIdentity() uint64 {
+	if x != nil {
+		return x.Identity
+	}
+	return 0
+}
+
 var File_node_v1_worker_proto protoreflect.FileDescriptor
 
 const file_node_v1_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x14node/v1/worker.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x17node/v1/collector.proto\x1a\x14node/v1/images.proto\x1a\x14node/v1/ledger.proto\x1a\x17node/v1/snapshots.proto\x1a\x15node/v1/witness.proto\"\xfa\x01\n" +
+	"\x14node/v1/worker.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x17node/v1/collector.proto\x1a\x14node/v1/images.proto\x1a\x14node/v1/ledger.proto\x1a\x17node/v1/snapshots.proto\x1a\x15node/v1/witness.proto\"\xb8\x02\n" +
 	"\fPlaceRequest\x120\n" +
 	"\x05specs\x18\x01 \x03(\v2\x1a.swarmbox.v1.CreateRequestR\x05specs\x12-\n" +
 	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1f\n" +
@@ -562,12 +706,14 @@ const file_node_v1_worker_proto_rawDesc = "" +
 	"\tlinger_ms\x18\x04 \x01(\rR\blingerMs\x12\x19\n" +
 	"\aoverdue\x18\xe4\x05 \x01(\bR\aoverdue\x12\x12\n" +
 	"\x04void\x18x \x01(\bR\x04void\x12\x1c\n" +
-	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\"\xa9\x01\n" +
+	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\x12$\n" +
+	"\rmost_siblings\x18\xee\x05 \x01(\rR\fmostSiblings\x12\x16\n" +
+	"\x06direct\x18\x05 \x01(\bR\x06direct\"\xa9\x01\n" +
 	"\tPlacement\x121\n" +
 	"\x06winner\x18\x01 \x01(\v2\x19.swarmbox.node.v1.BindingR\x06winner\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x129\n" +
-	"\x0efetching_image\x18\x1e \x01(\v2\x12.swarmbox.v1.ErrorR\rfetchingImage\"\xad\x02\n" +
+	"\x0efetching_image\x18\x1e \x01(\v2\x12.swarmbox.v1.ErrorR\rfetchingImage\"\xcf\x02\n" +
 	"\rPlaceResponse\x12;\n" +
 	"\n" +
 	"placements\x18\x01 \x03(\v2\x1b.swarmbox.node.v1.PlacementR\n" +
@@ -575,7 +721,9 @@ const file_node_v1_worker_proto_rawDesc = "" +
 	"\x04free\x18\x02 \x01(\v2\x16.swarmbox.v1.ResourcesR\x04free\x12>\n" +
 	"\x06behind\x18\x03 \x01(\x0e2&.swarmbox.node.v1.PlaceResponse.BehindR\x06behind\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12\x1b\n" +
-	"\tqueued_us\x18\x06 \x01(\rR\bqueuedUs\"<\n" +
+	"\tqueued_us\x18\x06 \x01(\rR\bqueuedUs\x12 \n" +
+	"\fhost_wait_us\x18\a \x01(\rR\n" +
+	"hostWaitUs\"<\n" +
 	"\x06Behind\x12\v\n" +
 	"\aNOTHING\x10\x00\x12\r\n" +
 	"\tDECISIONS\x10\x01\x12\n" +
@@ -589,18 +737,27 @@ const file_node_v1_worker_proto_rawDesc = "" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
 	"\fcalls_before\x18\x04 \x01(\rR\vcallsBefore\x12\x1c\n" +
 	"\tabandoned\x18\x05 \x03(\x06R\tabandoned\x12\x19\n" +
-	"\bbegan_us\x18\x06 \x01(\x03R\abeganUs\"S\n" +
+	"\bbegan_us\x18\x06 \x01(\x03R\abeganUs\"m\n" +
 	"\aTraffic\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\bR\x03end\"Y\n" +
+	"\x03end\x18\x04 \x01(\bR\x03end\x12\x18\n" +
+	"\aservice\x18\x05 \x01(\tR\aservice\"\xb6\x01\n" +
+	"\vUploadPiece\x12.\n" +
+	"\x04exec\x18\x01 \x01(\v2\x18.swarmbox.v1.ExecRequestH\x00R\x04exec\x12>\n" +
+	"\n" +
+	"write_file\x18\x02 \x01(\v2\x1d.swarmbox.v1.WriteFileRequestH\x00R\twriteFile\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x18\n" +
+	"\acontent\x18\x04 \x01(\fR\acontentB\t\n" +
+	"\arequest\"u\n" +
 	"\tFilePiece\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x02 \x01(\bR\n" +
 	"executable\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\fR\acontent2\x9d\f\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\x12\x1a\n" +
+	"\bidentity\x18\x04 \x01(\x06R\bidentity2\xb3\x0f\n" +
 	"\x06Worker\x12J\n" +
 	"\x05Place\x12\x1e.swarmbox.node.v1.PlaceRequest\x1a\x1f.swarmbox.node.v1.PlaceResponse0\x01\x127\n" +
 	"\x04Kill\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x12.swarmbox.v1.Empty\x12>\n" +
@@ -616,14 +773,20 @@ const file_node_v1_worker_proto_rawDesc = "" +
 	"SignalExec\x12\x1e.swarmbox.v1.SignalExecRequest\x1a\x12.swarmbox.v1.Empty\x12H\n" +
 	"\x0eResizeTerminal\x12\".swarmbox.v1.ResizeTerminalRequest\x1a\x12.swarmbox.v1.Empty\x12B\n" +
 	"\vAbandonCall\x12\x1f.swarmbox.v1.AbandonCallRequest\x1a\x12.swarmbox.v1.Empty\x12<\n" +
-	"\aInspect\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
+	"\aInspect\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x14.swarmbox.v1.Details\x12;\n" +
+	"\bReadLogs\x12\x1c.swarmbox.v1.ReadLogsRequest\x1a\x11.swarmbox.v1.Logs\x12<\n" +
+	"\bGetStats\x12\x1c.swarmbox.v1.GetStatsRequest\x1a\x12.swarmbox.v1.Stats\x12B\n" +
 	"\n" +
-	"SetTimeout\x12\x1e.swarmbox.v1.SetTimeoutRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
+	"SetTimeout\x12\x1e.swarmbox.v1.SetTimeoutRequest\x1a\x14.swarmbox.v1.Details\x12H\n" +
+	"\rSetCpuRequest\x12!.swarmbox.v1.SetCpuRequestRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
 	"\n" +
-	"SetNetwork\x12\x1e.swarmbox.v1.SetNetworkRequest\x1a\x14.swarmbox.v1.Network\x12E\n" +
+	"SetNetwork\x12\x1e.swarmbox.v1.SetNetworkRequest\x1a\x14.swarmbox.v1.Network\x12J\n" +
+	"\vStopService\x12\x1f.swarmbox.v1.StopServiceRequest\x1a\x1a.swarmbox.v1.ServiceStatus\x12E\n" +
 	"\tSetPaused\x12\".swarmbox.node.v1.SetPausedRequest\x1a\x14.swarmbox.v1.Sandbox\x12G\n" +
 	"\bReadFile\x12\x1c.swarmbox.v1.ReadFileRequest\x1a\x1b.swarmbox.node.v1.FilePiece0\x01\x12>\n" +
-	"\tWriteFile\x12\x1d.swarmbox.v1.WriteFileRequest\x1a\x12.swarmbox.v1.Empty\x12U\n" +
+	"\tWriteFile\x12\x1d.swarmbox.v1.WriteFileRequest\x1a\x12.swarmbox.v1.Empty\x12>\n" +
+	"\tStageFile\x12\x1d.swarmbox.v1.StageFileRequest\x1a\x12.swarmbox.v1.Empty\x12C\n" +
+	"\x06Upload\x12\x1d.swarmbox.node.v1.UploadPiece\x1a\x16.swarmbox.v1.ExecEvent(\x010\x01\x12U\n" +
 	"\x0eCreateSnapshot\x12\".swarmbox.v1.CreateSnapshotRequest\x1a\x1f.swarmbox.node.v1.FoundSnapshot\x12V\n" +
 	"\fFindSnapshot\x12%.swarmbox.node.v1.FindSnapshotRequest\x1a\x1f.swarmbox.node.v1.FoundSnapshot\x12@\n" +
 	"\x04Dial\x12\x19.swarmbox.node.v1.Traffic\x1a\x19.swarmbox.node.v1.Traffic(\x010\x01\x126\n" +
@@ -643,7 +806,7 @@ func file_node_v1_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_node_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_node_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_node_v1_worker_proto_goTypes = []any{
 	(PlaceResponse_Behind)(0),        // 0: swarmbox.node.v1.PlaceResponse.Behind
 	(*PlaceRequest)(nil),             // 1: swarmbox.node.v1.PlaceRequest
@@ -651,95 +814,118 @@ var file_node_v1_worker_proto_goTypes = []any{
 	(*PlaceResponse)(nil),            // 3: swarmbox.node.v1.PlaceResponse
 	(*SetPausedRequest)(nil),         // 4: swarmbox.node.v1.SetPausedRequest
 	(*Traffic)(nil),                  // 5: swarmbox.node.v1.Traffic
-	(*FilePiece)(nil),                // 6: swarmbox.node.v1.FilePiece
-	(*v1.CreateRequest)(nil),         // 7: swarmbox.v1.CreateRequest
-	(*Panel)(nil),                    // 8: swarmbox.node.v1.Panel
-	(*Binding)(nil),                  // 9: swarmbox.node.v1.Binding
-	(*v1.Error)(nil),                 // 10: swarmbox.v1.Error
-	(*v1.Resources)(nil),             // 11: swarmbox.v1.Resources
-	(*v1.SandboxRequest)(nil),        // 12: swarmbox.v1.SandboxRequest
-	(*StatusRequest)(nil),            // 13: swarmbox.node.v1.StatusRequest
-	(*v1.ExecRequest)(nil),           // 14: swarmbox.v1.ExecRequest
-	(*v1.AttachExecRequest)(nil),     // 15: swarmbox.v1.AttachExecRequest
-	(*v1.WriteStdinRequest)(nil),     // 16: swarmbox.v1.WriteStdinRequest
-	(*v1.SignalExecRequest)(nil),     // 17: swarmbox.v1.SignalExecRequest
-	(*v1.ResizeTerminalRequest)(nil), // 18: swarmbox.v1.ResizeTerminalRequest
-	(*v1.AbandonCallRequest)(nil),    // 19: swarmbox.v1.AbandonCallRequest
-	(*v1.SetTimeoutRequest)(nil),     // 20: swarmbox.v1.SetTimeoutRequest
-	(*v1.SetNetworkRequest)(nil),     // 21: swarmbox.v1.SetNetworkRequest
-	(*v1.ReadFileRequest)(nil),       // 22: swarmbox.v1.ReadFileRequest
-	(*v1.WriteFileRequest)(nil),      // 23: swarmbox.v1.WriteFileRequest
-	(*v1.CreateSnapshotRequest)(nil), // 24: swarmbox.v1.CreateSnapshotRequest
-	(*FindSnapshotRequest)(nil),      // 25: swarmbox.node.v1.FindSnapshotRequest
-	(*v1.DrainRequest)(nil),          // 26: swarmbox.v1.DrainRequest
-	(*ReadLayerRequest)(nil),         // 27: swarmbox.node.v1.ReadLayerRequest
-	(*v1.Empty)(nil),                 // 28: swarmbox.v1.Empty
-	(*StatusResponse)(nil),           // 29: swarmbox.node.v1.StatusResponse
-	(*v1.ExecEvent)(nil),             // 30: swarmbox.v1.ExecEvent
-	(*v1.WriteStdinResponse)(nil),    // 31: swarmbox.v1.WriteStdinResponse
-	(*v1.Details)(nil),               // 32: swarmbox.v1.Details
-	(*v1.Network)(nil),               // 33: swarmbox.v1.Network
-	(*v1.Sandbox)(nil),               // 34: swarmbox.v1.Sandbox
-	(*FoundSnapshot)(nil),            // 35: swarmbox.node.v1.FoundSnapshot
-	(*ReadLayerResponse)(nil),        // 36: swarmbox.node.v1.ReadLayerResponse
+	(*UploadPiece)(nil),              // 6: swarmbox.node.v1.UploadPiece
+	(*FilePiece)(nil),                // 7: swarmbox.node.v1.FilePiece
+	(*v1.CreateRequest)(nil),         // 8: swarmbox.v1.CreateRequest
+	(*Panel)(nil),                    // 9: swarmbox.node.v1.Panel
+	(*Binding)(nil),                  // 10: swarmbox.node.v1.Binding
+	(*v1.Error)(nil),                 // 11: swarmbox.v1.Error
+	(*v1.Resources)(nil),             // 12: swarmbox.v1.Resources
+	(*v1.ExecRequest)(nil),           // 13: swarmbox.v1.ExecRequest
+	(*v1.WriteFileRequest)(nil),      // 14: swarmbox.v1.WriteFileRequest
+	(*v1.SandboxRequest)(nil),        // 15: swarmbox.v1.SandboxRequest
+	(*StatusRequest)(nil),            // 16: swarmbox.node.v1.StatusRequest
+	(*v1.AttachExecRequest)(nil),     // 17: swarmbox.v1.AttachExecRequest
+	(*v1.WriteStdinRequest)(nil),     // 18: swarmbox.v1.WriteStdinRequest
+	(*v1.SignalExecRequest)(nil),     // 19: swarmbox.v1.SignalExecRequest
+	(*v1.ResizeTerminalRequest)(nil), // 20: swarmbox.v1.ResizeTerminalRequest
+	(*v1.AbandonCallRequest)(nil),    // 21: swarmbox.v1.AbandonCallRequest
+	(*v1.ReadLogsRequest)(nil),       // 22: swarmbox.v1.ReadLogsRequest
+	(*v1.GetStatsRequest)(nil),       // 23: swarmbox.v1.GetStatsRequest
+	(*v1.SetTimeoutRequest)(nil),     // 24: swarmbox.v1.SetTimeoutRequest
+	(*v1.SetCpuRequestRequest)(nil),  // 25: swarmbox.v1.SetCpuRequestRequest
+	(*v1.SetNetworkRequest)(nil),     // 26: swarmbox.v1.SetNetworkRequest
+	(*v1.StopServiceRequest)(nil),    // 27: swarmbox.v1.StopServiceRequest
+	(*v1.ReadFileRequest)(nil),       // 28: swarmbox.v1.ReadFileRequest
+	(*v1.StageFileRequest)(nil),      // 29: swarmbox.v1.StageFileRequest
+	(*v1.CreateSnapshotRequest)(nil), // 30: swarmbox.v1.CreateSnapshotRequest
+	(*FindSnapshotRequest)(nil),      // 31: swarmbox.node.v1.FindSnapshotRequest
+	(*v1.DrainRequest)(nil),          // 32: swarmbox.v1.DrainRequest
+	(*ReadLayerRequest)(nil),         // 33: swarmbox.node.v1.ReadLayerRequest
+	(*v1.Empty)(nil),                 // 34: swarmbox.v1.Empty
+	(*StatusResponse)(nil),           // 35: swarmbox.node.v1.StatusResponse
+	(*v1.ExecEvent)(nil),             // 36: swarmbox.v1.ExecEvent
+	(*v1.WriteStdinResponse)(nil),    // 37: swarmbox.v1.WriteStdinResponse
+	(*v1.Details)(nil),               // 38: swarmbox.v1.Details
+	(*v1.Logs)(nil),                  // 39: swarmbox.v1.Logs
+	(*v1.Stats)(nil),                 // 40: swarmbox.v1.Stats
+	(*v1.Network)(nil),               // 41: swarmbox.v1.Network
+	(*v1.ServiceStatus)(nil),         // 42: swarmbox.v1.ServiceStatus
+	(*v1.Sandbox)(nil),               // 43: swarmbox.v1.Sandbox
+	(*FoundSnapshot)(nil),            // 44: swarmbox.node.v1.FoundSnapshot
+	(*ReadLayerResponse)(nil),        // 45: swarmbox.node.v1.ReadLayerResponse
 }
 var file_node_v1_worker_proto_depIdxs = []int32{
-	7,  // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
-	8,  // 1: swarmbox.node.v1.PlaceRequest.panel:type_name -> swarmbox.node.v1.Panel
-	9,  // 2: swarmbox.node.v1.Placement.winner:type_name -> swarmbox.node.v1.Binding
-	10, // 3: swarmbox.node.v1.Placement.fetching_image:type_name -> swarmbox.v1.Error
+	8,  // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
+	9,  // 1: swarmbox.node.v1.PlaceRequest.panel:type_name -> swarmbox.node.v1.Panel
+	10, // 2: swarmbox.node.v1.Placement.winner:type_name -> swarmbox.node.v1.Binding
+	11, // 3: swarmbox.node.v1.Placement.fetching_image:type_name -> swarmbox.v1.Error
 	2,  // 4: swarmbox.node.v1.PlaceResponse.placements:type_name -> swarmbox.node.v1.Placement
-	11, // 5: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
+	12, // 5: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
 	0,  // 6: swarmbox.node.v1.PlaceResponse.behind:type_name -> swarmbox.node.v1.PlaceResponse.Behind
-	1,  // 7: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	12, // 8: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	12, // 9: swarmbox.node.v1.Worker.AwaitResult:input_type -> swarmbox.v1.SandboxRequest
-	13, // 10: swarmbox.node.v1.Worker.Fenced:input_type -> swarmbox.node.v1.StatusRequest
-	13, // 11: swarmbox.node.v1.Worker.Runs:input_type -> swarmbox.node.v1.StatusRequest
-	14, // 12: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	15, // 13: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	16, // 14: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	17, // 15: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	18, // 16: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	19, // 17: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	12, // 18: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	20, // 19: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	21, // 20: swarmbox.node.v1.Worker.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
-	4,  // 21: swarmbox.node.v1.Worker.SetPaused:input_type -> swarmbox.node.v1.SetPausedRequest
-	22, // 22: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	23, // 23: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	24, // 24: swarmbox.node.v1.Worker.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
-	25, // 25: swarmbox.node.v1.Worker.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
-	5,  // 26: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
-	26, // 27: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	27, // 28: swarmbox.node.v1.Worker.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
-	3,  // 29: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	28, // 30: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	28, // 31: swarmbox.node.v1.Worker.AwaitResult:output_type -> swarmbox.v1.Empty
-	29, // 32: swarmbox.node.v1.Worker.Fenced:output_type -> swarmbox.node.v1.StatusResponse
-	29, // 33: swarmbox.node.v1.Worker.Runs:output_type -> swarmbox.node.v1.StatusResponse
-	30, // 34: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	30, // 35: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	31, // 36: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	28, // 37: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	28, // 38: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	28, // 39: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
-	32, // 40: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	32, // 41: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	33, // 42: swarmbox.node.v1.Worker.SetNetwork:output_type -> swarmbox.v1.Network
-	34, // 43: swarmbox.node.v1.Worker.SetPaused:output_type -> swarmbox.v1.Sandbox
-	6,  // 44: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	28, // 45: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	35, // 46: swarmbox.node.v1.Worker.CreateSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
-	35, // 47: swarmbox.node.v1.Worker.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
-	5,  // 48: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	28, // 49: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	36, // 50: swarmbox.node.v1.Worker.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
-	29, // [29:51] is the sub-list for method output_type
-	7,  // [7:29] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	13, // 7: swarmbox.node.v1.UploadPiece.exec:type_name -> swarmbox.v1.ExecRequest
+	14, // 8: swarmbox.node.v1.UploadPiece.write_file:type_name -> swarmbox.v1.WriteFileRequest
+	1,  // 9: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	15, // 10: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	15, // 11: swarmbox.node.v1.Worker.AwaitResult:input_type -> swarmbox.v1.SandboxRequest
+	16, // 12: swarmbox.node.v1.Worker.Fenced:input_type -> swarmbox.node.v1.StatusRequest
+	16, // 13: swarmbox.node.v1.Worker.Runs:input_type -> swarmbox.node.v1.StatusRequest
+	13, // 14: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	17, // 15: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	18, // 16: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	19, // 17: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	20, // 18: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	21, // 19: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	15, // 20: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	22, // 21: swarmbox.node.v1.Worker.ReadLogs:input_type -> swarmbox.v1.ReadLogsRequest
+	23, // 22: swarmbox.node.v1.Worker.GetStats:input_type -> swarmbox.v1.GetStatsRequest
+	24, // 23: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	25, // 24: swarmbox.node.v1.Worker.SetCpuRequest:input_type -> swarmbox.v1.SetCpuRequestRequest
+	26, // 25: swarmbox.node.v1.Worker.SetNetwork:input_type -> swarmbox.v1.SetNetworkRequest
+	27, // 26: swarmbox.node.v1.Worker.StopService:input_type -> swarmbox.v1.StopServiceRequest
+	4,  // 27: swarmbox.node.v1.Worker.SetPaused:input_type -> swarmbox.node.v1.SetPausedRequest
+	28, // 28: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	14, // 29: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	29, // 30: swarmbox.node.v1.Worker.StageFile:input_type -> swarmbox.v1.StageFileRequest
+	6,  // 31: swarmbox.node.v1.Worker.Upload:input_type -> swarmbox.node.v1.UploadPiece
+	30, // 32: swarmbox.node.v1.Worker.CreateSnapshot:input_type -> swarmbox.v1.CreateSnapshotRequest
+	31, // 33: swarmbox.node.v1.Worker.FindSnapshot:input_type -> swarmbox.node.v1.FindSnapshotRequest
+	5,  // 34: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
+	32, // 35: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	33, // 36: swarmbox.node.v1.Worker.ReadLayer:input_type -> swarmbox.node.v1.ReadLayerRequest
+	3,  // 37: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	34, // 38: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	34, // 39: swarmbox.node.v1.Worker.AwaitResult:output_type -> swarmbox.v1.Empty
+	35, // 40: swarmbox.node.v1.Worker.Fenced:output_type -> swarmbox.node.v1.StatusResponse
+	35, // 41: swarmbox.node.v1.Worker.Runs:output_type -> swarmbox.node.v1.StatusResponse
+	36, // 42: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	36, // 43: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	37, // 44: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	34, // 45: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	34, // 46: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	34, // 47: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
+	38, // 48: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	39, // 49: swarmbox.node.v1.Worker.ReadLogs:output_type -> swarmbox.v1.Logs
+	40, // 50: swarmbox.node.v1.Worker.GetStats:output_type -> swarmbox.v1.Stats
+	38, // 51: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	38, // 52: swarmbox.node.v1.Worker.SetCpuRequest:output_type -> swarmbox.v1.Details
+	41, // 53: swarmbox.node.v1.Worker.SetNetwork:output_type -> swarmbox.v1.Network
+	42, // 54: swarmbox.node.v1.Worker.StopService:output_type -> swarmbox.v1.ServiceStatus
+	43, // 55: swarmbox.node.v1.Worker.SetPaused:output_type -> swarmbox.v1.Sandbox
+	7,  // 56: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	34, // 57: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	34, // 58: swarmbox.node.v1.Worker.StageFile:output_type -> swarmbox.v1.Empty
+	36, // 59: swarmbox.node.v1.Worker.Upload:output_type -> swarmbox.v1.ExecEvent
+	44, // 60: swarmbox.node.v1.Worker.CreateSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	44, // 61: swarmbox.node.v1.Worker.FindSnapshot:output_type -> swarmbox.node.v1.FoundSnapshot
+	5,  // 62: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	34, // 63: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	45, // 64: swarmbox.node.v1.Worker.ReadLayer:output_type -> swarmbox.node.v1.ReadLayerResponse
+	37, // [37:65] is the sub-list for method output_type
+	9,  // [9:37] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_worker_proto_init() }
@@ -752,13 +938,17 @@ func file_node_v1_worker_proto_init() {
 	file_node_v1_ledger_proto_init()
 	file_node_v1_snapshots_proto_init()
 	file_node_v1_witness_proto_init()
+	file_node_v1_worker_proto_msgTypes[5].OneofWrappers = []any{
+		(*UploadPiece_Exec)(nil),
+		(*UploadPiece_WriteFile)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_worker_proto_rawDesc), len(file_node_v1_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,11 +34,17 @@ const (
 	Worker_ResizeTerminal_FullMethodName = "/swarmbox.node.v1.Worker/ResizeTerminal"
 	Worker_AbandonCall_FullMethodName    = "/swarmbox.node.v1.Worker/AbandonCall"
 	Worker_Inspect_FullMethodName        = "/swarmbox.node.v1.Worker/Inspect"
+	Worker_ReadLogs_FullMethodName       = "/swarmbox.node.v1.Worker/ReadLogs"
+	Worker_GetStats_FullMethodName       = "/swarmbox.node.v1.Worker/GetStats"
 	Worker_SetTimeout_FullMethodName     = "/swarmbox.node.v1.Worker/SetTimeout"
+	Worker_SetCpuRequest_FullMethodName  = "/swarmbox.node.v1.Worker/SetCpuRequest"
 	Worker_SetNetwork_FullMethodName     = "/swarmbox.node.v1.Worker/SetNetwork"
+	Worker_StopService_FullMethodName    = "/swarmbox.node.v1.Worker/StopService"
 	Worker_SetPaused_FullMethodName      = "/swarmbox.node.v1.Worker/SetPaused"
 	Worker_ReadFile_FullMethodName       = "/swarmbox.node.v1.Worker/ReadFile"
 	Worker_WriteFile_FullMethodName      = "/swarmbox.node.v1.Worker/WriteFile"
+	Worker_StageFile_FullMethodName      = "/swarmbox.node.v1.Worker/StageFile"
+	Worker_Upload_FullMethodName         = "/swarmbox.node.v1.Worker/Upload"
 	Worker_CreateSnapshot_FullMethodName = "/swarmbox.node.v1.Worker/CreateSnapshot"
 	Worker_FindSnapshot_FullMethodName   = "/swarmbox.node.v1.Worker/FindSnapshot"
 	Worker_Dial_FullMethodName           = "/swarmbox.node.v1.Worker/Dial"
@@ -68,12 +74,21 @@ type WorkerClient interface {
 	ResizeTerminal(ctx context.Context, in *v1.ResizeTerminalRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	AbandonCall(ctx context.Context, in *v1.AbandonCallRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	Inspect(ctx context.Context, in *v1.SandboxRequest, opts ...grpc.CallOption) (*v1.Details, error)
+	// ReadLogs gives conflict once the sandbox has ended, since its result then has them.
+	ReadLogs(ctx context.Context, in *v1.ReadLogsRequest, opts ...grpc.CallOption) (*v1.Logs, error)
+	GetStats(ctx context.Context, in *v1.GetStatsRequest, opts ...grpc.CallOption) (*v1.Stats, error)
 	SetTimeout(ctx context.Context, in *v1.SetTimeoutRequest, opts ...grpc.CallOption) (*v1.Details, error)
+	SetCpuRequest(ctx context.Context, in *v1.SetCpuRequestRequest, opts ...grpc.CallOption) (*v1.Details, error)
 	SetNetwork(ctx context.Context, in *v1.SetNetworkRequest, opts ...grpc.CallOption) (*v1.Network, error)
+	StopService(ctx context.Context, in *v1.StopServiceRequest, opts ...grpc.CallOption) (*v1.ServiceStatus, error)
 	// SetPaused answers with the status that the worker is about to publish.
 	SetPaused(ctx context.Context, in *SetPausedRequest, opts ...grpc.CallOption) (*v1.Sandbox, error)
 	ReadFile(ctx context.Context, in *v1.ReadFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FilePiece], error)
 	WriteFile(ctx context.Context, in *v1.WriteFileRequest, opts ...grpc.CallOption) (*v1.Empty, error)
+	StageFile(ctx context.Context, in *v1.StageFileRequest, opts ...grpc.CallOption) (*v1.Empty, error)
+	// Upload is Exec or WriteFile, with the stdin or the file's content in pieces. The worker asks for those with an empty event,
+	// and acts once it has them all. A command's events follow.
+	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadPiece, v1.ExecEvent], error)
 	CreateSnapshot(ctx context.Context, in *v1.CreateSnapshotRequest, opts ...grpc.CallOption) (*FoundSnapshot, error)
 	// FindSnapshot knows every snapshot of the incarnation that is pending, and its latest others.
 	FindSnapshot(ctx context.Context, in *FindSnapshotRequest, opts ...grpc.CallOption) (*FoundSnapshot, error)
@@ -239,6 +254,26 @@ func (c *workerClient) Inspect(ctx context.Context, in *v1.SandboxRequest, opts 
 	return out, nil
 }
 
+func (c *workerClient) ReadLogs(ctx context.Context, in *v1.ReadLogsRequest, opts ...grpc.CallOption) (*v1.Logs, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Logs)
+	err := c.cc.Invoke(ctx, Worker_ReadLogs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *workerClient) GetStats(ctx context.Context, in *v1.GetStatsRequest, opts ...grpc.CallOption) (*v1.Stats, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Stats)
+	err := c.cc.Invoke(ctx, Worker_GetStats_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *workerClient) SetTimeout(ctx context.Context, in *v1.SetTimeoutRequest, opts ...grpc.CallOption) (*v1.Details, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.Details)
@@ -249,10 +284,30 @@ func (c *workerClient) SetTimeout(ctx context.Context, in *v1.SetTimeoutRequest,
 	return out, nil
 }
 
+func (c *workerClient) SetCpuRequest(ctx context.Context, in *v1.SetCpuRequestRequest, opts ...grpc.CallOption) (*v1.Details, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Details)
+	err := c.cc.Invoke(ctx, Worker_SetCpuRequest_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *workerClient) SetNetwork(ctx context.Context, in *v1.SetNetworkRequest, opts ...grpc.CallOption) (*v1.Network, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.Network)
 	err := c.cc.Invoke(ctx, Worker_SetNetwork_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *workerClient) StopService(ctx context.Context, in *v1.StopServiceRequest, opts ...grpc.CallOption) (*v1.ServiceStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.ServiceStatus)
+	err := c.cc.Invoke(ctx, Worker_StopService_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -298,6 +353,29 @@ func (c *workerClient) WriteFile(ctx context.Context, in *v1.WriteFileRequest, o
 	return out, nil
 }
 
+func (c *workerClient) StageFile(ctx context.Context, in *v1.StageFileRequest, opts ...grpc.CallOption) (*v1.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Empty)
+	err := c.cc.Invoke(ctx, Worker_StageFile_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *workerClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadPiece, v1.ExecEvent], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Worker_ServiceDesc.Streams[4], Worker_Upload_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[UploadPiece, v1.ExecEvent]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Worker_UploadClient = grpc.BidiStreamingClient[UploadPiece, v1.ExecEvent]
+
 func (c *workerClient) CreateSnapshot(ctx context.Context, in *v1.CreateSnapshotRequest, opts ...grpc.CallOption) (*FoundSnapshot, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FoundSnapshot)
@@ -320,7 +398,7 @@ func (c *workerClient) FindSnapshot(ctx context.Context, in *FindSnapshotRequest
 
 func (c *workerClient) Dial(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Traffic, Traffic], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Worker_ServiceDesc.Streams[4], Worker_Dial_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Worker_ServiceDesc.Streams[5], Worker_Dial_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -373,12 +451,21 @@ type WorkerServer interface {
 	ResizeTerminal(context.Context, *v1.ResizeTerminalRequest) (*v1.Empty, error)
 	AbandonCall(context.Context, *v1.AbandonCallRequest) (*v1.Empty, error)
 	Inspect(context.Context, *v1.SandboxRequest) (*v1.Details, error)
+	// ReadLogs gives conflict once the sandbox has ended, since its result then has them.
+	ReadLogs(context.Context, *v1.ReadLogsRequest) (*v1.Logs, error)
+	GetStats(context.Context, *v1.GetStatsRequest) (*v1.Stats, error)
 	SetTimeout(context.Context, *v1.SetTimeoutRequest) (*v1.Details, error)
+	SetCpuRequest(context.Context, *v1.SetCpuRequestRequest) (*v1.Details, error)
 	SetNetwork(context.Context, *v1.SetNetworkRequest) (*v1.Network, error)
+	StopService(context.Context, *v1.StopServiceRequest) (*v1.ServiceStatus, error)
 	// SetPaused answers with the status that the worker is about to publish.
 	SetPaused(context.Context, *SetPausedRequest) (*v1.Sandbox, error)
 	ReadFile(*v1.ReadFileRequest, grpc.ServerStreamingServer[FilePiece]) error
 	WriteFile(context.Context, *v1.WriteFileRequest) (*v1.Empty, error)
+	StageFile(context.Context, *v1.StageFileRequest) (*v1.Empty, error)
+	// Upload is Exec or WriteFile, with the stdin or the file's content in pieces. The worker asks for those with an empty event,
+	// and acts once it has them all. A command's events follow.
+	Upload(grpc.BidiStreamingServer[UploadPiece, v1.ExecEvent]) error
 	CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*FoundSnapshot, error)
 	// FindSnapshot knows every snapshot of the incarnation that is pending, and its latest others.
 	FindSnapshot(context.Context, *FindSnapshotRequest) (*FoundSnapshot, error)
@@ -433,11 +520,23 @@ func (UnimplementedWorkerServer) AbandonCall(context.Context, *v1.AbandonCallReq
 func (UnimplementedWorkerServer) Inspect(context.Context, *v1.SandboxRequest) (*v1.Details, error) {
 	return nil, status.Error(codes.Unimplemented, "method Inspect not implemented")
 }
+func (UnimplementedWorkerServer) ReadLogs(context.Context, *v1.ReadLogsRequest) (*v1.Logs, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLogs not implemented")
+}
+func (UnimplementedWorkerServer) GetStats(context.Context, *v1.GetStatsRequest) (*v1.Stats, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetStats not implemented")
+}
 func (UnimplementedWorkerServer) SetTimeout(context.Context, *v1.SetTimeoutRequest) (*v1.Details, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetTimeout not implemented")
 }
+func (UnimplementedWorkerServer) SetCpuRequest(context.Context, *v1.SetCpuRequestRequest) (*v1.Details, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetCpuRequest not implemented")
+}
 func (UnimplementedWorkerServer) SetNetwork(context.Context, *v1.SetNetworkRequest) (*v1.Network, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetNetwork not implemented")
+}
+func (UnimplementedWorkerServer) StopService(context.Context, *v1.StopServiceRequest) (*v1.ServiceStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method StopService not implemented")
 }
 func (UnimplementedWorkerServer) SetPaused(context.Context, *SetPausedRequest) (*v1.Sandbox, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetPaused not implemented")
@@ -447,6 +546,12 @@ func (UnimplementedWorkerServer) ReadFile(*v1.ReadFileRequest, grpc.ServerStream
 }
 func (UnimplementedWorkerServer) WriteFile(context.Context, *v1.WriteFileRequest) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method WriteFile not implemented")
+}
+func (UnimplementedWorkerServer) StageFile(context.Context, *v1.StageFileRequest) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method StageFile not implemented")
+}
+func (UnimplementedWorkerServer) Upload(grpc.BidiStreamingServer[UploadPiece, v1.ExecEvent]) error {
+	return status.Error(codes.Unimplemented, "method Upload not implemented")
 }
 func (UnimplementedWorkerServer) CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*FoundSnapshot, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateSnapshot not implemented")
@@ -679,6 +784,42 @@ func _Worker_Inspect_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Worker_ReadLogs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.ReadLogsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WorkerServer).ReadLogs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Worker_ReadLogs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServer).ReadLogs(ctx, req.(*v1.ReadLogsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Worker_GetStats_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.GetStatsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WorkerServer).GetStats(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Worker_GetStats_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServer).GetStats(ctx, req.(*v1.GetStatsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Worker_SetTimeout_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(v1.SetTimeoutRequest)
 	if err := dec(in); err != nil {
@@ -697,6 +838,24 @@ func _Worker_SetTimeout_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Worker_SetCpuRequest_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.SetCpuRequestRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WorkerServer).SetCpuRequest(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Worker_SetCpuRequest_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServer).SetCpuRequest(ctx, req.(*v1.SetCpuRequestRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Worker_SetNetwork_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(v1.SetNetworkRequest)
 	if err := dec(in); err != nil {
@@ -711,6 +870,24 @@ func _Worker_SetNetwork_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(WorkerServer).SetNetwork(ctx, req.(*v1.SetNetworkRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Worker_StopService_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.StopServiceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WorkerServer).StopService(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Worker_StopService_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServer).StopService(ctx, req.(*v1.StopServiceRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -761,6 +938,31 @@ func _Worker_WriteFile_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Worker_StageFile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.StageFileRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WorkerServer).StageFile(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Worker_StageFile_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServer).StageFile(ctx, req.(*v1.StageFileRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Worker_Upload_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(WorkerServer).Upload(&grpc.GenericServerStream[UploadPiece, v1.ExecEvent]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Worker_UploadServer = grpc.BidiStreamingServer[UploadPiece, v1.ExecEvent]
 
 func _Worker_CreateSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(v1.CreateSnapshotRequest)
@@ -885,12 +1087,28 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Worker_Inspect_Handler,
 		},
 		{
+			MethodName: "ReadLogs",
+			Handler:    _Worker_ReadLogs_Handler,
+		},
+		{
+			MethodName: "GetStats",
+			Handler:    _Worker_GetStats_Handler,
+		},
+		{
 			MethodName: "SetTimeout",
 			Handler:    _Worker_SetTimeout_Handler,
 		},
 		{
+			MethodName: "SetCpuRequest",
+			Handler:    _Worker_SetCpuRequest_Handler,
+		},
+		{
 			MethodName: "SetNetwork",
 			Handler:    _Worker_SetNetwork_Handler,
+		},
+		{
+			MethodName: "StopService",
+			Handler:    _Worker_StopService_Handler,
 		},
 		{
 			MethodName: "SetPaused",
@@ -899,6 +1117,10 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "WriteFile",
 			Handler:    _Worker_WriteFile_Handler,
+		},
+		{
+			MethodName: "StageFile",
+			Handler:    _Worker_StageFile_Handler,
 		},
 		{
 			MethodName: "CreateSnapshot",
@@ -937,6 +1159,12 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "ReadFile",
 			Handler:       _Worker_ReadFile_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "Upload",
+			Handler:       _Worker_Upload_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 		{
 			StreamName:    "Dial",
