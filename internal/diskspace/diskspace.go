@@ -58,6 +58,8 @@ type Cache interface {
 type Account struct {
 	Dir   string
 	Cache Cache
+	// Shares is nil, or gives its room up before Cache does.
+	Shares atomic.Pointer[Cache]
 	// Demand is nil until the worker has found the others on its disk.
 	Demand atomic.Pointer[Demand]
 }
@@ -100,11 +102,31 @@ func (a *Account) Measure() Balance {
 }
 
 // UnusedBytes is the room that the cache would give up.
-func (a *Account) UnusedBytes() int64 {
-	if a.Cache == nil {
-		return 0
+func (a *Account) UnusedBytes() (bytes int64) {
+	for _, cache := range a.caches() {
+		bytes += cache.UnusedBytes()
 	}
-	return a.Cache.UnusedBytes()
+	return bytes
+}
+
+func (a *Account) caches() (caches []Cache) {
+	if shares := a.Shares.Load(); shares != nil {
+		caches = append(caches, *shares)
+	}
+	if a.Cache != nil {
+		caches = append(caches, a.Cache)
+	}
+	return caches
+}
+
+// YieldShares gives up their unused room while idle layers would be evicted, or the disk's workers have a demand.
+func (a *Account) YieldShares() {
+	if shares := a.Shares.Load(); shares != nil && (*shares).UnusedBytes() > 0 {
+		(*shares).EvictUnused(func() bool {
+			now := a.Measure()
+			return now.Spare(IdleLayers) >= 0 && now.Spare(Requests) >= a.Demand.Load().Bytes()
+		})
+	}
 }
 
 // Has reports whether Take would find room. It evicts nothing.
@@ -129,8 +151,8 @@ func (a *Account) Take(u Use, bytes int64, write func() error) error {
 // MakeRoom evicts from the cache until a use has so many bytes to spare, and reports whether it has.
 func (a *Account) MakeRoom(u Use, bytes int64) bool {
 	enough := func() bool { return a.Measure().Spare(u) >= bytes }
-	if a.Cache != nil {
-		a.Cache.EvictUnused(enough)
+	for _, cache := range a.caches() {
+		cache.EvictUnused(enough)
 	}
 	return enough()
 }

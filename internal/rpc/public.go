@@ -34,7 +34,7 @@ const (
 // after it breaks.
 func (n Network) DialPublic(address string, options ...grpc.DialOption) *grpc.ClientConn {
 	conn, err := grpc.NewClient("passthrough:///"+address, slices.Concat(n.dialSecurity(), []grpc.DialOption{
-		grpc.WithContextDialer(redial.Dial),
+		grpc.WithContextDialer(new(redial.Dialer).Dial),
 		experimental.WithBufferPool(buffers.Pool),
 		grpc.WithWriteBufferSize(writeBufferBytes),
 		grpc.WithDisableServiceConfig(),

@@ -71,6 +71,10 @@ const (
 	CancelWindow = HarmlessCut
 	// CancelTimeout is how long its caller waits. By then every worker has heard of it, or accepts nothing that it could kill.
 	CancelTimeout = CancelWindow + LostWithin
+	// KillGoodFor is how long after its caller's date an attempt of a keyed KillRun can still reach a ledger's log.
+	KillGoodFor = 2 * CancelWindow
+	// KillSettledAfter is when the workers that are in touch with their ledger have heard of such an attempt.
+	KillSettledAfter = KillGoodFor + 2*time.Second
 	// BulkTimeout is how long a worker that can renew its lease goes on without an answer to a bulk publish.
 	BulkTimeout = 6 * FenceWithin
 	// KillAllAfter is how long a worker kills a run's sandboxes a few at a time. It then kills the rest at once.
@@ -108,7 +112,7 @@ const (
 const (
 	// LogPause is a gap between entries that means the ledger was silent, rather than its workers.
 	LogPause = PublishEvery + PublishEvery/5
-	// QuietAfter is the silence after which a worker gets no more sandboxes, and loses its seat.
+	// QuietAfter is the silence after which a worker gets no more sandboxes.
 	QuietAfter = 3 * PublishEvery
 	// StaleAfter is the age at which published state is flagged.
 	StaleAfter = StatusLag - PublishEvery/2

@@ -21,9 +21,17 @@ var began = time.Now()
 
 // Beat is Sleep until this process's age is next a multiple of every. Periodic work that uses it shares its wake-ups, which
 // are most of what an idle process costs.
-func Beat(ctx context.Context, every time.Duration) bool {
+func Beat(ctx context.Context, every time.Duration) bool { return Sleep(ctx, UntilBeat(every)) }
+
+// UntilBeat is how long Beat would sleep.
+func UntilBeat(every time.Duration) time.Duration {
 	late := (time.Since(began)%every + every) % every // a test's clock can be earlier
-	return Sleep(ctx, every-late)
+	return every - late
+}
+
+// NearestBeat rounds a time to one at which Beat wakes.
+func NearestBeat(t time.Time, every time.Duration) time.Time {
+	return began.Add(t.Sub(began).Round(every))
 }
 
 // Ticks yields at an interval until ctx ends.

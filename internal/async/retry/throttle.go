@@ -42,19 +42,24 @@ func (t *Throttle) Earn(now time.Time, successes int) {
 }
 
 // Allow takes a token, if there is one.
-func (t *Throttle) Allow(now time.Time) bool { return t.allow(now, 0) }
+func (t *Throttle) Allow(now time.Time) bool { return t.allow(now, 1, 0) }
 
 // AllowSpare takes a token if that leaves half of the reserve. It is for work that could use every token,
 // and must not starve the rest.
-func (t *Throttle) AllowSpare(now time.Time) bool { return t.allow(now, t.Reserve/2) }
+func (t *Throttle) AllowSpare(now time.Time) bool { return t.AllowSpares(now, 1) }
 
-func (t *Throttle) allow(now time.Time, leave float64) bool {
+// AllowSpares is AllowSpare for so many tokens, or none.
+func (t *Throttle) AllowSpares(now time.Time, tokens int) bool {
+	return t.allow(now, tokens, t.Reserve/2)
+}
+
+func (t *Throttle) allow(now time.Time, tokens int, leave float64) bool {
 	t.age(now)
-	if t.Reserve+t.surplus < 1+leave {
+	if t.Reserve+t.surplus < float64(tokens)+leave {
 		return false
 	}
-	t.surplus--
-	spent.Add(1)
+	t.surplus -= float64(tokens)
+	spent.Add(int64(tokens))
 	return true
 }
 

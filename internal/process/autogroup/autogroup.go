@@ -8,10 +8,14 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"strconv"
 	"sync"
 
 	"golang.org/x/sys/unix"
 )
+
+// boostedNice weighs as 28 ordinary sessions or threads.
+const boostedNice = -15
 
 // Boost raises the share of a process's session, unless it has been given another share already.
 func Boost(pid int) (undo func()) {
@@ -19,7 +23,7 @@ func Boost(pid int) (undo func()) {
 	if now, _ := os.ReadFile(path); !bytes.HasSuffix(now, []byte(" nice 0\n")) {
 		return func() {}
 	}
-	_ = os.WriteFile(path, []byte("-15"), 0)
+	_ = os.WriteFile(path, []byte(strconv.Itoa(boostedNice)), 0)
 	return func() { _ = os.WriteFile(path, []byte("0"), 0) }
 }
 
@@ -28,18 +32,58 @@ var self struct {
 	sync.Mutex
 	reasons int
 	undo    func()
+
+	sharesCgroup bool
+	usualNice    int
 }
 
-// BoostSelf boosts this process if its session is its own, and not that of a shell that started it.
-// The boost lasts until every call has been undone.
-func BoostSelf() (undo func()) {
-	if session, _ := unix.Getsid(0); session != os.Getpid() {
-		return func() {}
-	}
+// ShareCgroup says that this process has joined a CPU cgroup with many like it. The kernel groups no sessions there, so
+// later boosts renice its threads.
+func ShareCgroup() {
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // it cannot fail
 	self.Lock()
 	defer self.Unlock()
-	if self.reasons++; self.reasons == 1 {
+	self.sharesCgroup, self.usualNice = true, 20-priority
+}
+
+// Unboosted runs start, which is to make a child process that must not inherit a boost. The caller is locked to its thread.
+func Unboosted(start func() error) error {
+	self.Lock()
+	defer self.Unlock()
+	if self.sharesCgroup && self.reasons > 0 {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, self.usualNice) // a thread may always lower its own
+		defer func() { _ = unix.Setpriority(unix.PRIO_PROCESS, 0, boostedNice) }()
+	}
+	return start()
+}
+
+// reniceThreads goes round twice, since a new thread takes after the one that made it.
+func reniceThreads(nice int) {
+	for range 2 {
+		threads, _ := os.ReadDir("/proc/self/task")
+		for _, thread := range threads {
+			if id, err := strconv.Atoi(thread.Name()); err == nil {
+				_ = unix.Setpriority(unix.PRIO_PROCESS, id, nice)
+			}
+		}
+	}
+}
+
+// BoostSelf boosts this process if it shares a cgroup, or if its session is its own, and not that of a shell that started it.
+// The boost lasts until every call has been undone.
+func BoostSelf() (undo func()) {
+	session, _ := unix.Getsid(0)
+	self.Lock()
+	defer self.Unlock()
+	switch self.reasons++; {
+	case self.reasons > 1:
+	case self.sharesCgroup:
+		reniceThreads(boostedNice)
+		self.undo = func() { reniceThreads(self.usualNice) }
+	case session == os.Getpid():
 		self.undo = Boost(os.Getpid())
+	default:
+		self.undo = func() {}
 	}
 	return func() {
 		self.Lock()

@@ -41,7 +41,10 @@ type Options struct {
 // Start takes charge of the whole process, until stop puts it back as it was. GOMAXPROCS becomes the
 // most threads that it may have. If GOGC is set, the heap is left alone.
 func Start(options Options) (stop func()) {
-	calmMonitor()
+	CalmMonitor(usualSlack)
+	if options.Crowded {
+		go mapCodeInHugePages() // which may first read it from a disk
+	}
 	started.Store(true)
 	gcPercent := debug.SetGCPercent(100)
 	debug.SetGCPercent(gcPercent)

@@ -1,6 +1,6 @@
 // Package metrics exposes a node's Prometheus metrics, its health and its profiles.
 //
-// No label holds a sandbox, key, run or worker, so the number of series does not grow with load.
+// No label holds a sandbox, key or worker, and only a few runs are named, so the number of series does not grow with load.
 // Nothing here runs unless it is asked.
 package metrics
 

@@ -18,6 +18,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/textfile"
 )
 
 const (
@@ -55,7 +57,7 @@ func (s Set) ClientDir() string { return filepath.Join(string(s), "client") }
 
 // ClientSettings returns what a client is configured with.
 func (s Set) ClientSettings() (caFile, token string, err error) {
-	text, err := os.ReadFile(filepath.Join(s.ClientDir(), TokenFile))
+	text, err := textfile.Read(filepath.Join(s.ClientDir(), TokenFile))
 	return filepath.Join(s.ClientDir(), CAFile), strings.TrimSpace(string(text)), err
 }
 
@@ -142,7 +144,7 @@ func (s Set) openAuthority(leafValidity time.Duration) (*authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile))
+	pair, err := loadKeyPair(dir)
 	if err != nil {
 		return nil, fmt.Errorf("reading the authority: %w", err)
 	}

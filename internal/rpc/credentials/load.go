@@ -2,16 +2,18 @@ package credentials
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/textfile"
 )
 
 // The files of a directory of credentials.
@@ -53,7 +55,7 @@ func LoadNode(dir string, role Role) (*Node, error) {
 
 // Load reads a directory that Issue made for any role.
 func Load(dir string) (*Node, error) {
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile))
+	certificate, err := loadKeyPair(dir)
 	if err != nil {
 		return nil, fmt.Errorf("reading credentials: %w", err)
 	}
@@ -77,7 +79,7 @@ func Load(dir string) (*Node, error) {
 
 func (n *Node) loadTagSecret() error {
 	path := filepath.Join(n.Dir, tagSecretFile)
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return fmt.Errorf("reading credentials: %w; `swarmbox credentials` makes that file, and every scheduler needs the same one", err)
 	}
@@ -90,7 +92,7 @@ func (n *Node) loadTagSecret() error {
 
 func (n *Node) loadTokenHashes() error {
 	path := filepath.Join(n.Dir, tokenHashesFile)
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return fmt.Errorf("reading credentials: %w", err)
 	}
@@ -166,8 +168,14 @@ type Client struct {
 
 // LoadClient returns nil when given neither a file nor a token.
 func LoadClient(caFile, token string) (*Client, error) {
+	// A shell's $(cat token) keeps the file's byte order mark, and drops the zero bytes of UTF-16.
+	for _, mark := range []string{"\ufeff", "\xff\xfe", "\xfe\xff"} {
+		token = strings.TrimPrefix(token, mark)
+	}
 	token = strings.TrimSpace(token)
 	switch {
+	case strings.ContainsFunc(token, func(r rune) bool { return r < ' ' || r > '~' }):
+		return nil, errors.New("the token has a character that is not printable ASCII: give its one line, from a file saved as UTF-8")
 	case caFile == "" && token == "":
 		return nil, nil
 	case caFile == "":
@@ -182,8 +190,17 @@ func LoadClient(caFile, token string) (*Client, error) {
 	return &Client{&tls.Config{MinVersion: tls.VersionTLS13, RootCAs: authority, ServerName: Scheduler.Host()}, token}, nil
 }
 
+func loadKeyPair(dir string) (tls.Certificate, error) {
+	certificate, certErr := textfile.Read(filepath.Join(dir, CertFile))
+	key, keyErr := textfile.Read(filepath.Join(dir, KeyFile))
+	if err := cmp.Or(certErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
+}
+
 func loadAuthority(file string) (*x509.CertPool, error) {
-	data, err := os.ReadFile(file)
+	data, err := textfile.Read(file)
 	if err != nil {
 		return nil, fmt.Errorf("reading credentials: %w", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/timing"
 )
 
@@ -13,7 +14,12 @@ const (
 	lookEvery = timing.SlowRoundTrip / 2
 	// maxExtension bounds how late a cut is noticed on a lossy link, where one series follows another.
 	maxExtension = 3 * timing.SlowRoundTrip
+	// So many looks come early, to share a wake-up with the process's periodic work. Thousands at once would delay its calls.
+	looksOnBeat = 16
 )
+
+// looksDue counts those of all the process's connections.
+var looksDue atomic.Int64
 
 // An ackWatch has the kernel end a connection once nothing has been acknowledged for deadAfter.
 //
@@ -46,11 +52,16 @@ func (w *ackWatch) init(socket *direct, deadAfter time.Duration) {
 // watch is called with each write.
 func (w *ackWatch) watch() {
 	if w.deadAfter > 0 && !w.watching.Swap(true) {
-		time.AfterFunc(lookEvery, w.look)
+		wait := lookEvery
+		if looksDue.Add(1) <= looksOnBeat {
+			wait = ctxtime.UntilBeat(lookEvery)
+		}
+		time.AfterFunc(wait, w.look)
 	}
 }
 
 func (w *ackWatch) look() {
+	looksDue.Add(-1)
 	acks, before := w.socket.acks(), w.extension
 	w.extend(time.Now(), acks)
 	if w.extension != before {

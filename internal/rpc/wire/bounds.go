@@ -78,7 +78,7 @@ func (c *call) holdIfLarge(size int) bool {
 	if c.link.HoldLarge == nil || size <= largeBytes {
 		return true
 	}
-	release := c.link.HoldLarge(c.serves, size)
+	release := c.link.HoldLarge(size)
 	if release != nil {
 		context.AfterFunc(c.ctx, release)
 	}

@@ -30,8 +30,6 @@ type call struct {
 	ctx  context.Context
 	// calling is set at the caller's end.
 	calling bool
-	// serves is the method's name, at the other end.
-	serves string
 	// single is set if this end receives just one message.
 	single bool
 	// hold is what it has of the node's memory. A caller has none if it trusts its callee.

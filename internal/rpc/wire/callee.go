@@ -101,7 +101,7 @@ func (s *session) open(ctx context.Context, id uint32, timeout time.Duration, na
 	}
 
 	in := &callee{session: s, method: m}
-	in.call = call{link: s.link, id: id, serves: m.name, single: true, hold: hold, over: make(chan struct{}), arrived: make(chan struct{}, 1)}
+	in.call = call{link: s.link, id: id, single: true, hold: hold, over: make(chan struct{}), arrived: make(chan struct{}, 1)}
 	if m.stream != nil {
 		in.single, in.credited = !m.stream.ClientStreams, make(chan struct{}, 1)
 	}

@@ -3,25 +3,27 @@ package wire
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/swarmbox/swarmbox/internal/async/backoff"
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/rpc/redial"
+	"github.com/swarmbox/swarmbox/internal/timing"
 )
 
 const (
 	// dialPatience is how long a dial goes on before calls stop waiting for it.
 	dialPatience = 2 * time.Second
-	// These pace dials that fail quickly, as when nothing listens.
-	minRedial, maxRedial = 50 * time.Millisecond, 500 * time.Millisecond
 	// giveUpAfter ends the dialling of an address that nobody has called for so long.
 	giveUpAfter = 30 * time.Second
 )
+
+// redials paces dials that fail quickly, as when nothing listens.
+var redials = backoff.Backoff{First: 50 * time.Millisecond, Urgent: 500 * time.Millisecond, Longest: time.Second}
 
 var errClosed = status.Error(codes.Canceled, "the connection has been closed")
 
@@ -39,10 +41,12 @@ type Conn struct {
 	link     *link
 	lastID   uint32
 	dialling *dialling // nil unless it is
+	cutAt    time.Time // when a link last timed out
 }
 
 // A dialling is the attempts at one link.
 type dialling struct {
+	since    time.Time // when the peer went out of reach
 	wantedAt time.Time
 	failure  error
 	failed   chan struct{} // closed at the first failure
@@ -137,23 +141,35 @@ func (c *Conn) add(call *call) bool {
 
 // want is called with mu held, when there is no link that works.
 func (c *Conn) want() *dialling {
-	c.link = nil
+	c.dropLink()
 	if c.dialling == nil {
-		c.dialling = &dialling{failed: make(chan struct{}), over: make(chan struct{})}
+		since := time.Now()
+		if since.Sub(c.cutAt) < timing.PublishEvery {
+			since = c.cutAt.Add(-c.deadAfter)
+		}
+		c.dialling = &dialling{since: since, failed: make(chan struct{}), over: make(chan struct{})}
 		go c.run(c.dialling)
 	}
 	c.dialling.wantedAt = time.Now()
 	return c.dialling
 }
 
+// dropLink is called with mu held.
+func (c *Conn) dropLink() {
+	if c.link != nil && c.link.timedOut.Load() {
+		c.cutAt = time.Now()
+	}
+	c.link = nil
+}
+
 // run dials until it has a link or nobody wants one, and then reads that link.
 func (c *Conn) run(d *dialling) {
 	slow := time.AfterFunc(dialPatience, func() { c.fail(d, errors.New("no answer")) })
 	var l *link
-	for pause := minRedial; ; pause = min(2*pause, maxRedial) {
-		next := time.Now().Add(pause - rand.N(pause/4))
+	for pauses := redials; ; {
+		next := time.Now().Add(pauses.Next())
 		var err error
-		l, err = c.dial()
+		l, err = c.dial(d.since)
 		if err == nil || !c.fail(d, err) || !ctxtime.Sleep(c.ctx, time.Until(next)) {
 			break
 		}
@@ -179,10 +195,10 @@ func (c *Conn) fail(d *dialling, err error) bool {
 	return time.Since(d.wantedAt) < giveUpAfter
 }
 
-func (c *Conn) dial() (*link, error) {
+func (c *Conn) dial(since time.Time) (*link, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, giveUpAfter)
 	defer cancel()
-	conn, err := redial.Dial(ctx, c.address)
+	conn, err := redial.Dial(ctx, c.address, since)
 	if err != nil {
 		return nil, err
 	}
@@ -210,6 +226,6 @@ func (c *Conn) read(l *link) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.link == l {
-		c.link = nil
+		c.dropLink()
 	}
 }

@@ -32,7 +32,7 @@ type Config struct {
 	// Memory is from NewBudget; see bounds.go. A server that is given none makes its own. A caller needs one only with Peer.
 	Memory *budget.Budget
 	// HoldLarge, if set, is asked before a large message is received, and refuses it by returning nil. It must not wait.
-	HoldLarge func(method string, bytes int) (release func())
+	HoldLarge func(bytes int) (release func())
 	// WindowBytes, if set, replaces the usual window of a stream. Both ends need the same.
 	WindowBytes int
 	// Congestion, if set, names the congestion control of its sockets. A kernel that refuses it keeps its own.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -65,7 +66,7 @@ func TestACallerSaysThatANodeIsOfAnotherVersion(t *testing.T) {
 		}()
 		conn := Dial(config, listener.Addr().String(), Identity{}, patience)
 		defer conn.Close()
-		_, err = conn.dial()
+		_, err = conn.dial(time.Now())
 		require.ErrorContains(t, err, why)
 	}
 }

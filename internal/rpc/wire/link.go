@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -42,6 +43,8 @@ type link struct {
 	large   chan struct{} // holds a token while a large message is being sent
 	heard   atomic.Uint32 // counts frames
 	clock   clock
+	// timedOut says that the kernel has dropped it, since its packets went unacknowledged.
+	timedOut atomic.Bool
 
 	// The large message that is coming in. Only the reader uses this.
 	partial struct {
@@ -175,6 +178,9 @@ func (l *link) take(f frame, buffer mem.Buffer, own func(frame, *call) error) er
 }
 
 func (l *link) lose(cause error) {
+	if errors.Is(cause, syscall.ETIMEDOUT) {
+		l.timedOut.Store(true)
+	}
 	l.close(status.Errorf(codes.Unavailable, "the connection to %s was lost: %v", l.socket.RemoteAddr(), cause))
 }
 
