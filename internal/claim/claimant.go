@@ -73,6 +73,17 @@ func (c *Claimant) Queued(cell uint32) (queued time.Duration) {
 // Resolve finds the winner of each claim's key, and calls decided with it, once and as soon as it
 // can. It fails only when ctx ends, and then the fate of the undecided claims is unknown.
 func (c *Claimant) Resolve(ctx context.Context, home uint32, claims []*nodev1.Binding, decided func(i int, winner *nodev1.Binding)) error {
+	return c.resolve(ctx, c.machine.Resolve, home, claims, decided)
+}
+
+// ResolveDirectly is Resolve, but its first round needs no relay.
+func (c *Claimant) ResolveDirectly(ctx context.Context, home uint32, claims []*nodev1.Binding, decided func(i int, winner *nodev1.Binding)) error {
+	return c.resolve(ctx, c.machine.ResolveDirectly, home, claims, decided)
+}
+
+type decidedFunc = func(i int, winner *nodev1.Binding)
+
+func (c *Claimant) resolve(ctx context.Context, begin func(uint32, []*nodev1.Binding, decidedFunc) func(), home uint32, claims []*nodev1.Binding, decided decidedFunc) error {
 	type outcome struct {
 		index  int
 		winner *nodev1.Binding
@@ -80,7 +91,7 @@ func (c *Claimant) Resolve(ctx context.Context, home uint32, claims []*nodev1.Bi
 	outcomes := make(chan outcome, len(claims))
 	var giveUp func()
 	c.serial.Do(func() {
-		giveUp = c.machine.Resolve(home, claims, func(i int, winner *nodev1.Binding) { outcomes <- outcome{i, winner} })
+		giveUp = begin(home, claims, func(i int, winner *nodev1.Binding) { outcomes <- outcome{i, winner} })
 	})
 	for range claims {
 		o, err := env.Receive(ctx, c.env, outcomes)

@@ -12,6 +12,7 @@
 //
 // Anyone may run a round, but workers leave it to one witness, the relay, which runs one for all
 // the claims that reach it together. They try the seats in order, so raced keys meet at the first.
+// A worker whose claims a scheduler has already gathered runs their first round itself.
 //
 // Any change of seats is a new epoch, which has no fast path until every seat has settled. To
 // settle, a witness gets the map of the last fast epoch (the base), if it lacks it, and lays the

@@ -44,6 +44,7 @@ type cell struct {
 	refreshing bool          // the ledger is being asked for the panel
 	hearsay    *nodev1.Panel // a witness's, which waits for that answer
 	relay      int           // the seat to ask first
+	relayAt    time.Time     // when that last changed
 	scout      *request      // the request that hedged last; only one at a time may
 	requests   int           // the number that are undecided
 	soughtAt   time.Time     // when a request last asked for a panel that covers its key
@@ -53,6 +54,8 @@ type cell struct {
 	// seatSilent is set when a round gives up waiting for a vote, and cleared when a round gets every vote in time.
 	// While it is set, rounds ask the ledger without waiting. On slow links they would all ask it in the end.
 	seatSilent bool
+	// fullAt is when a round last got every vote, and resumedAt when one last did after a gap.
+	fullAt, resumedAt time.Time
 }
 
 // NewClaimant returns a claimant that knows no panels yet, in a cluster that was founded with so many cells.
@@ -89,9 +92,15 @@ func (c *Claimant) Learn(panel *nodev1.Panel) {
 
 // LearnFromLedger takes a panel from its own cell's ledger.
 func (c *Claimant) LearnFromLedger(panel *nodev1.Panel) {
-	if c.Knows(panel.GetCell()) && Replaces(panel, c.Panel(panel.GetCell())) {
-		c.cells[panel.Cell].panel, c.cells[panel.Cell].relay = panel, 0
+	if !c.Knows(panel.GetCell()) || !Replaces(panel, c.Panel(panel.GetCell())) {
+		return
 	}
+	// Claimants go back to the first seat, so that they meet again, unless that may still be silent and not yet replaced.
+	known := c.cells[panel.Cell]
+	if known.panel == nil || !known.sameSeats(panel) || c.world.Now().Sub(known.relayAt) > timing.Lease {
+		known.relay = 0
+	}
+	known.panel = panel
 }
 
 // Panel returns the latest panel of a cell that the claimant has heard of, or nil.

@@ -42,7 +42,7 @@ func (r *request) sendOn(i int) {
 	if r.sentOn == nil {
 		r.sentOn = map[int]func(){}
 	}
-	r.sentOn[i] = r.request(home, r.claims[i:i+1], func(_ int, winner *nodev1.Binding) { r.decide(i, winner) })
+	r.sentOn[i] = r.request(home, r.claims[i:i+1], false, func(_ int, winner *nodev1.Binding) { r.decide(i, winner) })
 }
 
 // awaitMove is for a request that has nothing to put to the panel. Unless all of it has been sent on, the panel or the map is behind.

@@ -23,9 +23,12 @@ type request struct {
 	claims  []*nodev1.Binding
 	beganAt time.Time
 	tries   int
+	// firstSeat was the relay when it last began.
+	firstSeat int
 	// unheard says that the call to the last seat timed out. The earlier calls have then ended too, so a hedge adds no
 	// load.
 	unheard bool
+	direct  bool   // its next try is a round of its own
 	rotated bool   // it has left a relay that answered
 	stop    func() // the timer for the next try
 	// sentOn has, by index, the way to give up each claim that has followed its key to another cell.
@@ -36,10 +39,20 @@ type request struct {
 // can. A claim with no ID is a look-up, whose winner has no ID if the key is not bound. If the
 // caller gives up, the fate of the undecided claims is unknown. A claim whose key has left home follows it.
 func (c *Claimant) Resolve(home uint32, claims []*nodev1.Binding, decided func(i int, winner *nodev1.Binding)) (giveUp func()) {
+	return c.resolve(home, claims, false, decided)
+}
+
+// ResolveDirectly is Resolve, but first runs a round itself. That saves a hop, and no one witness can hold it up. Two claims for
+// one key may then split the votes, and need the ledger. Whatever that round leaves undecided goes to the relay.
+func (c *Claimant) ResolveDirectly(home uint32, claims []*nodev1.Binding, decided func(i int, winner *nodev1.Binding)) (giveUp func()) {
+	return c.resolve(home, claims, true, decided)
+}
+
+func (c *Claimant) resolve(home uint32, claims []*nodev1.Binding, direct bool, decided func(int, *nodev1.Binding)) (giveUp func()) {
 	var stops []func()
 	for first := 0; first < len(claims); first += maxRequestClaims {
 		some := claims[first:min(first+maxRequestClaims, len(claims))]
-		stops = append(stops, c.request(home, some, func(i int, winner *nodev1.Binding) { decided(first+i, winner) }))
+		stops = append(stops, c.request(home, some, direct, func(i int, winner *nodev1.Binding) { decided(first+i, winner) }))
 	}
 	return func() {
 		for _, stop := range stops {
@@ -48,8 +61,8 @@ func (c *Claimant) Resolve(home uint32, claims []*nodev1.Binding, decided func(i
 	}
 }
 
-func (c *Claimant) request(home uint32, claims []*nodev1.Binding, decided func(int, *nodev1.Binding)) (giveUp func()) {
-	r := &request{cell: c.cellOf(home), claims: claims, beganAt: c.world.Now(), stop: func() {}}
+func (c *Claimant) request(home uint32, claims []*nodev1.Binding, direct bool, decided func(int, *nodev1.Binding)) (giveUp func()) {
+	r := &request{cell: c.cellOf(home), claims: claims, direct: direct, beganAt: c.world.Now(), stop: func() {}}
 	if r.requests == 0 {
 		r.votedAt = r.beganAt
 	}
@@ -90,6 +103,7 @@ func (r *request) begin() {
 		r.refresh()
 		r.backOff(r.begin)
 	} else {
+		r.firstSeat = r.relay
 		r.try(r.panel, r.relay, len(r.panel.Seats)-1)
 	}
 }
@@ -128,6 +142,12 @@ func (r *request) try(panel *nodev1.Panel, seat, more int) {
 			r.backOff(r.begin)
 		}
 	}
+	if r.direct {
+		r.direct, r.queued, more = false, 0, 0
+		r.after(rotateAfter, r.begin)
+		r.round(panel, claims, decided, ended)
+		return
+	}
 	if len(panel.Seats) == 0 {
 		r.round(panel, claims, decided, ended)
 		return
@@ -142,13 +162,15 @@ func (r *request) try(panel *nodev1.Panel, seat, more int) {
 	r.world.Relay(panel.Seats[seat], req, func(resp *nodev1.RelayResponse) {
 		if resp.GetVoted() {
 			r.queued = time.Duration(resp.QueuedUs) * time.Microsecond
-			r.relays.Answered(sentAt, r.world.Now())
+			if r.left > 0 { // or else another seat has outrun it, so it says nothing of how long answers usually take
+				r.relays.Answered(sentAt, r.world.Now())
+			}
 			r.throttle.Earn(r.world.Now(), 1)
 			// Every claimant prefers the first seat that works, so that all claims for one key meet at the same relay.
 			outran := r.left > 0 && (r.rotated || more < len(panel.Seats)-1)
 			works := !r.rotated || len(resp.Outcomes) > 0
 			if works && r.sameSeats(panel) && (outran || seat < r.relay) {
-				r.relay = seat
+				r.relay, r.relayAt = seat, r.world.Now()
 			}
 		}
 		r.heard(resp.GetPanel())
@@ -166,7 +188,7 @@ func (r *request) try(panel *nodev1.Panel, seat, more int) {
 func (r *request) hedge(panel *nodev1.Panel, seat, more int) {
 	now := r.world.Now()
 	switch {
-	case !r.sameSeats(panel) || r.relay > seat && more == len(panel.Seats)-1:
+	case !r.sameSeats(panel) || (r.relay > seat || r.relay != r.firstSeat) && more == len(panel.Seats)-1:
 		r.begin()
 	case more > 0 && (r.scout == nil || r.scout == r || r.scout.left == 0) && (r.unheard || r.throttle.Allow(now)):
 		r.scout = r

@@ -3,8 +3,14 @@ package round
 import (
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/async/retry"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
+
+// forgetVotesAfter is how long a relay that gets no full round trusts what it has learned of votes. One that stands by has
+// learned only in trouble. To expect them too soon costs a request to the ledger, and to expect them too late stalls creates.
+const forgetVotesAfter = 2 * timing.SlowRoundTrip
 
 // A round is one ballot, and one request to the ledger if the ballot needs it. The two paths race: a
 // slow witness does not hold up the slow path, and a frozen ledger does not hold up the fast one.
@@ -50,6 +56,9 @@ func (t *tally) open() (indexes []int) {
 // round puts claims to the panel, calls decided for each that gets a winner, and then calls ended with whether any witness
 // voted.
 func (c *cell) round(panel *nodev1.Panel, claims []*nodev1.Binding, decided func(int, *nodev1.Binding), ended func(voted bool)) {
+	if c.world.Now().Sub(c.fullAt) > forgetVotesAfter {
+		c.votes = retry.Latency{}
+	}
 	r := &round{
 		cell: c, Ballot: NewBallot(panel, claims), tally: newTally(len(claims), decided),
 		began: c.world.Now(), waiting: len(panel.Seats), ended: ended,
@@ -65,9 +74,7 @@ func (r *round) takeVote(resp *nodev1.ClaimResponse) {
 	r.cell.heard(resp.GetPanel())
 	r.Count(resp)
 	if len(r.votes) == len(r.panel.Seats) {
-		now := r.cell.world.Now()
-		r.cell.votes.Answered(r.began, now)
-		r.cell.seatSilent = now.Sub(r.began) > r.cell.waitForVotes()
+		r.cell.noteAllVoted(r.began)
 	}
 	for i := range r.claims {
 		r.decide(i, r.Winner(i))
@@ -92,6 +99,22 @@ func (r *round) goOn() {
 			r.askLedger()
 		})
 	}
+}
+
+// noteAllVoted learns how long votes take. A seat that wakes answers all of its old rounds at once. Only the first of those
+// counts, or the next time that it fell silent it would be waited for as if its link were slow.
+func (c *cell) noteAllVoted(began time.Time) {
+	now := c.world.Now()
+	if began.Before(c.resumedAt) {
+		c.fullAt = now
+		return
+	}
+	if now.Sub(c.fullAt) > c.votes.Patience() && now.Sub(began) > c.votes.Patience() {
+		c.resumedAt = now
+	}
+	c.fullAt = now
+	c.votes.Answered(began, now)
+	c.seatSilent = now.Sub(began) > c.waitForVotes()
 }
 
 // waitForVotes is how long a round that has one vote waits for the rest, before it asks the ledger too.

@@ -359,3 +359,76 @@ func TestAKeyThatNoSeatCanDecideMovesNoOtherClaim(t *testing.T) {
 	}
 	require.Less(t, world.calls["relay"], 60)
 }
+
+// stream makes 40 claims a second, and returns how long the slowest of those that were decided meanwhile took.
+func (s *script) stream(c *Claimant, length time.Duration) (slowest time.Duration) {
+	for end := s.now + length; s.now < end; s.run(25 * time.Millisecond) {
+		s.minted++
+		began, claim := s.now, &nodev1.Binding{Key: fmt.Append(nil, s.minted), Id: &nodev1.ID{Seq: s.minted}}
+		c.Resolve(0, []*nodev1.Binding{claim}, func(int, *nodev1.Binding) { slowest = max(slowest, s.now-began) })
+	}
+	return slowest
+}
+
+func TestTwoSilentSeatsCostNoMoreTheSecondTime(t *testing.T) {
+	s := newScript()
+	c := s.worker()
+	for n := range 3 {
+		s.paused, s.unread = [3]bool{true, true}, [ledger + 1][]func(){}
+		require.InDelta(t, 600*time.Millisecond, s.stream(c, 5*time.Second), float64(150*time.Millisecond))
+		if n == 0 { // a woken process reads its calls in any order
+			slices.Reverse(s.unread[0])
+			slices.Reverse(s.unread[1])
+		}
+		s.resume(0)
+		s.resume(1)
+		s.run(10 * time.Second)
+	}
+}
+
+func TestThoseThatWaitAtTheLastSeatFollowToAnEarlierOne(t *testing.T) {
+	s := newScript()
+	c := s.worker()
+	c.cells[0].relay, s.paused[2] = 2, true
+	var all [][]uint64
+	for i := range 20 {
+		all = append(all, s.claim(c, fmt.Sprint(i)))
+	}
+	s.run(3 * relayPatience)
+	require.NotContains(t, slices.Concat(all...), uint64(0))
+}
+
+func TestANewTermSendsNobodyBackToASeatThatHasJustBeenSilent(t *testing.T) {
+	s := newScript()
+	c := s.worker()
+	nextTerm := func() {
+		s.panel = s.panel.CloneVT()
+		s.panel.Term++
+		c.Learn(s.panel)
+	}
+	s.paused = [3]bool{true, true}
+	s.stream(c, time.Second)
+	nextTerm()
+	require.Equal(t, 2, c.cells[0].relay)
+	s.run(timing.LostAfter)
+	nextTerm()
+	require.Zero(t, c.cells[0].relay, "all must meet at the first seat again")
+}
+
+func TestARelayThatHasStoodByForgetsHowSlowVotesOnceWere(t *testing.T) {
+	s := newScript()
+	c := s.worker()
+	s.paused = [3]bool{true, false, true}
+	first := s.stream(c, 5*time.Second)
+	slices.Reverse(s.unread[2]) // a quick vote comes first, so the late ones pass for a slow link
+	s.resume(0)
+	s.run(time.Millisecond)
+	s.resume(2)
+	s.run(time.Second)
+	c.cells[0].relay = 1
+	s.claim(c, "last")
+	s.run(timing.HarmlessCut)
+
+	s.paused = [3]bool{true, false, true}
+	require.LessOrEqual(t, s.stream(s.worker(), 2*time.Second), first)
+}
