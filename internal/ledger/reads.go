@@ -92,7 +92,7 @@ func (l *ledger) Status(ctx context.Context, req *nodev1.StatusRequest) (*nodev1
 	build := func() (*nodev1.StatusResponse, error) {
 		resp, starting := &nodev1.StatusResponse{Statuses: make([]*nodev1.Status, 0, len(req.Ids))}, false
 		err := l.inTurns(ctx, req.Ids, func(s *state.State, ids []*nodev1.ID) {
-			some := s.Statuses(&nodev1.StatusRequest{Ids: ids, EncodedLabels: req.EncodedLabels}, l.env.Now())
+			some := s.Statuses(&nodev1.StatusRequest{Ids: ids}, l.env.Now())
 			resp.Statuses = append(resp.Statuses, some.GetStatuses()...)
 			resp.VerdictNear, starting = resp.VerdictNear || some.GetVerdictNear(), starting || some == nil
 		})

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // collectorSilence is how far a collector's announcements may fall behind another's before it is
@@ -35,6 +37,16 @@ func (c *roster) list() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.sorted
+}
+
+// peers leaves the cell for its reader to fill in.
+func (c *roster) peers() (peers []*nodev1.Peer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, address := range c.sorted {
+		peers = append(peers, &nodev1.Peer{Address: address, Zone: c.zoneOf[address]})
+	}
+	return peers
 }
 
 func (c *roster) zones() []string {

@@ -170,7 +170,7 @@ func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*node
 		resp.Reindex, resp.RecentMs, resp.NotesDue = s.NeedsReindex(), s.Recent().Milliseconds(), s.NotesDue()
 		return resp
 	})
-	resp.Founding, resp.Receipt = l.log.Founding(), l.collectorsReceipt(req.Receipts)
+	resp.Founding, resp.Receipt, resp.Collectors = l.log.Founding(), l.collectorsReceipt(req.Receipts), l.collectors.peers()
 	if _, caughtUp := l.log.Leader(); !caughtUp || resp.Founding == 0 {
 		return nil, errStarting
 	}
@@ -186,7 +186,12 @@ func (l *ledger) Meet(_ context.Context, req *nodev1.MeetRequest) (*nodev1.MeetR
 }
 
 func (l *ledger) Commit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {
-	return write(ctx, l, &ledgerv1.Command{Commit: req}, func(s *state.State) *nodev1.CommitResponse { return s.Committed(req) })
+	began := l.env.Now()
+	resp, err := write(ctx, l, &ledgerv1.Command{Commit: req}, func(s *state.State) *nodev1.CommitResponse { return s.Committed(req) })
+	if err == nil {
+		resp.TookUs = uint32(max(l.env.Since(began).Microseconds(), 1))
+	}
+	return resp, err
 }
 
 func (l *ledger) Owner(ctx context.Context, id *nodev1.ID) (*nodev1.WorkerInfo, error) {

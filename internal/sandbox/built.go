@@ -9,7 +9,10 @@ import (
 )
 
 // A built image's name is build: and a hash of its files and config. It means nothing to another tenant.
-const builtPrefix, builtHashBytes, builtRootPrefix = "build:", 16, "built-"
+const builtPrefix, builtHashBytes = "build:", 16
+
+// BuiltRootPrefix begins each name that BuiltRoot gives. Hexadecimal digits follow.
+const BuiltRootPrefix = "built-"
 
 // BuildRun has the sandboxes of builds that name no run.
 const BuildRun = "builds"
@@ -44,8 +47,8 @@ func IsBuilt(image string) bool {
 
 // BuiltRoot names the record that keeps a tenant's built image, or a step with some key.
 func BuiltRoot(tenant, nameOrKey string) string {
-	return fmt.Sprintf("%s%x", builtRootPrefix, sha256.Sum256(fmt.Appendf(nil, "%q %q", tenant, nameOrKey)))
+	return fmt.Sprintf("%s%x", BuiltRootPrefix, sha256.Sum256(fmt.Appendf(nil, "%q %q", tenant, nameOrKey)))
 }
 
 // IsBuiltRoot reports whether BuiltRoot may have given a name.
-func IsBuiltRoot(root string) bool { return strings.HasPrefix(root, builtRootPrefix) }
+func IsBuiltRoot(root string) bool { return strings.HasPrefix(root, BuiltRootPrefix) }

@@ -26,6 +26,8 @@ func CheckExec(req *apiv1.ExecRequest) error {
 		return BadRequest("stdin must be at most %d bytes, and cwd must be text with no NUL", MaxFileBytes)
 	case req.Key == "" && (req.Offset > 0 || req.OpenStdin || req.Terminal != nil || req.Call != nil || req.Follower != ""):
 		return BadRequest("offset, follower, open_stdin, terminal and call need a key")
+	case apiv1.ExecRequest_KillScope_name[int32(req.KillScope)] == "":
+		return BadRequest("kill_scope must be session, process or descendants")
 	}
 	return cmp.Or(CheckCommand(req.Command, req.Env), CheckTimeout(req.TimeoutS), checkCPUTime(req.CpuTimeS), CheckUser(req.User), CheckKey(req.Key), CheckKey(req.Follower), checkTerminal(req.Terminal))
 }
@@ -53,6 +55,9 @@ func CheckWriteStdin(req *apiv1.WriteStdinRequest) error {
 func CheckSignal(req *apiv1.SignalExecRequest) error {
 	if req.Signal < 1 || req.Signal > maxSignal {
 		return BadRequest("signal must be between 1 and %d", maxSignal)
+	}
+	if req.Cancel && req.Signal != SIGKILL {
+		return BadRequest("cancel needs signal %d", SIGKILL)
 	}
 	return CheckExecKey(req.Key)
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/google/go-containerregistry/pkg/name"
+
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -20,8 +22,19 @@ const MinDiskMiB, DefaultDiskMiB, MaxDiskMiB = 16, 4 << 10, 64 << 10
 // DiskMiB is the quota of a spec that has an image.
 func DiskMiB(spec *Spec) uint32 { return cmp.Or(spec.DiskMib, DefaultDiskMiB) }
 
-// MaxID is the last user or group that a sandbox with an image has.
-const MaxID = 65535
+// MaxID is the last user or group that a sandbox with an image has. Any above it becomes nobody.
+const MaxID, nobody = 65535, 65534
+
+// MaxNamedID is the last number that Linux takes for a user or group.
+const MaxNamedID = 1<<32 - 2
+
+// OwnID returns a sandbox's user or group for any number.
+func OwnID(id uint32) uint32 {
+	if id > MaxID {
+		return nobody
+	}
+	return id
+}
 
 const maxImageNameBytes, maxUserBytes, maxPasswordBytes = 512, 256, 16 << 10
 
@@ -35,6 +48,18 @@ type ImageKey struct {
 // ImageKeyOf takes credentials that may be nil.
 func ImageKeyOf(name string, auth *apiv1.RegistryAuth) ImageKey {
 	return ImageKey{name, auth.GetTenant(), auth.GetUsername(), sha256.Sum256([]byte(auth.GetPassword()))}
+}
+
+// IdentityTokenUser is the username whose password is an OAuth refresh token, as in Docker's credential helpers.
+const IdentityTokenUser = "<token>"
+
+// RegistryOf returns the registry that an image is pulled from, such as ghcr.io. A snapshot, a built image and a malformed name have none.
+func RegistryOf(image string) string {
+	reference, err := name.ParseReference(image)
+	if err != nil || IsSnapshot(image) || IsBuilt(image) {
+		return ""
+	}
+	return reference.Context().RegistryStr()
 }
 
 // HasCredentials reports whether auth is more than the name of a tenant.
@@ -60,24 +85,12 @@ func CheckUser(user string) error {
 	if len(user) > maxUserBytes || !isText(user) {
 		return BadRequest("user must be text of at most %d bytes", maxUserBytes)
 	}
-	for id := range strings.SplitSeq(user, ":") {
-		if IsTooHighAnID(id) {
-			return BadRequest("a sandbox has no user or group above %d", MaxID)
+	for text := range strings.SplitSeq(user, ":") {
+		if id, err := strconv.ParseUint(text, 10, 64); id > MaxNamedID && !errors.Is(err, strconv.ErrSyntax) {
+			return BadRequest("there is no user or group above %d", MaxNamedID)
 		}
 	}
 	return nil
-}
-
-// NamesIn splits USER[:GROUP] into USER and :GROUP.
-func NamesIn(userAndGroup string) []string {
-	user, group, _ := strings.Cut(userAndGroup, ":")
-	return []string{user, ":" + group}
-}
-
-// IsTooHighAnID reports whether some text is the number of a user or group that no sandbox has.
-func IsTooHighAnID(text string) bool {
-	id, err := strconv.ParseUint(text, 10, 64)
-	return id > MaxID && !errors.Is(err, strconv.ErrSyntax)
 }
 
 // normalizeImage is the part of Normalize for the fields that go with an image.

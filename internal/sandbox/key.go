@@ -34,10 +34,15 @@ func (k Key) Home(m *nodev1.ClusterMap) uint32 {
 
 // SpecHash tells whether two requests with one key ask for the same thing.
 func SpecHash(spec *Spec) uint64 {
-	if len(spec.Tag) > 0 || spec.Image != "" || len(spec.AllowNetwork) > 0 || spec.Priority != 0 { // these fields are not part of what is asked for
+	if len(spec.Tag) > 0 || spec.Image != "" || len(spec.AllowNetwork) > 0 || spec.Priority != 0 || spec.RequiredIsolation != "" { // these fields are not part of what is asked for
 		spec = spec.CloneVT()
 		spec.Tag, spec.RegistryAuth, spec.AfterPull, spec.PinnedImage, spec.Priority = nil, nil, nil, nil, 0
-		for i, rule := range spec.AllowNetwork { // the operator's policy adds this, and can change between two tries
+		for _, s := range spec.Group.GetServices() {
+			s.RegistryAuth, s.AfterPull, s.PinnedImage = nil, nil, nil
+		}
+		// The operator's policy adds these, and can change between two tries.
+		spec.RequiredIsolation = ""
+		for i, rule := range spec.AllowNetwork {
 			spec.AllowNetwork[i] = strings.TrimSuffix(rule, publicOnly)
 		}
 	}

@@ -16,6 +16,9 @@ type Features uint64
 const (
 	Images Features = 1 << iota
 	Network
+	GVisor
+	Groups
+	Raises
 )
 
 // A Kind is all that decides which creates a worker could run, if it were empty.
@@ -68,10 +71,15 @@ type Need struct {
 	DiskMiB     uint32
 	// MemoryLimitMiB is 0 unless it is above the request. It must fit too, or the sandbox could never reach it.
 	MemoryLimitMiB int64
+	// RaiseMillis must fit too, beside Shape.
+	RaiseMillis int64
 }
 
 // NeedOf returns what a spec asks for.
 func NeedOf(spec *Spec) Need {
+	if spec.Group != nil {
+		return groupNeed(spec)
+	}
 	n := Need{Shape: Shape(spec), Root: spec.Root, Image: spec.Image}
 	if spec.Image != "" {
 		n.Features, n.DiskMiB = n.Features|Images, DiskRequestMiB(spec)
@@ -79,8 +87,14 @@ func NeedOf(spec *Spec) Need {
 	if MemoryRequestMiB(spec) < spec.MemoryMib {
 		n.MemoryLimitMiB = int64(spec.MemoryMib)
 	}
+	if n.RaiseMillis = RaiseMillis(spec); n.RaiseMillis > 0 {
+		n.Features |= Raises
+	}
 	if len(spec.AllowNetwork) > 0 {
 		n.Features |= Network
+	}
+	if IsolationOf(spec) == IsolationGVisor {
+		n.Features |= GVisor
 	}
 	return n
 }
@@ -88,7 +102,7 @@ func NeedOf(spec *Spec) Need {
 // Lacks says why a worker of this kind could never run a create, or returns "". Placement and admission both go by it.
 func (k *Kind) Lacks(n Need) string {
 	switch missing := n.Features &^ k.Features; {
-	case !k.Capacity.Fits(n.Shape) || n.MemoryLimitMiB > k.Capacity.MemoryMiB:
+	case !k.Capacity.Fits(n.Shape.Plus(Resources{CPUMillis: n.RaiseMillis})) || n.MemoryLimitMiB > k.Capacity.MemoryMiB:
 		return "it is too small"
 	case n.Root != "" && !slices.Contains(k.Roots, n.Root):
 		return "it does not have that root"
@@ -96,6 +110,10 @@ func (k *Kind) Lacks(n Need) string {
 		return "it cannot run images"
 	case missing&Network != 0:
 		return "its sandboxes are lean, and have no network"
+	case missing&GVisor != 0:
+		return "it has no gVisor"
+	case missing&Groups != 0:
+		return "it cannot run groups of services"
 	case missing != 0:
 		return "its version is too old"
 	case n.DiskMiB > cmp.Or(k.LargestDiskMiB, MaxDiskMiB):
@@ -106,7 +124,10 @@ func (k *Kind) Lacks(n Need) string {
 
 // String completes the sentence "no worker has".
 func (n Need) String() string {
-	text := fmt.Sprintf("%d cpu_millis and %d memory_mib", n.Shape.CPUMillis, max(n.Shape.MemoryMiB, n.MemoryLimitMiB))
+	text := fmt.Sprintf("%d cpu_millis and %d memory_mib", n.Shape.CPUMillis+n.RaiseMillis, max(n.Shape.MemoryMiB, n.MemoryLimitMiB))
+	if n.Features&Groups != 0 {
+		text += fmt.Sprintf(" and %d slots for a group's services", n.Shape.Slots)
+	}
 	if n.Root != "" {
 		text += " and the root " + n.Root
 	}
@@ -115,6 +136,9 @@ func (n Need) String() string {
 	}
 	if n.Features&Network != 0 {
 		text += " and a network for its sandboxes, which lean workers lack"
+	}
+	if n.Features&GVisor != 0 {
+		text += " and gVisor, which make gvisor builds beside a worker's executable"
 	}
 	return text
 }

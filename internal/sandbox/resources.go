@@ -11,8 +11,11 @@ type Resources struct {
 	Slots, CPUMillis, MemoryMiB int64
 }
 
-// Shape returns what is reserved for one sandbox.
+// Shape returns what is reserved for one sandbox. Each service of a group takes a slot.
 func Shape(spec *Spec) Resources {
+	if spec.Group != nil {
+		return groupShape(spec.Group)
+	}
 	return Resources{1, int64(CPURequestMillis(spec)), int64(MemoryRequestMiB(spec))}
 }
 
@@ -33,7 +36,7 @@ func (r Resources) Fits(o Resources) bool {
 
 // Holds returns how many sandboxes of one shape fit in r.
 func (r Resources) Holds(shape Resources) int64 {
-	return max(0, min(r.Slots, r.CPUMillis/shape.CPUMillis, r.MemoryMiB/shape.MemoryMiB))
+	return max(0, min(r.Slots/max(shape.Slots, 1), r.CPUMillis/shape.CPUMillis, r.MemoryMiB/shape.MemoryMiB))
 }
 
 // Max returns the least that has room for either.
@@ -41,9 +44,9 @@ func (r Resources) Max(o Resources) Resources {
 	return Resources{max(r.Slots, o.Slots), max(r.CPUMillis, o.CPUMillis), max(r.MemoryMiB, o.MemoryMiB)}
 }
 
-// Class sorts shapes by size: those of class n take up to 2^n default sandboxes' worth of CPU or memory.
+// Class sorts shapes by size: those of class n take up to 2^n default sandboxes' worth of slots, CPU or memory.
 func (r Resources) Class() int {
-	return bits.Len64(uint64(max(0, (r.CPUMillis-1)/DefaultCPUMillis, (r.MemoryMiB-1)/DefaultMemoryMiB)))
+	return bits.Len64(uint64(max(0, r.Slots-1, (r.CPUMillis-1)/DefaultCPUMillis, (r.MemoryMiB-1)/DefaultMemoryMiB)))
 }
 
 // Proto returns r's form on the wire.

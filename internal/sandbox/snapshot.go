@@ -8,6 +8,7 @@ import (
 	"time"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // A snapshot's name is snapshot:ID.PART.CHECKSUM, where PART is a hash of its key, or "exit". So every scheduler gives a key the
@@ -42,6 +43,9 @@ const CPULabel, MemoryLabel = "swarmbox.cpu_millis", "swarmbox.memory_mib"
 
 // IsSnapshot reports whether an image's name is meant as a snapshot's.
 func IsSnapshot(image string) bool { return strings.HasPrefix(image, snapshotPrefix+"sb-") }
+
+// IsDraft is true of a snapshot that has yet to be packed, and so has no layers that another worker could fetch.
+func IsDraft(image *nodev1.Image) bool { return image.GetFile() != nil && len(image.File.Sha256) == 0 }
 
 // ParseSnapshot returns the sandbox that a snapshot was taken of.
 func ParseSnapshot(name string) (ID, error) {

@@ -73,13 +73,18 @@ func Normalize(spec *Spec) error {
 		return BadRequest("the request is %d bytes, and the limit is %d", spec.SizeVT(), MaxSpecBytes)
 	case spec.Idle && (len(spec.Command) > 0 || len(spec.Stdin) > 0):
 		return BadRequest("an idle sandbox has no command and no stdin")
-	case !spec.Idle && !namesProgram(spec.Command) && (spec.Image == "" || len(spec.Command) > 0):
+	case !spec.Idle && !namesProgram(spec.Command) && (spec.Image == "" && spec.Group == nil || len(spec.Command) > 0):
 		return errNoProgram
 	case spec.Root != "" && !isName(spec.Root):
 		return BadRequest("root %s", nameRule)
 	}
+	if spec.Group != nil {
+		if err := normalizeGroup(spec); err != nil {
+			return err
+		}
+	}
 	return cmp.Or(CheckRun(spec.Run), CheckKey(spec.Key), CheckTimeout(spec.TimeoutS),
-		CheckCommand(spec.Command, spec.Env), checkLabels(spec.Labels), checkFiles(spec), normalizeImage(spec), checkRequests(spec), checkPreload(spec))
+		CheckCommand(spec.Command, spec.Env), checkLabels(spec.Labels), checkFiles(spec), normalizeImage(spec), checkRequests(spec), checkPreload(spec), checkIsolation(spec))
 }
 
 const nameRule = "must be 1 to 128 letters, digits or any of - _ . : @ + =, and not only dots"

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/async/backoff"
 	"github.com/swarmbox/swarmbox/internal/async/batch"
 	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/async/progress"
@@ -25,8 +26,8 @@ import (
 const (
 	// Patience is how long a call usually waits for one replica before it also asks the next.
 	Patience = 500 * time.Millisecond
-	// retryAfter paces a call once every replica has failed it.
-	retryAfter = 100 * time.Millisecond
+	// These pace a call once every replica has failed it.
+	retryAfter, longestRetryAfter = 100 * time.Millisecond, 500 * time.Millisecond
 	// A call that is timed by progress.Watch is not hedged for this long after it has moved.
 	movingFor = 2 * time.Second
 )
@@ -141,7 +142,7 @@ func Call[Req, Resp any](ctx context.Context, c *Cell, method Method[Req, Resp],
 // throttle allows. It returns the first answer or final error, and otherwise keeps trying until ctx ends.
 // The request may be carried out more than once, and must not be changed afterwards.
 func Hedge[Req, Resp any](ctx context.Context, c *Cell, patience time.Duration, method Method[Req, Resp], req Req) (Resp, error) {
-	return ask(ctx, c, patience, c.takeToken, method.with(c, req))
+	return ask(ctx, c, patience, 0, c.takeToken, method.with(c, req))
 }
 
 // Insist is Hedge with no throttle. It is for calls that come at a fixed rate and must get through, as a lease's do.
@@ -151,7 +152,7 @@ func Insist[Req, Resp any](ctx context.Context, c *Cell, patience time.Duration,
 
 // InsistOn is Insist for a caller that needs to know which replica it is asking.
 func InsistOn[Resp any](ctx context.Context, c *Cell, patience time.Duration, call func(ctx context.Context, replica int) (Resp, error)) (Resp, error) {
-	return ask(ctx, c, patience, func() bool { return true }, call)
+	return ask(ctx, c, patience, retryAfter, func() bool { return true }, call)
 }
 
 func (m Method[Req, Resp]) with(c *Cell, req Req) func(context.Context, int) (Resp, error) {
@@ -170,7 +171,8 @@ func (c *Cell) succeeded() {
 	c.throttle.Earn(c.env.Now(), 1)
 }
 
-func ask[Resp any](ctx context.Context, c *Cell, patience time.Duration, mayHedge func() bool, call func(context.Context, int) (Resp, error)) (Resp, error) {
+// ask pauses for at most urgent, if that is set, for as long as a harmless cut lasts.
+func ask[Resp any](ctx context.Context, c *Cell, patience, urgent time.Duration, mayHedge func() bool, call func(context.Context, int) (Resp, error)) (Resp, error) {
 	type reply struct {
 		replica int
 		resp    Resp
@@ -202,6 +204,7 @@ func ask[Resp any](ctx context.Context, c *Cell, patience time.Duration, mayHedg
 
 	askNext()
 	askAt := c.env.Now().Add(patience) // zero while every replica is being asked
+	pauses := backoff.Backoff{First: retryAfter, Urgent: urgent, Longest: longestRetryAfter, Env: c.env}
 	var none Resp
 	lastErr := errors.New("no answer")
 	for failures, failed := 0, false; ; {
@@ -233,7 +236,7 @@ func ask[Resp any](ctx context.Context, c *Cell, patience time.Duration, mayHedg
 			failures++
 			askAt = c.env.Now()
 			if failures >= n {
-				askAt = askAt.Add(retryAfter)
+				askAt = askAt.Add(pauses.Next())
 			}
 		}
 	}

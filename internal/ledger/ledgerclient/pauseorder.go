@@ -38,15 +38,6 @@ func (o *PauseOrder) HearOfRepair(date *nodev1.PauseDate) {
 // Replaced reports whether a later call has undone an earlier attempt of this one.
 func (o *PauseOrder) Replaced() bool { return o.replaced }
 
-// ForgottenBy returns about when the call began, if another cell has it and the one that gave a date has been repaired and lacks it.
-// Otherwise it returns 0.
-func (o *PauseOrder) ForgottenBy(date *nodev1.PauseDate) (beganUs int64) {
-	if date == nil || date.RepairedMs == nil || date.Order != 0 {
-		return 0
-	}
-	return int64(o.taken)
-}
-
 // CheckNotOvertaken passes a call that has its place already, unless a cell may have forgotten that since it began.
 func (o *PauseOrder) CheckNotOvertaken(beganUs int64, now time.Time) error {
 	if o.repairedMs >= 0 {

@@ -41,7 +41,7 @@ func newStatusQueue(c *Cell) *batch.Queue[*statusRead] {
 }
 
 func (c *Cell) readStatuses(reads []*statusRead) error {
-	req, patience := &nodev1.StatusRequest{EncodedLabels: true}, Patience
+	req, patience := &nodev1.StatusRequest{}, Patience
 	for _, r := range reads {
 		req.Ids, patience = append(req.Ids, r.req.Ids...), min(patience, r.patience)
 	}

@@ -60,7 +60,7 @@ func cutAll(d time.Duration) func(*group, *replica, *replica, *replica) func() {
 
 func restartAll(replicas ...*replica) (undo func()) {
 	each(replicas, func(r *replica) { r.signal(syscall.SIGKILL) })
-	each(replicas, func(r *replica) { r.wait() })
+	each(replicas, (*replica).awaitKilled)
 	each(replicas, (*replica).start)
 	return func() {}
 }

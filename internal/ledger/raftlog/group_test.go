@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -176,8 +177,17 @@ func (r *replica) start() {
 func (r *replica) signal(s syscall.Signal) { require.NoError(r.t, r.process.Process.Signal(s)) }
 func (r *replica) pause()                  { r.signal(syscall.SIGSTOP) }
 func (r *replica) resume()                 { r.signal(syscall.SIGCONT) }
-func (r *replica) kill()                   { r.signal(syscall.SIGKILL); r.wait() }
 func (r *replica) stop()                   { r.signal(syscall.SIGTERM); require.NoError(r.t, r.wait()) }
+
+func (r *replica) kill() {
+	r.signal(syscall.SIGKILL)
+	r.awaitKilled()
+}
+
+// awaitKilled fails the test, which then shows the log, if the replica had died by itself.
+func (r *replica) awaitKilled() {
+	assert.EqualError(r.t, r.wait(), "signal: killed", "replica %d had already ended", r.cfg.Self)
+}
 
 func (r *replica) wait() error {
 	defer time.AfterFunc(patience, func() { panic("a replica does not exit:\n" + r.log()) }).Stop()

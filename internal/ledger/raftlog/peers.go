@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"cmp"
 	"context"
 	"net"
 	"time"
@@ -156,7 +155,7 @@ func (r receiver) Deliver(stream grpc.ClientStreamingServer[ledgerv1.Delivery, a
 	}
 	receive := func() (*ledgerv1.Delivery, error) {
 		delivery, err := stream.Recv()
-		if to := r.log.movedTo(int(first.From)); to != "" && to != cmp.Or(first.FromAddress, to) { // a peer that has yet to be upgraded gives none
+		if to := r.log.movedTo(int(first.From)); to != "" && to != first.FromAddress {
 			return nil, apiv1.Errorf(apiv1.Error_conflict, "replica %d has been moved, and its peer port is now %s", first.From, to)
 		}
 		return delivery, err

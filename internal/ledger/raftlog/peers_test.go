@@ -34,5 +34,4 @@ func TestAMovedPeerIsHeardUnlessItGivesItsOldAddress(t *testing.T) {
 	}
 	require.True(t, isRefused("old:1"))
 	require.False(t, isRefused("new:1"))
-	require.False(t, isRefused(""), "it has yet to be upgraded")
 }

@@ -35,6 +35,8 @@ type incarnation struct {
 	// renewedAt is when this replica applied the last renewal, less that renewal's lateness. The worker counts its lease
 	// from when it sent the publish, which is earlier, so its lease always ends first.
 	renewedAt time.Time
+	// proposed is the last renewal that came to this replica.
+	proposed atomic.Pointer[proposal]
 	// appliedAt is when this replica applied each of Arrivals.
 	appliedAt []time.Time
 	// suspectedAt is when this replica applied its suspicion, and askedAt when its worker last asked it for an extension.
@@ -42,6 +44,14 @@ type incarnation struct {
 	askedAt     atomic.Pointer[time.Time]
 	// unaskedSince has, for each replica that has said so during this suspicion, a time since which it has granted no extension.
 	unaskedSince map[uint32]time.Time
+	// These are when this replica applied its join, and the first and last publishes of its latest stall. Only seating uses them.
+	joinedAt, stalledSince, stalledAt time.Time
+}
+
+// A proposal says that a publish, and all before it, had been sent by some time.
+type proposal struct {
+	number uint64
+	at     time.Time
 }
 
 func (inc *incarnation) number() uint32 { return inc.Worker.Incarnation }
@@ -78,6 +88,10 @@ func (inc *incarnation) renew(p *ledgerv1.Publish, now time.Time) {
 		inc.Suspect, inc.SuspectMs, inc.unaskedSince = false, 0, nil
 	}
 	late := min(time.Duration(p.LateMs)*time.Millisecond, max(0, now.Sub(inc.appliedAt[i])-timing.EchoAge))
+	// One that was in flight through a pause of the ledger has no lease left to give. This replica's silences tell the others.
+	if came := inc.proposed.Load(); came != nil && came.number >= p.Request.Number && inc.sinceAskedOr(came.at, now) > timing.Lease {
+		late = max(late, now.Sub(came.at))
+	}
 	if from := now.Add(-late); from.After(inc.renewedAt) {
 		inc.renewedAt = from
 	}
@@ -131,6 +145,7 @@ func (s *State) join(c *ledgerv1.Command, now time.Time) {
 			Arrivals:      []*ledgerv1.Arrival{{AtMs: s.head.ClockMs}},
 		},
 		renewedAt: now,
+		joinedAt:  now,
 		appliedAt: []time.Time{now},
 	}
 	s.addIncarnation(inc)
@@ -176,6 +191,9 @@ func (s *State) Joined(req *nodev1.JoinRequest) *nodev1.JoinResponse {
 // delay the verdict. They are marked with how late they are, and renew by that much less.
 func (s *State) Publish(req *nodev1.PublishRequest, now time.Time) *ledgerv1.Command {
 	late := min(max(0, s.sinceHeard(req, now)-timing.EchoAge), timing.Lease)
+	if inc := s.publisher(req); inc != nil && late < timing.Lease {
+		inc.proposed.Store(&proposal{req.Number, now})
+	}
 	publish := &ledgerv1.Publish{Request: req, LateMs: uint32(late.Milliseconds()), ArrivedMs: s.ClockMs(now)}
 	return &ledgerv1.Command{Publish: publish, Retires: req.Leaving}
 }
@@ -234,6 +252,7 @@ func (s *State) publish(c *ledgerv1.Command, now time.Time) {
 	inc.Last.Settled, inc.Last.Voided, inc.Last.Cancels, inc.Last.KillingRuns = taken.Settled, taken.Voided, taken.Cancels, taken.KillingRuns
 	inc.Last.Pauses = taken.Pauses
 	inc.Last.Stalled, inc.Last.StartsLate = req.Stalled || p.ChangesDeferred, req.StartsLate || p.ChangesDeferred
+	inc.noteStall(now)
 
 	s.hearWitness(inc)
 	switch {

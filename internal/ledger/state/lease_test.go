@@ -219,14 +219,14 @@ func TestRenewalsOvertakeALargePublishWhoseChangesStillCount(t *testing.T) {
 	bulk := l.NextOrBare(c.now)
 	require.True(t, bulk.Bulk)
 	c.renewFor(t, l, 2*timing.Lease)
-	require.Empty(t, w.status(100).Sandbox.Labels)
+	require.Empty(t, w.status(100).Labels)
 	require.True(t, w.status(100).Sandbox.Stale)
 
 	c.exchange(t, l, bulk)
 	require.True(t, l.AllTaken())
 	c.renewFor(t, l, time.Second)
 	require.Equal(t, apiv1.State_running, w.status(100).Sandbox.GetState())
-	require.NotEmpty(t, w.status(100).Sandbox.Labels)
+	require.NotEmpty(t, w.status(100).Labels)
 	require.False(t, w.status(100).Sandbox.Stale)
 }
 

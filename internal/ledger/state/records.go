@@ -141,6 +141,7 @@ func (s *State) step(inc *incarnation, c *nodev1.Change) *record {
 		if r.state() < apiv1.State_exited {
 			s.lose(inc, r)
 			r.keepEviction(c.Eviction)
+			r.keepNotice(c.Notice)
 		}
 	case c.State == apiv1.State_exited:
 		s.exit(inc, r, c)
@@ -289,17 +290,8 @@ func (s *State) keptFor(fate nodev1.AuditResponse_Fate, inc *incarnation, r *rec
 	return min(max(0, s.Retention()-s.age(int64(r.closedS)*1000)), s.Retention()-time.Millisecond)
 }
 
-// Status reads one sandbox.
+// Status reads one sandbox, and leaves its labels encoded.
 func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
-	status := s.encodedStatus(id, now)
-	if status.Sandbox != nil {
-		status.Sandbox.Labels, status.Labels = decodeLabels(status.Labels), nil
-	}
-	return status
-}
-
-// encodedStatus leaves the labels encoded.
-func (s *State) encodedStatus(id sandbox.ID, now time.Time) *nodev1.Status {
 	fate, inc, r := s.find(id)
 	switch {
 	case s.awaitsNews(fate, inc, id.Seq, r):
@@ -316,7 +308,7 @@ func (s *State) encodedStatus(id sandbox.ID, now time.Time) *nodev1.Status {
 		r = &record{seq: id.Seq, stateByte: uint8(apiv1.State_lost)}
 	}
 	if s.overdue(inc, r, now) {
-		return &nodev1.Status{Error: sandbox.Unavailable("the ledger has yet to hear from the worker of %s or give it up", id)}
+		return &nodev1.Status{Error: sandbox.Unavailable("the ledger has yet to hear from the worker of %s or give it up", id), HeldUp: true}
 	}
 	status := &nodev1.Status{Sandbox: s.describe(inc, r, now), Labels: inc.labels[r.seq], Result: s.extent([]item{r.item(id.Incarnation, itemResult)})}
 	if !inc.Ended {
@@ -333,12 +325,9 @@ func (s *State) overdue(inc *incarnation, r *record, now time.Time) bool {
 
 // Statuses answers a batch. It returns nil if a replica that caught up earlier could answer more of it.
 func (s *State) Statuses(req *nodev1.StatusRequest, now time.Time) *nodev1.StatusResponse {
-	resp, read := &nodev1.StatusResponse{}, s.Status
-	if req.EncodedLabels {
-		read = s.encodedStatus
-	}
+	resp := &nodev1.StatusResponse{}
 	for _, id := range req.Ids {
-		status := read(sandbox.IDOf(id), now)
+		status := s.Status(sandbox.IDOf(id), now)
 		if inc := s.liveIncarnation(id.Incarnation); inc != nil && status.Error.GetRetryable() {
 			if !s.warm(now) {
 				return nil
@@ -375,6 +364,7 @@ func (s *State) describe(inc *incarnation, r *record, now time.Time) *apiv1.Sand
 		ResultStored: r.segment != 0 && !r.resultLost,
 		ResultLost:   r.resultLost,
 		Eviction:     r.eviction(),
+		Notice:       r.notice(s.id(inc, r)),
 		Paused:       r.paused && r.state() == apiv1.State_running,
 	}
 }

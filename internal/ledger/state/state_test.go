@@ -243,6 +243,7 @@ func TestALedgerThatWasAwayDoesNotSayRunning(t *testing.T) {
 	w.publish(change(1, apiv1.State_running))
 	c.now = c.now.Add(15 * time.Second)
 	require.True(t, w.status(1).Error.Retryable, "after a pause")
+	require.True(t, w.status(1).HeldUp, "so a retry of its create waits for the verdict")
 
 	c.State, _ = Restore(testConfig, c.Checkpoint(), c.now)
 	c.CaughtUp(c.now.Add(time.Millisecond))
@@ -366,8 +367,9 @@ func TestWitnessesSpreadOverHostsAndAQuietOneIsReplaced(t *testing.T) {
 	require.Equal(t, epoch, c.Panel().Epoch)
 
 	c.workers[4].silent = true
-	c.pass(7 * time.Second)
+	c.pass(timing.FenceWithin) // before its verdict, which would unseat it anyway
 	require.NotContains(t, c.Panel().SeatNames(), "w5")
+	c.pass(2 * time.Second)
 	require.Len(t, c.Panel().Seats, 3)
 	require.True(t, c.Panel().Fast)
 }
@@ -391,6 +393,8 @@ func TestWitnessesKeepTheirSeatsWhileAllTheWorkersAreCutOff(t *testing.T) {
 	require.Equal(t, panel.Epoch, c.Panel().Epoch)
 
 	c.pass(3 * time.Second)
+	require.Contains(t, c.Panel().SeatNames(), "w4")
+	c.pass(settlingGrace)
 	require.Equal(t, []string{"w4"}, c.Panel().SeatNames(), "now the silence is their own")
 }
 

@@ -113,21 +113,21 @@ func TestLabelsTakeLittleMoreThanTheirBytes(t *testing.T) {
 		w.publish(started)
 	}
 	require.Less(t, (live()-before)/sandboxes, int64(mostBytesEach))
-	require.Equal(t, "value-7", w.status(7).Sandbox.Labels["step"])
+	require.Equal(t, "value-7", decodeLabels(w.status(7).Labels)["step"])
 }
 
-func TestAReaderThatAsksGetsLabelsEncoded(t *testing.T) {
+func TestAReaderGetsLabelsEncoded(t *testing.T) {
 	c := newCell()
 	w, started := c.join("a"), change(2, apiv1.State_running)
 	started.Labels = map[string]string{"a": "b"}
 	w.publish(change(1, apiv1.State_running), started)
 
 	id := &nodev1.ID{Incarnation: w.next.Incarnation, Seq: 2}
-	status := c.Statuses(&nodev1.StatusRequest{Ids: []*nodev1.ID{id}, EncodedLabels: true}, c.now).Statuses[0]
+	status := c.Statuses(&nodev1.StatusRequest{Ids: []*nodev1.ID{id}}, c.now).Statuses[0]
 	require.Empty(t, status.Sandbox.Labels)
 	require.Equal(t, started.Labels, decodeLabels(status.Labels))
 
 	walk := new(Walk)
-	require.Empty(t, c.List(&nodev1.ListRequest{Run: "run", EncodedLabels: true}, walk, c.now)[1].Labels)
+	require.Empty(t, c.List(&nodev1.ListRequest{Run: "run"}, walk, c.now)[1].Labels)
 	require.Equal(t, [][]byte{nil, status.Labels}, walk.Labels)
 }

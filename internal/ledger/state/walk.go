@@ -92,13 +92,7 @@ func (s *State) List(req *nodev1.ListRequest, w *Walk, now time.Time) (found []*
 		return req.State == apiv1.State_unknown || req.State == inc.stateOf(r)
 	}
 	for inc, r := range s.walk(w, wanted) {
-		sb := s.describe(inc, r, now)
-		if req.EncodedLabels {
-			w.Labels = append(w.Labels, inc.labels[r.seq])
-		} else {
-			sb.Labels = inc.labelsOf(r)
-		}
-		found = append(found, sb)
+		found, w.Labels = append(found, s.describe(inc, r, now)), append(w.Labels, inc.labels[r.seq])
 	}
 	return found
 }

@@ -48,6 +48,8 @@ type disk struct {
 	waiting                  []afterSync
 	marks                    []mark
 	ownerAt                  wal.Pos // of the latest record that names the owner and the checkpoint
+	// tenures are those in the latest record that has any. Until it has joined, that is a record of an earlier run.
+	tenures []*ledgerv1.Tenure
 }
 
 type afterSync struct {
@@ -98,7 +100,7 @@ func (r *Replica) readDisk() (err error) {
 	case damage != nil:
 		r.cfg.Logger.Warn("ledger disk is damaged, and will be replaced from a peer", "damage", damage)
 	case !r.disk.blank:
-		r.log, r.checkpoint, r.term = log, found.checkpoint, found.term
+		r.log, r.checkpoint, r.term, r.disk.tenures = log, found.checkpoint, found.term, found.tenures
 		r.commit = min(max(found.commit, log.start.index), log.last().index)
 		r.founding = findFounding(r.checkpoint, r.log, r.commit)
 	}
@@ -117,6 +119,7 @@ type recovery struct {
 	term, commit   uint64
 	founding, boot uint64
 	checkpoint     *ledgerv1.CheckpointFile
+	tenures        []*ledgerv1.Tenure
 	// The term of its start is unknown, since the oldest records have been trimmed.
 	log tail
 }
@@ -131,6 +134,9 @@ func (c *recovery) replay(encoded []byte) {
 	c.term, c.commit, c.founding = record.Term, record.Commit, record.Founding
 	if record.Owner != "" {
 		c.owner, c.boot, c.checkpoint = record.Owner, record.Boot, record.Checkpoint
+	}
+	if record.Tenures != nil {
+		c.tenures = record.Tenures
 	}
 	if record.Restart {
 		c.log = tail{start: positionOf(record.Checkpoint.GetPosition())}
@@ -213,6 +219,9 @@ func (r *Replica) write(record *ledgerv1.Record) {
 	}
 	if r.founding.bound {
 		record.Founding = r.founding.id
+	}
+	if record.Owner != "" || !slices.EqualFunc(d.tenures, r.tenures, sameBoot) {
+		record.Tenures, d.tenures = r.tenures, r.tenures
 	}
 	encoded, _ := record.MarshalVT() // it cannot fail
 	at := d.wal.Append(encoded)

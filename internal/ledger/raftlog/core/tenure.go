@@ -18,6 +18,9 @@ import (
 // It starts Raft only after a leader's proof or an answer from all (join.go). Either way a majority
 // without it has heard of its tenure by then, so no majority includes the process that it replaces.
 //
+// Tenures go to disk with the next record, so a majority has one there before any entry is committed with its process's help.
+// A replica that reboots therefore does not take the replaced process for its peer again.
+//
 // A machine that is resumed from a snapshot of its memory goes on under the same boot, and has forgotten what it acknowledged
 // since. So a tenure also counts the records that its process has written. One that hears a greater count than its own exits.
 
@@ -33,6 +36,20 @@ var ErrResumed = errors.New("this ledger replica has forgotten writes that its p
 
 func compareTenures(a, b *ledgerv1.Tenure) int {
 	return cmp.Or(cmp.Compare(a.GetNumber(), b.GetNumber()), cmp.Compare(a.GetBoot(), b.GetBoot()), cmp.Compare(a.GetWritten(), b.GetWritten()))
+}
+
+func sameBoot(a, b *ledgerv1.Tenure) bool { return a.GetBoot() == b.GetBoot() }
+
+// recallTenures takes the peers' tenures from the disk, once a pulse shows that the disk is this group's. Another founding's would stop them.
+func (r *Replica) recallTenures(pulse *ledgerv1.Pulse) {
+	if len(r.disk.tenures) != len(r.tenures) || !r.founding.sharedWith(foundingOf(pulse)) {
+		return
+	}
+	for _, p := range r.peers {
+		if saved := r.disk.tenures[p.replica]; compareTenures(saved, r.tenures[p.replica]) > 0 {
+			r.setTenure(p.replica, saved)
+		}
+	}
 }
 
 // tenureIn returns nil if the pulse has none for the replica.
@@ -64,6 +81,7 @@ func (r *Replica) isStranger(from *peer, pulse *ledgerv1.Pulse) bool {
 
 func (r *Replica) learnTenures(from *peer, pulse *ledgerv1.Pulse) {
 	r.resumeTenure(pulse)
+	r.recallTenures(pulse)
 	started := r.node != nil || r.join.installing
 	for replica, t := range pulse.Tenures[:min(len(pulse.Tenures), len(r.tenures))] {
 		// A peer that may be of another founding cannot speak for a third replica, since that could stop it.
