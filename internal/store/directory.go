@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/wal"
 )
@@ -35,6 +37,15 @@ func (d directory) MakeFolder(_ context.Context, folder string) error {
 }
 
 func (d directory) Put(ctx context.Context, folder, name string, data []byte) error {
+	return d.put(ctx, folder, name, data, renameInTime)
+}
+
+func (d directory) PutIfAbsent(ctx context.Context, folder, name string, data []byte) error {
+	return d.put(ctx, folder, name, data, linkIfAbsent)
+}
+
+// put writes a temporary file, and has publish give it its name.
+func (d directory) put(ctx context.Context, folder, name string, data []byte, publish func(ctx context.Context, temporary, path string) error) error {
 	path, temporary := d.path(folder, name), d.path(folder, temporaryPrefix+rand.Text())
 	f, err := wal.OS.Create(temporary)
 	if err != nil {
@@ -46,7 +57,7 @@ func (d directory) Put(ctx context.Context, folder, name string, data []byte) er
 	}
 	wal.DropCache(f) // collectors keep their own copies, and a day of results would push all else out of the host's memory
 	if err = errors.Join(err, f.Close()); err == nil {
-		err = renameInTime(ctx, temporary, path)
+		err = publish(ctx, temporary, path)
 	}
 	if err != nil {
 		_ = os.Remove(temporary) // a full disk needs the room; failing that, a listing removes it
@@ -63,6 +74,17 @@ func renameInTime(ctx context.Context, temporary, path string) error {
 		}
 	}
 	return os.Rename(temporary, path)
+}
+
+// linkIfAbsent uses a hard link, which is atomic on NFS too.
+func linkIfAbsent(ctx context.Context, temporary, path string) error {
+	switch err := os.Link(temporary, path); {
+	case errors.Is(err, errors.ErrUnsupported) || errors.Is(err, unix.EPERM): // the filesystem has none
+		return renameInTime(ctx, temporary, path)
+	case err != nil && !errors.Is(err, fs.ErrExist):
+		return err
+	}
+	return os.Remove(temporary)
 }
 
 // Mark goes through one descriptor of the folder, which no change of mounts can move.

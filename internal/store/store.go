@@ -24,6 +24,9 @@ type Store interface {
 	MakeFolder(ctx context.Context, folder string) error
 	// Put returns once the object is durable. Whether or not it fails, readers find all of the old object or all of the new.
 	Put(ctx context.Context, folder, name string, data []byte) error
+	// PutIfAbsent is Put, but leaves an object that is there, and returns nil then too. Of racing calls, one writes, and a Get tells which.
+	// A store that has no conditional write, such as Google's or Alibaba's, takes it as a Put.
+	PutIfAbsent(ctx context.Context, folder, name string, data []byte) error
 	// Mark writes the object mark, durably. It returns nil only if one and the same store has the mark, the anchor and each of
 	// the marked, although its address may lead to several. The marked must share the mark's name up to its last dot.
 	Mark(ctx context.Context, folder, mark, anchor string, marked []string) error
@@ -58,7 +61,7 @@ func IsIOError(err error) bool {
 	return errors.Is(err, unix.EIO) || errors.Is(err, unix.EBADMSG) || errors.Is(err, unix.EUCLEAN)
 }
 
-// Open takes a directory, a file:// URL or s3://BUCKET/PREFIX?endpoint=http://HOST:PORT&region=R,
+// Open takes a directory, a file:// URL or s3://BUCKET/PREFIX?endpoint=http://HOST:PORT&region=R&addressing_style=S,
 // in which only the bucket is required. It does not touch the store, which may be down.
 func Open(location string) (Store, error) {
 	if location == "" {

@@ -87,6 +87,12 @@ func testContract(t *testing.T, s store.Store) {
 	require.NoError(t, s.Delete(ctx, "ab", "small-1"))
 	require.NoError(t, s.Get(ctx, "ab", "x.mark", 0, got[:1]))
 
+	require.NoError(t, s.PutIfAbsent(ctx, "a", "once", []byte("1")))
+	require.NoError(t, s.PutIfAbsent(ctx, "a", "once", []byte("2")))
+	require.NoError(t, s.Get(ctx, "a", "once", 0, got[:1]))
+	require.Equal(t, "1", string(got[:1]))
+	require.NoError(t, s.Delete(ctx, "a", "once"))
+
 	require.NoError(t, s.Delete(ctx, "a", "large"))
 	require.NoError(t, s.Delete(ctx, "a", "large"))
 	require.Empty(t, list(t, s, "a"))
