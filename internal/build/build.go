@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/images/edit"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -108,14 +109,17 @@ func Run(ctx context.Context, cluster Cluster, req *apiv1.BuildRequest, send fun
 	name, err := b.build(ctx)
 	b.progress.stop()
 	if f, ok := errors.AsType[failure](err); ok {
+		b.count("failed")
 		return send(&apiv1.BuildEvent{Failure: f.BuildFailure})
 	}
 	if n, ok := errors.AsType[need](err); ok {
 		return send(&apiv1.BuildEvent{Need: n.BuildNeed})
 	}
 	if err != nil {
+		b.count("interrupted")
 		return err
 	}
+	b.count("built")
 	return send(&apiv1.BuildEvent{Image: name})
 }
 
@@ -153,7 +157,7 @@ func (b *builder) build(ctx context.Context) (name string, _ error) {
 	if err != nil {
 		return "", err
 	}
-	name, image, err = b.name(ctx, image, target.config())
+	name, image, err = b.name(ctx, withManifest(image, images.EndBuild), target.config(), true)
 	if err == nil && b.req.Tag != "" {
 		err = b.tag(ctx, image)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+	"golang.org/x/text/encoding/unicode"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swarmbox/swarmbox/internal/images"
@@ -96,7 +97,32 @@ func TestEveryKindOfLineEndGivesTheSameBuild(t *testing.T) {
 	}
 	for _, end := range []string{"\n", "\r\n", "\r"} {
 		require.Contains(t, build("FROM scratch\nCOPY secret /\n", end).Failure.GetMessage(), "hides it", "%q", end)
-		require.Equal(t, "COPY <<E /a\nb\nE\n", string(withUnixLineEnds([]byte("COPY <<E /a"+end+"b"+end+"E"+end))))
+		text, err := decode([]byte("COPY <<E /a" + end + "b" + end + "E" + end))
+		require.NoError(t, err)
+		require.Equal(t, "COPY <<E /a\nb\nE\n", string(text))
+	}
+}
+
+func TestADockerignoreHidesItsNamesOrIsRefused(t *testing.T) {
+	request := func(dockerfile, dockerignore string) *apiv1.BuildRequest {
+		return &apiv1.BuildRequest{
+			Dockerfile: []byte(dockerfile), Dockerignore: []byte(dockerignore),
+			Listed: [][]byte{[]byte("/")}, Files: []*apiv1.ContextFile{{Path: []byte("/clé"), Mode: unix.S_IFIFO}},
+		}
+	}
+	const dockerfile = "FROM scratch\r\nCOPY clé /\r\n"
+	inUTF16 := func(text string) string {
+		encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+		require.NoError(t, err)
+		return encoded
+	}
+	for _, req := range []*apiv1.BuildRequest{
+		request(inUTF16(dockerfile), inUTF16("clé\r\n")), request("\ufeff"+dockerfile, "\ufeffclé"), request("# cl\xe9\r\n"+dockerfile, "# cl\xe9\nclé"),
+	} {
+		require.Contains(t, lastEvent(t, fullCache{}, req).Failure.GetMessage(), "hides it", "%q", req.Dockerignore)
+	}
+	for dockerignore, want := range map[string]string{"# first\ncl\xe9\n": "line 2 is not UTF-8", inUTF16("clé")[2:]: "UTF-16"} {
+		require.ErrorContains(t, Run(t.Context(), fullCache{}, request(dockerfile, dockerignore), func(*apiv1.BuildEvent) error { return nil }), want)
 	}
 }
 

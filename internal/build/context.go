@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/images/edit"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/textfile"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -54,7 +56,7 @@ func newContext(req *apiv1.BuildRequest) (*buildContext, error) {
 		}
 		c.files[name], c.entries[path.Dir(name)] = file, append(siblings, path.Base(name))
 	}
-	patterns, err := ignorefile.ReadAll(bytes.NewReader(withUnixLineEnds(req.Dockerignore)))
+	patterns, err := readPatterns(req.Dockerignore)
 	if err == nil {
 		c.ignore, err = patternmatcher.New(patterns)
 	}
@@ -64,8 +66,6 @@ func newContext(req *apiv1.BuildRequest) (*buildContext, error) {
 	switch {
 	case (len(patterns)+len(strings.Join(patterns, ""))/bytesPerPattern)*len(c.files) > maxMatches:
 		return nil, sandbox.BadRequest(".dockerignore has too many patterns for a context of %d files", len(c.files))
-	case bytes.ContainsRune(req.Dockerignore, 0): // it would hide nothing
-		return nil, sandbox.BadRequest(".dockerignore must be saved as UTF-8")
 	case err != nil:
 		return nil, sandbox.BadRequest(".dockerignore: %v", err)
 	}
@@ -148,11 +148,26 @@ func (c *buildContext) mayHaveException(dir string) bool {
 	})
 }
 
-// withUnixLineEnds makes a file mean the same whichever editor saved it. A lone carriage return ends a line only if no other kind does.
-func withUnixLineEnds(text []byte) []byte {
+// readPatterns refuses a pattern in another encoding, which would hide nothing. A comment may be in any.
+func readPatterns(dockerignore []byte) ([]string, error) {
+	text, err := decode(dockerignore)
+	if err == nil {
+		err = textfile.CheckUTF8(comments.ReplaceAll(text, nil))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return ignorefile.ReadAll(bytes.NewReader(text))
+}
+
+var comments = regexp.MustCompile(`(?m)^#.*`)
+
+// decode makes a file mean the same whichever editor saved it. A lone carriage return ends a line only if no other kind does.
+func decode(file []byte) ([]byte, error) {
+	text, err := textfile.Decode(file)
 	end := "\r\n"
 	if !bytes.Contains(text, []byte("\n")) {
 		end = "\r"
 	}
-	return bytes.ReplaceAll(text, []byte(end), []byte("\n"))
+	return bytes.ReplaceAll(text, []byte(end), []byte("\n")), err
 }

@@ -141,9 +141,9 @@ func (p *planner) count() error {
 }
 
 func (p *planner) parse(text []byte) (args []instructions.ArgCommand, _ error) {
-	text = withUnixLineEnds(text)
-	if bytes.ContainsRune(text, 0) {
-		return nil, errNotUTF8
+	text, err := decode(text)
+	if err != nil {
+		return nil, fmt.Errorf("the Dockerfile: %w", err)
 	}
 	if syntax, _, at, found := parser.DetectSyntax(text); found && !standardSyntax.MatchString(syntax) {
 		return nil, parser.WithLocation(fmt.Errorf("the syntax %s is not served", syntax), at)
@@ -242,7 +242,10 @@ func (p *planner) base(index int, from instruction) (_ *step, _ *apiv1.ImageConf
 	}
 	p.announce(from, false)
 	image, err := p.pull(baseName)
-	return fixedStep(image), image.GetConfig(), nil, err
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	return fixedStep(withManifest(image, images.BeginBuild)), image.Config, nil, nil
 }
 
 // source finds what --from names: an earlier stage, or else an image.
@@ -251,7 +254,10 @@ func (p *planner) source(s *stage, from string) (*step, error) {
 	if err != nil {
 		if index = p.indexOf(from, len(p.parsed)); index < 0 {
 			image, err := p.pull(from)
-			return fixedStep(image), err
+			if err != nil {
+				return nil, err
+			}
+			return fixedStep(withManifest(image, images.BeginBuild)), nil
 		}
 	}
 	if index < 0 || index >= s.index {
@@ -262,6 +268,12 @@ func (p *planner) source(s *stage, from string) (*step, error) {
 		return nil, err
 	}
 	return earlier.files, nil
+}
+
+func withManifest(image *nodev1.Image, change func(*nodev1.ImageManifest)) *nodev1.Image {
+	image = image.CloneVT()
+	image.File = images.WithManifest(image.File, change)
+	return image
 }
 
 func scratch() *nodev1.Image { return &nodev1.Image{File: images.FileOf(&nodev1.ImageManifest{})} }
@@ -283,8 +295,8 @@ func (p *planner) pull(imageName string) (image *nodev1.Image, err error) {
 
 // awaitImage returns once an image is in the store.
 func (b *builder) awaitImage(ctx context.Context, imageName string, note func(*apiv1.Image)) (*nodev1.Image, error) {
-	auth := b.authFor(imageName)
-	if err := sandbox.CheckImage(imageName, auth); err != nil {
+	auth, err := b.authFor(imageName)
+	if err := cmp.Or(sandbox.CheckImage(imageName, auth), err); err != nil {
 		return nil, err
 	}
 	return retry(ctx, func() (*nodev1.Image, error) {
@@ -298,14 +310,17 @@ func (b *builder) awaitImage(ctx context.Context, imageName string, note func(*a
 }
 
 // authFor sends a password to no registry but its own.
-func (b *builder) authFor(imageName string) *apiv1.RegistryAuth {
-	reference, err := name.ParseReference(imageName)
+func (b *builder) authFor(imageName string) (*apiv1.RegistryAuth, error) {
+	own := sandbox.RegistryOf(imageName)
 	for host, auth := range b.req.RegistryAuth {
-		if registry, hostErr := name.NewRegistry(host, name.StrictValidation); err == nil && hostErr == nil && registry.Name() == reference.Context().RegistryStr() {
-			return auth
+		if registry, err := name.NewRegistry(host, name.StrictValidation); err == nil && registry.Name() == own {
+			return auth, nil
 		}
 	}
-	return nil
+	if _, isAnswered := b.req.RegistryAuth[own]; b.req.AskForLogins && own != "" && !isAnswered {
+		return nil, need{&apiv1.BuildNeed{Login: own}}
+	}
+	return nil, nil
 }
 
 // trigger carries out an ONBUILD of a stage's base.

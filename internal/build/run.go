@@ -144,8 +144,8 @@ func (p *planner) mountSecret(all *edits, s *stage, c *command, m *instructions.
 		return fmt.Errorf("the secret %s was not given", id)
 	case !given:
 		return nil
-	case max(*cmp.Or(m.UID, new(uint64)), *cmp.Or(m.GID, new(uint64))) > sandbox.MaxID:
-		return fmt.Errorf("a sandbox has no user or group above %d", sandbox.MaxID)
+	case max(*cmp.Or(m.UID, new(uint64)), *cmp.Or(m.GID, new(uint64))) > sandbox.MaxNamedID:
+		return fmt.Errorf("there is no user or group above %d", sandbox.MaxNamedID)
 	}
 	file := &apiv1.File{Path: fmt.Sprintf("%s%d-%x", secretsDir, len(c.secretFiles), sha256.Sum256([]byte(id+"="+*cmp.Or(m.Env, new(""))))), Content: secret}
 	c.secretFiles = append(c.secretFiles, &apiv1.WriteFileRequest{File: file, Permissions: permissionsOf(m, s.user)})

@@ -43,7 +43,7 @@ var errSpent = errors.New("the try had ended, with no snapshot")
 func newSandbox(req *apiv1.BuildRequest, image string, network []string) *apiv1.CreateRequest {
 	spec := &apiv1.CreateRequest{
 		Run: req.Run, Image: image, Idle: true, TimeoutS: sandboxLease.Seconds(), AllowNetwork: network,
-		CpuMillis: req.CpuMillis, MemoryMib: cmp.Or(req.MemoryMib, defaultMemoryMiB), DiskMib: req.DiskMib,
+		CpuMillis: req.CpuMillis, MemoryMib: cmp.Or(req.MemoryMib, defaultMemoryMiB), DiskMib: req.DiskMib, Isolation: req.Isolation,
 	}
 	if req.CpuMillis == 0 {
 		spec.CpuMillis, spec.CpuRequestMillis = defaultCPUMillis, cpuRequestMillis
@@ -68,7 +68,7 @@ type try struct {
 
 // runOnce returns a snapshot that is in the store.
 func (b *builder) runOnce(ctx context.Context, parent *nodev1.Image, c *command, root string) (*nodev1.Image, error) {
-	name, _, err := b.name(ctx, parent, &apiv1.ImageConfig{WorkingDir: c.exec.Cwd})
+	name, _, err := b.name(ctx, parent, &apiv1.ImageConfig{WorkingDir: c.exec.Cwd}, false)
 	if err != nil {
 		return nil, err
 	}

@@ -82,8 +82,8 @@ func (b *builder) announce(at instruction, cached bool) {
 	if cached {
 		note = " (cached)"
 	}
-	if at.text != "" {
-		b.progress.sayOnce(fmt.Sprint(at), "[line %d] %s%s", at.line, at.text, note)
+	if at.text != "" && b.progress.sayOnce(fmt.Sprint(at), "[line %d] %s%s", at.line, at.text, note) {
+		stepsMetric.WithLabelValues(fmt.Sprint(cached)).Inc()
 	}
 }
 
@@ -112,7 +112,7 @@ func (b *builder) ask(ctx context.Context, req *nodev1.BuildStepRequest) (*nodev
 }
 
 // editRules is in the key of every edit. Change it when an edit comes to give other files, so that the cache gives none of the old.
-const editRules = "4 "
+const editRules = "5 "
 
 // editStep has a collector change the files of parent. Where an edit copies from another step, sources has that at its index.
 func (b *builder) editStep(at instruction, parent *step, edits []*nodev1.ImageEdit, sources []*step) *step {
@@ -153,13 +153,17 @@ func withoutTimes(edits []*nodev1.ImageEdit) proto.Message {
 }
 
 // name lets sandboxes be created in some files. It makes their working directory, if a step has removed that.
-func (b *builder) name(ctx context.Context, files *nodev1.Image, config *apiv1.ImageConfig) (string, *nodev1.Image, error) {
+func (b *builder) name(ctx context.Context, files *nodev1.Image, config *apiv1.ImageConfig, isListed bool) (string, *nodev1.Image, error) {
 	name := sandbox.BuiltName(images.WithConfig(files, config).Digest)
 	root := sandbox.BuiltRoot(b.tenant, name)
 	image, err := b.ask(ctx, &nodev1.BuildStepRequest{Root: root, IsNamed: true})
 	if image == nil && err == nil {
 		edits := []*nodev1.ImageEdit{{Destination: config.WorkingDir + "/"}}
-		image, err = b.ask(ctx, &nodev1.BuildStepRequest{Root: root, IsNamed: true, Parent: files, Config: config, Edits: edits, Tenant: b.tenant})
+		req := &nodev1.BuildStepRequest{Root: root, IsNamed: true, Parent: files, Config: config, Edits: edits, Tenant: b.tenant}
+		if isListed {
+			req.Name = sandbox.Scoped(b.tenant, name)
+		}
+		image, err = b.ask(ctx, req)
 	}
 	return name, image, err
 }
@@ -167,7 +171,8 @@ func (b *builder) name(ctx context.Context, files *nodev1.Image, config *apiv1.I
 // tag returns once no scheduler goes by what the tag stood for before. Another call may only just have moved it, so a second
 // root has the image for which that wait is over.
 func (b *builder) tag(ctx context.Context, image *nodev1.Image) error {
-	root := sandbox.BuiltRoot(b.tenant, sandbox.TaggedName(b.req.Tag))
+	name := sandbox.TaggedName(b.req.Tag)
+	root := sandbox.BuiltRoot(b.tenant, name)
 	old, err := b.ask(ctx, &nodev1.BuildStepRequest{Root: root, IsNamed: true})
 	if err != nil {
 		return err
@@ -182,7 +187,7 @@ func (b *builder) tag(ctx context.Context, image *nodev1.Image) error {
 			return err
 		}
 	}
-	if _, err := b.ask(ctx, &nodev1.BuildStepRequest{Root: root, IsNamed: true, Parent: image, Replace: true}); err != nil {
+	if _, err := b.ask(ctx, &nodev1.BuildStepRequest{Root: root, IsNamed: true, Name: sandbox.Scoped(b.tenant, name), Parent: image, Replace: true}); err != nil {
 		return err
 	}
 	if (old != nil || settled != nil) && !ctxtime.Sleep(ctx, sandbox.TagMovesWithin) {

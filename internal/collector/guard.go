@@ -119,6 +119,13 @@ func (g *guardedStore) Put(ctx context.Context, folder, name string, data []byte
 	return g.check(ctx)
 }
 
+func (g *guardedStore) PutIfAbsent(ctx context.Context, folder, name string, data []byte) error {
+	if err := g.Store.PutIfAbsent(ctx, folder, name, data); err != nil {
+		return err
+	}
+	return g.check(ctx)
+}
+
 // readBack returns nil if an object that has just been written is there. The write may have gone to another store,
 // just before the cell's came back to pass the check. Behind a balancer, one read could follow it there.
 func (g *guardedStore) readBack(ctx context.Context, name string) error {

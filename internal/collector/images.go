@@ -22,51 +22,68 @@ import (
 // imagesFolder is shared by all the cells that have one store, so that each layer is there once.
 const imagesFolder = "images"
 
-// putInNewFolder makes a folder when it is first written to, but only in the cell's own store.
-func (g *guardedStore) putInNewFolder(ctx context.Context, folder, name string, data []byte) error {
-	err := g.Put(ctx, folder, name, data)
+// putInNewFolder makes a folder when it is first written to, but only in the cell's own store. check follows the write.
+func (g *guardedStore) putInNewFolder(ctx context.Context, folder, name string, data []byte, check func(context.Context) error) error {
+	err := g.Store.Put(ctx, folder, name, data)
 	if errors.Is(err, fs.ErrNotExist) && g.check(ctx) == nil && g.MakeFolder(ctx, folder) == nil {
-		return g.Put(ctx, folder, name, data)
+		err = g.Store.Put(ctx, folder, name, data)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return check(ctx)
 }
 
 // An imageStore is the library's guard. It also fails the calls that may have gone to an old copy of the folder of images.
 type imageStore struct {
 	*guardedStore
 	collector *collector
+	// Without sharing, a cell's snapshots would be bound by the rate at which the store gives one object.
+	isOwn, isCurrent, isRight *sharedCheck
+}
+
+func (c *collector) newImageStore() imageStore {
+	shared := func(look func(context.Context) error) *sharedCheck { return &sharedCheck{ctx: c.ctx, look: look} }
+	return imageStore{c.store, c, shared(c.store.check), shared(c.checkImagesCurrent), shared(c.checkImagesRight)}
 }
 
 // ifCurrent makes a call while it checks that the folder is current.
 func (s imageStore) ifCurrent(ctx context.Context, call func() error) error {
-	current := make(chan error, 1)
-	go func() { current <- s.collector.checkImagesCurrent(ctx) }()
-	err := call()
-	return cmp.Or(err, <-current)
+	return together(call, func() error { return s.isCurrent.check(ctx) })
+}
+
+// together makes two calls at once, and prefers the first one's error.
+func together(first, second func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- second() }()
+	err := first()
+	return cmp.Or(err, <-done)
 }
 
 func (s imageStore) Put(ctx context.Context, folder, name string, data []byte) error {
-	return s.ifCurrent(ctx, func() error { return s.putInNewFolder(ctx, folder, name, data) })
+	return s.ifCurrent(ctx, func() error { return s.putInNewFolder(ctx, folder, name, data, s.isRight.check) })
+}
+
+func (s imageStore) PutIfAbsent(ctx context.Context, folder, name string, data []byte) error {
+	return s.ifCurrent(ctx, func() error { return s.guardedStore.PutIfAbsent(ctx, folder, name, data) })
 }
 
 func (s imageStore) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
 	err := s.guardedStore.Get(ctx, folder, name, offset, into)
 	if isShort(err) {
-		return cmp.Or(s.collector.checkImagesCurrent(ctx), err)
+		return cmp.Or(s.isCurrent.check(ctx), err)
 	}
 	return err
 }
 
 func (s imageStore) Delete(ctx context.Context, folder, name string) error {
-	if err := s.Check(ctx); err != nil {
+	if err := s.ifCurrent(ctx, func() error { return s.isOwn.check(ctx) }); err != nil {
 		return err
 	}
 	return s.Store.Delete(ctx, folder, name)
 }
 
-func (s imageStore) Check(ctx context.Context) error {
-	return s.ifCurrent(ctx, func() error { return s.check(ctx) })
-}
+func (s imageStore) Check(ctx context.Context) error { return s.isRight.check(ctx) }
 
 func (s imageStore) Changed(ctx context.Context) { s.collector.awaitStamp(ctx) }
 
@@ -102,8 +119,18 @@ func (c *collector) newLibrary() *library.Library {
 	config.Self, config.Dial = c.Advertise, func(p *nodev1.Peer) nodev1.CollectorClient {
 		return nodev1.NewCollectorClient(peers.Conn(rpc.Target{Address: p.Address, Cell: p.Cell}))
 	}
+	config.CellCollectors = c.cellCollectors
 	go c.deleteOldImages()
-	return library.New(c.ctx, config, imageStore{c.store, c}, folder, c.Logger)
+	return library.New(c.ctx, config, c.newImageStore(), folder, c.Logger)
+}
+
+func (c *collector) cellCollectors() (peers []*nodev1.Peer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range c.latest.GetCollectors() {
+		peers = append(peers, &nodev1.Peer{Cell: uint32(c.Cell), Address: p.Address, Zone: p.Zone})
+	}
+	return peers
 }
 
 func (c *collector) PrepareImage(_ context.Context, req *nodev1.PrepareImageRequest) (*nodev1.PrepareImageResponse, error) {
@@ -128,6 +155,10 @@ func (c *collector) FindLayer(_ context.Context, req *nodev1.FindLayerRequest) (
 
 func (c *collector) ReadLayer(ctx context.Context, req *nodev1.ReadLayerRequest) (*nodev1.ReadLayerResponse, error) {
 	return c.library.ReadLayer(ctx, req)
+}
+
+func (c *collector) CacheLayer(ctx context.Context, req *nodev1.CacheLayerRequest) (*apiv1.Empty, error) {
+	return &apiv1.Empty{}, c.library.CacheLayer(ctx, req)
 }
 
 func (c *collector) UseImage(ctx context.Context, req *nodev1.UseImageRequest) (*nodev1.UseImageResponse, error) {

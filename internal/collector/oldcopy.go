@@ -102,6 +102,19 @@ func (c *collector) checkImagesCurrent(ctx context.Context) error {
 	return err
 }
 
+// checkImagesRight also checks that the store is the cell's. The latest stamp shows that too, since writeStamp read the cell's ID
+// between writing it and reading it back. That takes one read in place of two, and of an object that keeps changing.
+func (c *collector) checkImagesRight(ctx context.Context) error {
+	if c.latestStamp() != 0 && c.ready() == nil {
+		return c.checkImagesCurrent(ctx)
+	}
+	return c.checkIDAndStamp(ctx)
+}
+
+func (c *collector) checkIDAndStamp(ctx context.Context) error {
+	return together(func() error { return c.store.check(ctx) }, func() error { return c.checkImagesCurrent(ctx) })
+}
+
 // checkHasStamp is for one that a worker was given. Its collector may have been cut off or restarted before the ledger heard of it.
 func (c *collector) checkHasStamp(ctx context.Context, stamp uint64) error {
 	if stamp <= c.latestStamp() && time.Since(time.UnixMicro(int64(stamp))) > stampKeptFor/2 { // so it may have been swept

@@ -175,3 +175,14 @@ func TestASegmentsExitsFitAnEntryOfTheLog(t *testing.T) {
 	labelled := &nodev1.Shipment{Exit: &nodev1.Change{Run: string(make([]byte, shipment.ExitBytes/3))}}
 	require.Equal(t, 2, shipment.Fit([]*nodev1.Shipment{labelled, labelled, labelled}))
 }
+
+func TestOnlyTheLedgersOwnPartOfACommitShrinksTheWindow(t *testing.T) {
+	after := func(resp *nodev1.CommitResponse) int {
+		var w window
+		w.committed(minWindowBytes, commitTime(resp, 2*slowCommit))
+		return w.size()
+	}
+	require.Greater(t, after(&nodev1.CommitResponse{TookUs: 1000}), firstWindowBytes)
+	require.Less(t, after(&nodev1.CommitResponse{TookUs: uint32(slowCommit.Microseconds())}), firstWindowBytes)
+	require.Less(t, after(nil), firstWindowBytes, "one that failed may have waited for the disks")
+}

@@ -19,6 +19,7 @@ const (
 	stampPatience, stampAgainAfter = 2 * time.Second, time.Second
 	// A stamp is deleted once it has been outdated for stampKeptFor, by when every collector has heard of a later one.
 	stampKeptFor, sweepStampsEvery = 10 * time.Minute, 10 * time.Minute
+	stampText                      = "\n"
 )
 
 func stampPrefix(cell int) string { return fmt.Sprintf("stamp-%d-", cell) }
@@ -30,7 +31,7 @@ func stampOfCell(cell int, stamp uint64) string {
 func (c *collector) stampName(stamp uint64) string { return stampOfCell(c.Cell, stamp) }
 
 func (c *collector) putStamp(ctx context.Context, stamp uint64) error {
-	return c.store.putInNewFolder(ctx, imagesFolder, c.stampName(stamp), []byte("\n"))
+	return c.store.putInNewFolder(ctx, imagesFolder, c.stampName(stamp), []byte(stampText), c.store.check)
 }
 
 func (c *collector) StampImages(ctx context.Context, _ *apiv1.Empty) (*apiv1.Empty, error) {
@@ -110,10 +111,7 @@ func (c *collector) writeStamp() (uint64, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, putTimeout)
 	defer cancel()
 	stamp := max(uint64(time.Now().UnixMicro()), c.latestStamp()+1)
-	if err := c.putStamp(ctx, stamp); err != nil {
-		return 0, err
-	}
-	if err := c.checkImagesCurrent(ctx); err != nil {
+	if err := c.store.putInNewFolder(ctx, imagesFolder, c.stampName(stamp), []byte(stampText), c.checkIDAndStamp); err != nil {
 		return 0, err
 	}
 	// The right store would never pass again if this stamp had gone to another.

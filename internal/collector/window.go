@@ -1,10 +1,12 @@
 package collector
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/results/shipment"
 	"github.com/swarmbox/swarmbox/internal/timing"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // The store may share its disks with the ledger, whose every commit then waits for the segments that are being written.
@@ -41,6 +43,12 @@ func (w *window) admits(now time.Time) bool {
 		w.fullAt = now
 	}
 	return w.used < w.size()
+}
+
+// commitTime is the ledger's own part of a call. The rest says nothing of its disks: a collector that is short of CPU, or behind a busy
+// link, would shrink its window and store a tenth of what it can.
+func commitTime(resp *nodev1.CommitResponse, call time.Duration) time.Duration {
+	return cmp.Or(time.Duration(resp.GetTookUs())*time.Microsecond, call)
 }
 
 // committed takes the time that a segment's commit took, whether or not it succeeded. Small segments say little of what

@@ -136,7 +136,7 @@ func (c *collector) write(d *delivery, from, to, limit int) error {
 	commitBegan := time.Now()
 	resp, err := c.commit(ctx, req)
 	c.mu.Lock()
-	c.packer.window.committed(bytes, time.Since(commitBegan))
+	c.packer.window.committed(bytes, commitTime(resp, time.Since(commitBegan)))
 	c.mu.Unlock()
 	if err != nil {
 		c.sizes.failed(bytes)

@@ -32,6 +32,8 @@ type Blob struct {
 	SlotBytes, StrideBytes int64
 	// Fetch, if it is set, is called when File lacks the chunk first. It returns once File has those before end too.
 	Fetch func(first, end int) error
+	// Expect, if it is set, is told of a chunk that is likely to be read next.
+	Expect func(chunk int)
 	// NoteRead, if it is set, is told of each chunk that is read.
 	NoteRead func(chunk int)
 }
@@ -65,6 +67,16 @@ func (d *Disk) SlotsAround(offset, count int64) (first, end, stride int64) {
 	start, stride := d.ends[i]-d.blobs[i].Bytes, d.blobs[i].StrideBytes
 	first = offset - (offset-start)%(count*stride)
 	return first, min(first+count*stride, d.ends[i]), stride
+}
+
+// Expect says that an offset is likely to be read next.
+func (d *Disk) Expect(offset int64) {
+	if i := d.blobAt(offset); i < len(d.blobs) && d.blobs[i].Expect != nil {
+		blob, at := &d.blobs[i], offset-(d.ends[i]-d.blobs[i].Bytes)
+		if chunk := blob.Chunks.From(at); chunk < len(blob.Chunks) && blob.Chunks[chunk].At <= at {
+			blob.Expect(chunk)
+		}
+	}
 }
 
 func (d *Disk) blobAt(offset int64) int {

@@ -56,6 +56,45 @@ func ManifestOf(file *nodev1.ImageFile) (*nodev1.ImageManifest, error) {
 	return manifest, nil
 }
 
+// WithManifest returns a file whose manifest has been changed. One that is damaged stays as it is, for its reader to refuse.
+func WithManifest(file *nodev1.ImageFile, change func(*nodev1.ImageManifest)) *nodev1.ImageFile {
+	manifest, err := ManifestOf(file)
+	if err != nil {
+		return file
+	}
+	change(manifest)
+	return FileOf(manifest)
+}
+
+// PulledLayers counts the layers that are from a registry. They are the lowest.
+func PulledLayers(manifest *nodev1.ImageManifest) int {
+	if first := slices.IndexFunc(manifest.Layers, (*nodev1.ImageLayer).GetMadeHere); first >= 0 {
+		return first
+	}
+	return len(manifest.Layers)
+}
+
+// BeingBuilt is the BuiltLayers of a build's steps, which lack what only a container has: /.dockerenv, /etc/mtab and volumes.
+const BeingBuilt = MaxLayers + 1
+
+// BeginBuild is a change for a FROM. A snapshot's layers may depend on what only a container has, so there that stays.
+func BeginBuild(manifest *nodev1.ImageManifest) {
+	if max(PulledLayers(manifest), int(manifest.BuiltLayers)) >= len(manifest.Layers) {
+		manifest.BuiltLayers = BeingBuilt
+	}
+}
+
+// EndBuild is a change for a build's last step.
+func EndBuild(manifest *nodev1.ImageManifest) {
+	switch {
+	case manifest.BuiltLayers != BeingBuilt:
+	case PulledLayers(manifest) == len(manifest.Layers): // so it shares its base's mount
+		manifest.BuiltLayers = 0
+	default:
+		manifest.BuiltLayers = uint32(len(manifest.Layers))
+	}
+}
+
 // Compose returns the image that has one more layer than its parent.
 func Compose(parent *nodev1.Image, layer *nodev1.ImageLayer) (*nodev1.Image, error) {
 	manifest, err := ManifestOf(parent.File)
@@ -82,7 +121,7 @@ func derive(parent *nodev1.Image, file *nodev1.ImageFile, config *apiv1.ImageCon
 	}
 	return &nodev1.Image{
 		Digest: fmt.Sprintf("sha256:%x", sha256.Sum256(both)), Config: config, File: file,
-		Cell: parent.Cell, SourceCells: parent.SourceCells, Collectors: parent.Collectors, HighNames: parent.HighNames, Point: parent.Point, Puller: puller,
+		Cell: parent.Cell, SourceCells: parent.SourceCells, Collectors: parent.Collectors, Point: parent.Point, Puller: puller,
 	}
 }
 

@@ -16,6 +16,9 @@ import (
 // One call of ReadLayer asks for at most so much.
 const MaxReadBytes, MaxReadRanges = 1 << 20, 64
 
+// The store and collectors' disks keep a layer's file in parts. Each span of parts has its own home among a cell's collectors.
+const PartBytes, SpanBytes = 4 << 20, 64 << 20
+
 // CheckRead returns how many bytes a call of ReadLayer asks for, if it is valid.
 func CheckRead(req *nodev1.ReadLayerRequest) (bytes int, err error) {
 	valid := IsValid(req.Layer) && len(req.Ranges) <= MaxReadRanges
@@ -45,6 +48,28 @@ func Rank(collectors []*nodev1.Peer, key string, few int) []*nodev1.Peer {
 		first[i] = all[i].peer
 	}
 	return first
+}
+
+// Homes returns the first few of a cell's collectors for the span of a layer that has an offset.
+func Homes(collectors []*nodev1.Peer, layer *nodev1.ImageLayer, offset int64, few int) []*nodev1.Peer {
+	return Rank(collectors, string(le.AppendUint32(slices.Clip(layer.Sha256), uint32(offset/SpanBytes))), few)
+}
+
+// RelayID is a worker's place among those that read through each other.
+func RelayID(worker *nodev1.Peer) uint64 { return xxhash.Sum64String(worker.Address) }
+
+// NextRelay returns the relay whose ID is nearest, by exclusive or, to the hash of the part that has an offset. It returns nil if
+// none is nearer than self. Every hop gets nearer, so no read waits for itself, whatever each worker knows of the others.
+// Each part has its own tree, so all workers send about as much as they receive.
+func NextRelay(self *nodev1.Peer, relays []*nodev1.Peer, layer *nodev1.ImageLayer, offset int64) (next *nodev1.Peer) {
+	part := xxhash.Sum64(le.AppendUint32(slices.Clip(layer.Sha256), uint32(offset/PartBytes)))
+	nearest := RelayID(self) ^ part
+	for _, relay := range relays {
+		if distance := RelayID(relay) ^ part; distance < nearest {
+			next, nearest = relay, distance
+		}
+	}
+	return next
 }
 
 // Failures remembers who has failed lately, so that others are tried first. It is ready as it is, and safe for concurrent use.

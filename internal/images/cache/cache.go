@@ -2,8 +2,9 @@
 // image once. An image is ready when its indexes and its start-up set are on the disk. Other chunks are fetched as they are read.
 //
 // cache.go answers creates, load.go mounts an image, and program.go fetches what a start reads. layer.go is a layer's file,
-// fetch.go fills it from the sources of sources.go and collectors.go, and room.go bounds the disk. tend.go works in the background, and made.go
-// is for the layers that this worker makes. abandon.go ends reads that nobody needs.
+// fetch.go fills it from the sources of sources.go and collectors.go, around.go fetches around misses,
+// serve.go sends it to other workers, and room.go bounds the disk. tend.go works in the background, and made.go
+// is for the layers that this worker makes. abandon.go ends reads that nobody needs, and warm.go reads ahead for forks.
 package cache
 
 import (
@@ -18,6 +19,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/swarmbox/swarmbox/internal/async/backoff"
 	"github.com/swarmbox/swarmbox/internal/diskspace"
 	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/images/server"
@@ -64,9 +66,11 @@ type Cache struct {
 	background sync.WaitGroup
 	tending    sync.Once
 	sending    *rate.Limiter
+	storing    *backoff.Turns
 	failures   images.Failures
 	collectors atomic.Pointer[[]*nodev1.Peer] // all of the cluster's; nil until one has said
 	otherCells otherCells
+	windows    windows
 	neededAt   atomic.Pointer[time.Time] // when a sandbox last waited for a fetch
 	evicting   sync.Mutex
 
@@ -101,6 +105,7 @@ type progress struct{ done, total atomic.Int64 }
 func Open(config Config) (*Cache, error) {
 	c := &Cache{Config: config, entries: map[string]*entry{}, files: map[string]*file{}, sending: rate.NewLimiter(maxSentBytesPerS, maxSentBytesPerS/4)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.storing = backoff.NewTurns(storesAtOnce, storePauses)
 	c.noteNeed()
 	c.Disk = &diskspace.Account{Dir: filepath.Dir(c.Dir), Cache: c}
 	if err := c.findFiles(); err != nil {
@@ -141,6 +146,9 @@ func (c *Cache) Use(spec *sandbox.Spec, image *nodev1.Image) (*User, error) {
 		return nil, sandbox.ImageOnItsWay(&apiv1.Image{Name: spec.Image, Digest: image.Digest, Step: "waiting for a worker that is fetching others"}, time.Second)
 	case e.busy == nil && c.prepare(e, spec) && !e.Waits.IsJammed(): // or its start would miss its deadline
 		e.hasRun, e.refusedAt = true, time.Time{}
+		if e.firstForkAt.IsZero() && len(e.snapshotLayers) > 0 {
+			e.firstForkAt = time.Now()
+		}
 		e.liveUsers++
 		return &User{cache: c, entry: e, isLive: true, release: c.hold(e, spec.WholeImage)}, nil
 	case e.failure != nil:

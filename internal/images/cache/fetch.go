@@ -4,15 +4,15 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/async/backoff"
 	"github.com/swarmbox/swarmbox/internal/diskspace"
 	"github.com/swarmbox/swarmbox/internal/images"
+	"github.com/swarmbox/swarmbox/internal/process/goruntime"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -20,7 +20,7 @@ const (
 	// fetchesAtOnce fill a fast link to a store that takes tens of milliseconds to answer.
 	fetchesAtOnce = 8
 	// When every source has failed they are tried again after about this long, which grows to the second figure.
-	firstPause, longestPause = 20 * time.Millisecond, time.Second
+	firstPause = 20 * time.Millisecond
 	// diskPatience is how long a read waits for the worker's own disk to take its chunks, before it fails.
 	diskPatience = 10 * time.Second
 	// A read also fails once the store's copy has been found beyond repair so often, which gives other workers 10 s to send theirs.
@@ -33,26 +33,33 @@ const (
 	maxStreams, minStreamBytes, maxAheadBytes = 8, 256 << 10, 8 << 20
 )
 
-// A flight fetches some chunks in one call, and goes on trying until it has them or the layer is closed.
+var fetchPauses = backoff.Backoff{First: 2 * firstPause, Longest: 1500 * time.Millisecond}
+
+// A flight fetches some chunks that begin in one part, in one call. It goes on trying until it has them or the layer is closed,
+// unless it is optional: that has one try, which never makes a collector read the store for this worker alone.
 type flight struct {
 	chunks []uint32
 	bytes  int
+	mode   readMode
 	// Each error is set before its channel is closed.
 	tried, landed chan struct{}
 	firstErr, err error
 }
 
 // launch makes one flight of the first wanted chunks that are neither present nor in a flight. It returns the flights to wait for.
-func (l *layer) launch(wanted []uint32) (flights []*flight, rest []uint32) {
+func (l *layer) launch(wanted []uint32, mode readMode) (flights []*flight, rest []uint32) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	f, ranges := &flight{tried: make(chan struct{}), landed: make(chan struct{})}, 0
+	f, ranges := &flight{mode: mode, tried: make(chan struct{}), landed: make(chan struct{})}, 0
 	for rest = wanted; len(rest) > 0 && f.bytes <= images.MaxReadBytes-images.ChunkBytes && ranges < images.MaxReadRanges; rest = rest[1:] {
 		chunk := rest[0]
 		if int(chunk) >= len(l.chunks) || l.present[chunk] {
 			continue
 		}
 		if l.flights[chunk] == nil {
+			if len(f.chunks) > 0 && l.chunks[chunk].StoredAt/images.PartBytes != l.chunks[f.chunks[0]].StoredAt/images.PartBytes {
+				break
+			}
 			if l.flights[chunk-1] != f || f.chunks[len(f.chunks)-1] != chunk-1 {
 				ranges++
 			}
@@ -63,7 +70,7 @@ func (l *layer) launch(wanted []uint32) (flights []*flight, rest []uint32) {
 		}
 	}
 	if len(f.chunks) > 0 {
-		go l.fly(f)
+		goruntime.Go(func() { l.fly(f) })
 	}
 	return flights, rest
 }
@@ -71,10 +78,10 @@ func (l *layer) launch(wanted []uint32) (flights []*flight, rest []uint32) {
 func (l *layer) fly(f *flight) {
 	var diskFailedAt time.Time
 	lostBefore := l.lostReports.Load()
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+	for try := range fetchPauses.Tries(l.ctx) {
 		var isOurs bool
 		isOurs, f.err = l.try(f)
-		if pause == firstPause {
+		if try == 0 {
 			f.firstErr = f.err
 			close(f.tried)
 		}
@@ -85,7 +92,7 @@ func (l *layer) fly(f *flight) {
 		}
 		lost := l.lostReports.Load()
 		lostBefore = min(lostBefore, lost)
-		if f.err == nil || lost-lostBefore >= maxLostReports || isOurs && time.Since(diskFailedAt) > diskPatience || !ctxtime.Sleep(l.ctx, pause/2+rand.N(pause)) {
+		if f.err == nil || f.mode == optional || lost-lostBefore >= maxLostReports || isOurs && time.Since(diskFailedAt) > diskPatience {
 			break
 		}
 	}
@@ -113,7 +120,7 @@ func (l *layer) try(f *flight) (isOurs bool, err error) {
 		}
 		ranges[len(ranges)-1].Bytes += uint32(l.chunks[chunk].StoredBytes)
 	}
-	data, err := l.read(l.ctx, [][]*nodev1.ByteRange{ranges}, func(data []byte) bool {
+	data, err := l.read(l.ctx, [][]*nodev1.ByteRange{ranges}, f.mode, func(data []byte) bool {
 		for _, chunk := range f.chunks {
 			c := &l.chunks[chunk]
 			if !c.Is(data[:c.StoredBytes]) {
@@ -136,7 +143,7 @@ func (l *layer) fetchIndex(ctx context.Context) error {
 	for at := uint64(0); at < l.name.IndexBytes; at += images.MaxReadBytes {
 		ranges = append(ranges, &nodev1.ByteRange{Offset: l.name.ChunkBytes + at, Bytes: uint32(min(images.MaxReadBytes, l.name.IndexBytes-at))})
 	}
-	data, err := l.read(ctx, slices.Collect(slices.Chunk(ranges, 1)), func(data []byte) bool { return sha256.Sum256(data) == images.Sum(l.name.Sha256) })
+	data, err := l.read(ctx, slices.Collect(slices.Chunk(ranges, 1)), needed, func(data []byte) bool { return sha256.Sum256(data) == images.Sum(l.name.Sha256) })
 	if err != nil {
 		return err
 	}
@@ -178,27 +185,38 @@ func (l *layer) control(do func(fd int)) {
 
 // fetchAll gives up as soon as every source has failed for some chunk.
 func (l *layer) fetchAll(ctx context.Context, wanted []uint32, atOnce int, progress *progress) error {
+	return l.fetchAs(ctx, needed, wanted, atOnce, progress)
+}
+
+func (l *layer) fetchAs(ctx context.Context, mode readMode, wanted []uint32, atOnce int, progress *progress) error {
 	progress.total.Add(l.missingBytes(wanted))
 	var waiting []*flight
-	for len(wanted)+len(waiting) > 0 {
+	var again []uint32
+	for len(wanted)+len(waiting)+len(again) > 0 {
+		if len(wanted) == 0 {
+			wanted, again = again, nil
+		}
 		if len(wanted) > 0 && len(waiting) < atOnce {
 			var more []*flight
-			more, wanted = l.launch(wanted)
+			more, wanted = l.launch(wanted, mode)
 			waiting = append(waiting, more...)
 			continue
 		}
 		f := waiting[0]
+		waiting = waiting[1:]
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-f.tried:
 		}
-		if f.firstErr != nil {
+		if f.firstErr != nil && (f.mode == needed || mode == optional) {
 			return f.firstErr
 		}
-		<-f.landed
-		progress.done.Add(int64(f.bytes))
-		waiting = waiting[1:]
+		if <-f.landed; f.err != nil {
+			again = append(again, f.chunks...)
+		} else {
+			progress.done.Add(int64(f.bytes))
+		}
 	}
 	return nil
 }
@@ -216,26 +234,50 @@ func (l *layer) missingBytes(wanted []uint32) (bytes int64) {
 
 // demand fetches a run of chunks for a read, which found the first missing or damaged. It waits for as long as the sources fail.
 func (l *layer) demand(ctx context.Context, run []uint32) error {
+	missesMetric.Inc()
 	l.cache.noteNeed()
 	l.mu.Lock()
 	l.setPresent(run[0], false) // if it has only just arrived, its flight finds it on the disk
 	ahead := l.readAhead(run)
 	l.mu.Unlock()
-	flights, _ := l.launch(run) // a read is smaller than a flight
-	for len(ahead) > 0 {
-		_, ahead = l.launch(ahead)
-	}
-	for _, f := range flights {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-f.landed:
+	flights := l.launchAll(run, needed)
+	l.launchAll(ahead, needed)
+	l.fetchAround(run[0])
+	for {
+		isDone := true
+		for _, f := range flights {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-f.landed:
+			}
+			if f.err != nil && f.mode == needed {
+				return f.err
+			}
+			isDone = isDone && f.err == nil
 		}
-		if f.err != nil {
-			return f.err
+		if isDone {
+			return nil
 		}
+		flights = l.launchAll(run, needed) // in place of an optional one that has failed
 	}
-	return nil
+}
+
+// expect begins to fetch chunks that a read is about to ask for.
+func (l *layer) expect(chunks []uint32) {
+	if len(l.launchAll(chunks, needed)) > 0 {
+		l.cache.noteNeed()
+		l.fetchAround(chunks[0])
+	}
+}
+
+func (l *layer) launchAll(wanted []uint32, mode readMode) (flights []*flight) {
+	for len(wanted) > 0 {
+		var more []*flight
+		more, wanted = l.launch(wanted, mode)
+		flights = append(flights, more...)
+	}
+	return flights
 }
 
 // A stream is a reader that goes through a layer in order. It has asked for the bytes from start to end, or had them fetched ahead.

@@ -10,12 +10,8 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/images"
-	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
-
-// maxSentBytesPerS bounds what other workers take from this one. Those that it refuses go elsewhere.
-const maxSentBytesPerS = 256 << 20
 
 // A layer is the open file of one that a mounted image has. The file has holes for the chunks that have not been fetched.
 // Nothing records those on the disk: a hole fails its check as damage does, and both are mended by a fetch.
@@ -36,15 +32,20 @@ type layer struct {
 	missing                       atomic.Int64 // chunks
 	lostReports                   atomic.Int64 // of damage, in a row, that no collector could mend
 	lacking                       images.Failures
+	misses                        misses
 
-	mu                sync.Mutex
-	chunks            images.Chunks // set once, with present
-	present           []bool
-	flights           map[uint32]*flight // by chunk
-	streams           [maxStreams]stream
-	unflushed         int
-	holders           []*nodev1.LayerHolder
-	foundAt, neededAt time.Time
+	mu        sync.Mutex
+	chunks    images.Chunks // set once, with present
+	present   []bool
+	flights   map[uint32]*flight // by chunk
+	streams   [maxStreams]stream
+	unflushed int
+	holders   []*nodev1.LayerHolder
+	relays    []*nodev1.Peer
+	lacked    map[string]int // how many reads in a row each worker has lacked
+	findPause time.Duration
+	findAt    time.Time
+	neededAt  time.Time
 }
 
 func fileNameOf(layer *nodev1.ImageLayer) string { return hex.EncodeToString(layer.Sha256) + suffix }
@@ -65,7 +66,7 @@ func (c *Cache) openLayer(name *nodev1.ImageLayer) (*layer, error) {
 		c.files[fileNameOf(name)] = f
 	}
 	if f.open == nil {
-		f.open = &layer{cache: c, name: name, file: f, data: data, flights: map[uint32]*flight{}}
+		f.open = &layer{cache: c, name: name, file: f, data: data, flights: map[uint32]*flight{}, lacked: map[string]int{}}
 		f.open.ctx, f.open.cancel = context.WithCancel(c.ctx)
 	} else {
 		data.Close()
@@ -144,47 +145,4 @@ func (l *layer) setPresent(chunk uint32, present bool) {
 		l.missing.Add(+1)
 	}
 	l.present[chunk] = present
-}
-
-// ReadLayer sends chunks, or a part of an index, to another worker.
-func (c *Cache) ReadLayer(req *nodev1.ReadLayerRequest) (*nodev1.ReadLayerResponse, error) {
-	bytes, err := images.CheckRead(req)
-	if err != nil {
-		return nil, err
-	}
-	var l *layer
-	c.mu.Lock()
-	if f := c.files[fileNameOf(req.Layer)]; f != nil {
-		l = f.open
-	}
-	c.mu.Unlock()
-	errLacks := sandbox.NotFound("the worker lacks that part of the layer")
-	if l == nil || l.index() == nil {
-		return nil, errLacks
-	}
-	resp := &nodev1.ReadLayerResponse{}
-	for _, r := range req.Ranges {
-		start := len(resp.Data)
-		resp.Data = append(resp.Data, make([]byte, r.Bytes)...)
-		if !l.readChecked(resp.Data[start:], int64(r.Offset)) {
-			return nil, errLacks
-		}
-		if start == 0 && !c.sending.AllowN(time.Now(), bytes) {
-			return nil, sandbox.Refused("the worker is sending as much as it may")
-		}
-	}
-	return resp, nil
-}
-
-// readChecked spares the other worker from being sent holes. That checks again.
-func (l *layer) readChecked(into []byte, offset int64) bool {
-	_, err := l.data.ReadAt(into, offset)
-	for i := l.chunks.FromStored(offset); i < len(l.chunks) && len(into) > 0; i++ {
-		c := &l.chunks[i]
-		if len(into) < int(c.StoredBytes) || !c.Is(into[:c.StoredBytes]) {
-			return false
-		}
-		into = into[c.StoredBytes:]
-	}
-	return err == nil
 }

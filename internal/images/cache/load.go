@@ -24,12 +24,16 @@ type mount struct {
 	cancel      func()
 	layers      []*layer
 	tablesBytes int64
+	// snapshotLayers are those of its layers that snapshots have added.
+	snapshotLayers []*layer
 
 	// Guarded by the cache's mu.
 	needs               map[need]bool // true once fetched
 	fetchingNeeds       int
 	hasRun              bool // a sandbox
 	heldAt, fillTriedAt time.Time
+	firstForkAt         time.Time
+	isWarm              bool // or has been tried
 }
 
 func (m *mount) isWhole() bool {
@@ -51,6 +55,7 @@ func (c *Cache) load(e *entry, image *nodev1.Image, old *mount, whenLoaded func(
 	err := c.fetchAndMount(m, image, &e.progress)
 	c.noteNeed()
 	if err == nil {
+		mountsMetric.Inc()
 		c.Logger.Info("an image is ready", "digest", image.Digest, "bytes", image.File.Bytes, "fetched", e.progress.done.Load(), "took", time.Since(began))
 	} else {
 		c.unmount(m)
@@ -81,6 +86,7 @@ func (c *Cache) fetchAndMount(m *mount, image *nodev1.Image, progress *progress)
 	source := &server.Source{
 		Image:     image.File,
 		Fetch:     func(layer int, chunks []uint32) error { return m.layers[layer].demand(m.ctx, chunks) },
+		Expect:    func(layer int, chunks []uint32) { m.layers[layer].expect(chunks) },
 		NoteReads: func(layer int, chunks []uint32) { m.layers[layer].reportReads(id, chunks) },
 	}
 	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
@@ -94,6 +100,7 @@ func (c *Cache) fetchAndMount(m *mount, image *nodev1.Image, progress *progress)
 		l.image.Store(image)
 		m.layers, source.Layers = append(m.layers, l), append(source.Layers, l.data)
 	}
+	m.snapshotLayers = m.layers[min(max(images.PulledLayers(manifest), int(manifest.BuiltLayers)), len(m.layers)):]
 	if c.collectors.Load() == nil {
 		c.useImage(m.ctx, image, &nodev1.UseImageRequest{})
 	}
@@ -131,6 +138,9 @@ func (l *layer) prepare(ctx context.Context, whole bool, progress *progress) err
 	wanted := l.find(ctx).GetStartupChunks()
 	if err := l.loadIndex(ctx, progress); err != nil {
 		return err
+	}
+	if len(wanted) > 0 && !whole {
+		l.findOthers(ctx) // so that in a launch the start-up set comes through them too
 	}
 	// If the store lacks a layer, reads could wait for ever for a worker that has died.
 	if whole || l.name.MadeHere && !l.isInStore(ctx) {

@@ -18,6 +18,8 @@ const (
 	suffix, temporaryPrefix = ".layer", "new-"
 	// Reads always have this fraction of the cache, however much else cannot be evicted.
 	readsFraction = 4
+	// Nothing else can have the room of layers in use. So once those take this fraction of the disk, only what is read is fetched.
+	shareFraction = 8
 	// maxOpen bounds the descriptors of mounts and layers, unless sandboxes use more. An image that is unmounted keeps its files.
 	maxOpen = 256
 )
@@ -149,6 +151,14 @@ func (c *Cache) UnusedBytes() (bytes int64) {
 	return bytes
 }
 
+// isWithinShare reports whether the layers in use may grow by bytes that nobody here waits for. Pending snapshots do not count.
+func (c *Cache) isWithinShare(disk diskspace.Balance, bytes int64) bool {
+	unused := c.UnusedBytes()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bytes-c.pendingBytes-unused+bytes <= disk.SizeBytes/shareFraction
+}
+
 // EvictUnused implements diskspace.Cache.
 func (c *Cache) EvictUnused(enough func() bool) {
 	c.evicting.Lock()
@@ -180,8 +190,10 @@ func (c *Cache) removeOldest(unusedFor time.Duration) bool {
 	delete(c.files, name)
 	c.mu.Unlock()
 	if oldest != nil {
-		_ = os.Truncate(filepath.Join(c.Dir, name), 0) // the server may have yet to close it, and the room is wanted now
-		_ = os.Remove(filepath.Join(c.Dir, name))      // an operator may have
+		if !isShared(os.Stat(filepath.Join(c.Dir, name))) {
+			_ = os.Truncate(filepath.Join(c.Dir, name), 0) // the server may have yet to close it, and the room is wanted now
+		}
+		_ = os.Remove(filepath.Join(c.Dir, name)) // an operator may have
 		c.account(-oldest.bytes)
 	}
 	return oldest != nil
@@ -258,6 +270,9 @@ func (c *Cache) emptyOldest(emptied map[*layer]bool) bool {
 	}
 	c.mu.Unlock()
 	oldest.control(func(fd int) {
+		if isShared(oldest.data.Stat()) {
+			return
+		}
 		_ = unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, int64(oldest.name.ChunkBytes)) // or it frees nothing
 	})
 	oldest.forgetChunks() // that arrived meanwhile

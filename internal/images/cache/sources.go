@@ -5,12 +5,9 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
@@ -21,23 +18,36 @@ import (
 
 const (
 	// How long a call may take before the next source is tried. A read from a last resort also gets the time of its bytes on a slow link.
-	findTimeout, readTimeout, collectorTimeout = time.Second, 2 * time.Second, 5 * time.Second
-	slowLinkBytesPerS                          = 32 << 10
-	// A source that has failed is tried last for so long, and one that lacked a part of a layer is for that layer.
-	avoidFailedFor, avoidLackingFor = 30 * time.Second, 2 * time.Second
-	// A worker reads through ownCollectors of the cluster's, which bounds its connections. A layer has trackers of them.
-	ownCollectors, trackers = 4, 2
-	// findEvery is how often a layer that is being fetched looks for holders, and reportEvery how often it reports damage.
-	findEvery, reportEvery = 2 * time.Second, 2 * time.Second
+	findTimeout, relayTimeout, readTimeout, collectorTimeout = time.Second, time.Second, 2 * time.Second, 5 * time.Second
+	slowLinkBytesPerS                                        = 32 << 10
+	// A source that has failed is tried last for so long. So, for one layer, is a relay that was slow, and a source that lacked a part.
+	avoidFailedFor, avoidSlowRelayFor, avoidLackingFor = 30 * time.Second, 10 * time.Second, 2 * time.Second
+	// A worker counts as lacking only after maxLackedReads in a row.
+	maxLackedReads = 8
+	// When those of an image's cells fail, a worker tries spareCollectors of the cluster's. A layer has trackers of them.
+	spareCollectors, trackers = 4, 2
+	// A layer that is being fetched looks for other workers after findSoonAfter, and then less and less often, down to findEvery.
+	findSoonAfter, findEvery = 50 * time.Millisecond, 2 * time.Second
+	// reportEvery is how often it reports damage.
+	reportEvery = 2 * time.Second
 )
 
-var fetchedBytesMetric = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "swarmbox_image_fetched_bytes_total", Help: "Bytes of images that a worker has received from other workers or the store, as sent.",
-})
+type readMode = nodev1.ReadLayerRequest_Mode
+
+const needed, optional = nodev1.ReadLayerRequest_needed, nodev1.ReadLayerRequest_optional
+
+type sourceKind int
+
+const (
+	collectorKind sourceKind = iota
+	workerKind               // sends only what it has
+	relayKind                // is a worker that fetches what it lacks
+)
 
 type source struct {
 	*nodev1.Peer
-	isWorker bool
+	kind sourceKind
+	mode readMode
 }
 
 // track returns nil if no tracker answers. The store then has more to send.
@@ -56,17 +66,33 @@ func (l *layer) track(ctx context.Context, req *nodev1.FindLayerRequest) (resp *
 }
 
 func (l *layer) find(ctx context.Context) *nodev1.FindLayerResponse {
-	resp := l.track(ctx, &nodev1.FindLayerRequest{})
+	return l.noteFound(l.track(ctx, &nodev1.FindLayerRequest{}))
+}
+
+// findOthers offers this worker as a relay, which it can be once it has the index.
+func (l *layer) findOthers(ctx context.Context) {
+	l.mu.Lock()
+	l.findPause = min(max(2*l.findPause, findSoonAfter), findEvery)
+	l.findAt = time.Now().Add(l.findPause)
+	l.mu.Unlock()
+	l.noteFound(l.track(ctx, &nodev1.FindLayerRequest{Holder: l.asHolder(), IsFetching: true}))
+}
+
+func (l *layer) noteFound(resp *nodev1.FindLayerResponse) *nodev1.FindLayerResponse {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.foundAt = time.Now(); len(resp.GetHolders()) > 0 {
-		l.holders = resp.Holders
+	if len(resp.GetHolders()) > 0 {
+		l.holders, l.relays = resp.Holders, resp.Relays
 	}
 	return resp
 }
 
+func (l *layer) asHolder() *nodev1.LayerHolder {
+	return &nodev1.LayerHolder{Worker: l.cache.Self, HasAll: l.missing.Load() == 0}
+}
+
 func (l *layer) announce() {
-	l.track(l.ctx, &nodev1.FindLayerRequest{Holder: &nodev1.LayerHolder{Worker: l.cache.Self, HasAll: l.missing.Load() == 0}})
+	l.track(l.ctx, &nodev1.FindLayerRequest{Holder: l.asHolder()})
 }
 
 func (l *layer) reportReads(mount uint64, chunks []uint32) {
@@ -75,60 +101,101 @@ func (l *layer) reportReads(mount uint64, chunks []uint32) {
 	}
 }
 
-// sources lists some workers that have lately had the layer, and then collectors.
-func (l *layer) sources() (sources []source) {
+// sources lists whom to ask for the part that has an offset, in order: a relay, workers that may have it, and collectors.
+// In a launch, a worker that has only some of the layer is unlikely to have what its relays lack, so it comes last.
+func (l *layer) sources(offset int64, mode readMode) (sources []source) {
 	c, image := l.cache, l.image.Load()
-	var workers []*nodev1.Peer
 	l.mu.Lock()
-	if time.Since(l.foundAt) > findEvery {
-		l.foundAt = time.Now()
-		go l.find(l.ctx)
-	}
-	for _, holder := range l.holders {
-		workers = append(workers, holder.Worker)
+	holders, relays, hasIndex := l.holders, l.relays, l.chunks != nil
+	if hasIndex && time.Now().After(l.findAt) {
+		l.findAt = time.Now().Add(findEvery)
+		go l.findOthers(l.ctx)
 	}
 	l.mu.Unlock()
-	if l.name.MadeHere && image.GetMaker() != nil {
-		workers = joined(workers, []*nodev1.Peer{image.Maker})
-	}
-	for _, worker := range workers {
-		if worker.Address != c.Self.Address {
-			sources = append(sources, source{worker, true})
+	isUsable := func(p *nodev1.Peer) bool { return !c.failures.Has(p.Address) && !l.lacking.Has(p.Address) }
+	if relay := images.NextRelay(c.Self, relays, l.name, offset); relay != nil && hasIndex {
+		if !isUsable(relay) {
+			relay = images.NextRelay(c.Self, slices.DeleteFunc(slices.Clone(relays), func(p *nodev1.Peer) bool { return !isUsable(p) }), l.name, offset)
+		}
+		if relay != nil {
+			sources = append(sources, source{relay, relayKind, optional})
 		}
 	}
-	own := c.ranked(c.Self.Address, ownCollectors)
-	rand.Shuffle(len(own), func(i, j int) { own[i], own[j] = own[j], own[i] })
-	for _, collector := range joined(own, c.collectorsOf(image)) {
-		sources = append(sources, source{Peer: collector})
+	var first, last []*nodev1.Peer
+	for _, holder := range holders {
+		if holder.HasAll || len(relays) == 0 {
+			first = append(first, holder.Worker)
+		} else {
+			last = append(last, holder.Worker)
+		}
 	}
+	if l.name.MadeHere && image.GetMaker() != nil {
+		first = joined(first, []*nodev1.Peer{image.Maker})
+	}
+	addWorkers := func(workers []*nodev1.Peer) {
+		for _, worker := range workers {
+			if worker.Address != c.Self.Address {
+				sources = append(sources, source{worker, workerKind, needed})
+			}
+		}
+	}
+	addWorkers(first)
+	for _, collector := range l.collectorsAt(offset) {
+		sources = append(sources, source{collector, collectorKind, mode})
+	}
+	addWorkers(last)
 	slices.SortStableFunc(sources, func(a, b source) int {
 		return cmp.Or(c.failures.Compare(a.Address, b.Address), l.lacking.Compare(a.Address, b.Address))
 	})
 	return sources
 }
 
+// collectorsAt begins with the span's home, in the cell that pulled the layer or stores it.
+func (l *layer) collectorsAt(offset int64) []*nodev1.Peer {
+	c, image := l.cache, l.image.Load()
+	cell := image.GetCell()
+	if !l.name.MadeHere && image.GetPuller() != nil {
+		cell = image.Puller.Cell
+	}
+	live := peersIn(cell, c.Collectors())
+	if cell != c.Self.Cell {
+		live = c.collectorsIn(cell, image)
+	}
+	return joined(joined(images.Homes(live, l.name, offset, len(live)), c.collectorsOf(image)), c.ranked(c.Self.Address, spareCollectors))
+}
+
 // read returns what the first source that has them gives for some calls, joined. It goes round again only while one is busy.
-func (l *layer) read(ctx context.Context, calls [][]*nodev1.ByteRange, isRight func([]byte) bool) ([]byte, error) {
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+func (l *layer) read(ctx context.Context, calls [][]*nodev1.ByteRange, mode readMode, isRight func([]byte) bool) ([]byte, error) {
+	readChecked := func(s source) ([]byte, error) {
+		data, err := l.readFrom(ctx, s, calls)
+		if err == nil && !isRight(data) {
+			return nil, images.ErrDamaged
+		}
+		return data, err
+	}
+	for pauses, isFirst := fetchPauses, true; ; isFirst = false {
 		failure, busy, storeIsWrong := errors.New("it has no source"), false, false
-		for _, s := range l.sources() {
-			data, err := l.readFrom(ctx, s, calls)
-			if err == nil && !isRight(data) {
-				err = images.ErrDamaged
+		for _, s := range l.sources(int64(calls[0][0].Offset), mode) {
+			data, err := readChecked(s)
+			if err == images.ErrDamaged && s.kind == collectorKind { // it may have cached what the store has since had mended
+				data, err = readChecked(source{s.Peer, s.kind, nodev1.ReadLayerRequest_from_store})
 			}
 			if err == nil && l.mayBeOnlyHere() {
 				l.lostReports.Store(0)
 			}
 			switch {
 			case err == nil || ctx.Err() != nil:
+				l.noteSent(s)
 				return data, err
 			case codeOf(err) == apiv1.Error_refused:
 				busy = true
 			case codeOf(err) == apiv1.Error_not_found || err == images.ErrDamaged:
-				storeIsWrong = storeIsWrong || !s.isWorker
-				l.lacking.Note(s.Address, avoidLackingFor)
+				storeIsWrong = storeIsWrong || s.kind == collectorKind
+				l.noteLacking(s)
+			case s.kind == relayKind: // which may only have waited for another
+				l.lacking.Note(s.Address, avoidSlowRelayFor)
 			default:
-				busy = busy || !l.cache.failures.Has(s.Address) && pause == firstPause // it has yet to be given the longer time
+				busy = busy || !l.cache.failures.Has(s.Address) && isFirst // it has yet to be given the longer time
 				l.cache.failures.Note(s.Address, avoidFailedFor)
 			}
 			failure = err
@@ -136,38 +203,60 @@ func (l *layer) read(ctx context.Context, calls [][]*nodev1.ByteRange, isRight f
 		if storeIsWrong {
 			go l.reportDamage(calls[0])
 		}
-		if !busy || !ctxtime.Sleep(ctx, pause/2+rand.N(pause)) {
+		if !busy || mode == optional || !pauses.Wait(ctx) {
 			return nil, failure
 		}
 	}
 }
 
+func (l *layer) noteSent(s source) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.lacked, s.Address)
+}
+
+// noteLacking goes on asking a worker that has lacked only a few reads in a row, since it may well have the next.
+func (l *layer) noteLacking(s source) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.lacked[s.Address]++; s.kind != workerKind || l.lacked[s.Address] == maxLackedReads {
+		delete(l.lacked, s.Address)
+		l.lacking.Note(s.Address, avoidLackingFor)
+	}
+}
+
 func (l *layer) readFrom(ctx context.Context, s source, calls [][]*nodev1.ByteRange) ([]byte, error) {
+	if len(calls) == 1 {
+		return l.call(ctx, s, calls[0])
+	}
 	parts := make([][]byte, len(calls))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(fetchesAtOnce)
 	for i, ranges := range calls {
 		group.Go(func() (err error) {
-			parts[i], err = l.call(ctx, s, &nodev1.ReadLayerRequest{Layer: l.name, Ranges: ranges})
+			parts[i], err = l.call(ctx, s, ranges)
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil || len(parts) == 1 {
-		return parts[0], err
+	if err := group.Wait(); err != nil {
+		return nil, err
 	}
 	return slices.Concat(parts...), nil
 }
 
-func (l *layer) call(ctx context.Context, s source, req *nodev1.ReadLayerRequest) ([]byte, error) {
+func (l *layer) call(ctx context.Context, s source, ranges []*nodev1.ByteRange) ([]byte, error) {
+	req := &nodev1.ReadLayerRequest{Layer: l.name, Ranges: ranges, Mode: s.mode}
 	bytes, err := images.CheckRead(req)
 	if err != nil {
 		return nil, err
 	}
 	read, timeout := l.cache.Collector(s.Peer).ReadLayer, readTimeout
-	if s.isWorker {
+	if s.kind != collectorKind {
 		read = l.cache.Worker(s.Peer).ReadLayer
 	}
-	if l.cache.failures.Has(s.Address) && (!s.isWorker || l.mayBeOnlyHere()) {
+	if s.kind == relayKind {
+		timeout = relayTimeout
+	} else if l.cache.failures.Has(s.Address) && (s.kind == collectorKind || l.mayBeOnlyHere()) {
 		timeout = collectorTimeout + time.Duration(bytes)*time.Second/slowLinkBytesPerS
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -190,7 +279,9 @@ func (l *layer) isInStore(ctx context.Context) bool {
 
 // askStore sets isStored if the store has the layer. It fails unless the store has answered.
 func (l *layer) askStore(ctx context.Context) error {
-	end := &nodev1.ReadLayerRequest{Layer: l.name, Ranges: []*nodev1.ByteRange{{Offset: uint64(images.FileBytes(l.name)) - 1, Bytes: 1}}}
+	end := &nodev1.ReadLayerRequest{
+		Layer: l.name, Ranges: []*nodev1.ByteRange{{Offset: uint64(images.FileBytes(l.name)) - 1, Bytes: 1}}, Mode: nodev1.ReadLayerRequest_from_store,
+	}
 	return l.cache.callAny(ctx, l.cache.collectorsOf(l.image.Load()), findTimeout, func(ctx context.Context, collector nodev1.CollectorClient) error {
 		_, err := collector.ReadLayer(ctx, end)
 		if err == nil {

@@ -27,6 +27,7 @@ func (c *Cache) beginTending() {
 	c.tending.Do(func() {
 		c.background.Go(c.tendLoop)
 		c.background.Go(c.fillLoop)
+		c.background.Go(c.warmLoop)
 		c.background.Go(c.yieldLoop)
 		c.background.Go(func() {
 			for ctxtime.Beat(c.ctx, time.Second) {
@@ -40,6 +41,7 @@ func (c *Cache) beginTending() {
 func (c *Cache) yieldLoop() {
 	hasRoom := func(u diskspace.Use) func() bool { return func() bool { return c.Disk.Measure().Spare(u) >= 0 } }
 	for ctxtime.Beat(c.ctx, time.Second) {
+		c.Disk.YieldShares()
 		c.evicting.Lock()
 		if !c.evictUntil(hasRoom(diskspace.IdleLayers), inUseFor, (*entry).isIdle) {
 			c.evictUntil(hasRoom(diskspace.Snapshots), 0, (*entry).isUnused)
@@ -87,7 +89,7 @@ func (c *Cache) renew(m *mount, image *nodev1.Image) {
 	}
 }
 
-// fillLoop fetches the rest of the images that are in use, so that they need the store no more.
+// fillLoop fetches the rest of the images that are in use, so that they need no other node.
 func (c *Cache) fillLoop() {
 	quietAt := time.Now()
 	callsAllowed := func() int {
@@ -135,7 +137,7 @@ func (c *Cache) fill(m *mount, callsAllowed func() int) {
 			continue
 		}
 		for piece := range slices.Chunk(l.all(), fillChunks) {
-			if calls := callsAllowed(); calls == 0 || l.fetchAll(m.ctx, piece, calls, &progress{}) != nil {
+			if calls := callsAllowed(); calls == 0 || l.fetchAs(m.ctx, optional, piece, calls, &progress{}) != nil {
 				return
 			}
 		}
@@ -144,7 +146,8 @@ func (c *Cache) fill(m *mount, callsAllowed func() int) {
 
 // hasRoomToFill leaves an eighth of the cache for what sandboxes need, so that they seldom empty what it has filled.
 func (c *Cache) hasRoomToFill(bytes int64) bool {
-	if c.Disk.Measure().FreeBytes < bytes+spareDiskForFillBytes {
+	disk := c.Disk.Measure()
+	if disk.FreeBytes < bytes+spareDiskForFillBytes || !c.isWithinShare(disk, bytes) {
 		return false
 	}
 	c.evicting.Lock()

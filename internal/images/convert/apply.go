@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"path"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/images"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -46,21 +47,43 @@ func (t *Tree) Compose(manifest *nodev1.ImageManifest, open func(layer int) (ent
 		}
 		return nil
 	}
-	pulled := slices.IndexFunc(manifest.Layers, (*nodev1.ImageLayer).GetMadeHere)
-	if pulled < 0 {
-		pulled = len(manifest.Layers)
-	}
+	pulled, all := images.PulledLayers(manifest), len(manifest.Layers)
 	if err := applyAll(0, pulled); err != nil {
 		return err
 	}
 	// A snapshot is the changes to a finished image.
-	if err := t.finish(manifest.WorkingDir); err != nil || pulled == len(manifest.Layers) {
+	if err := t.finish(manifest.WorkingDir); err != nil {
 		return err
 	}
-	if err := applyAll(pulled, len(manifest.Layers)); err != nil {
+	built := min(max(pulled, int(manifest.BuiltLayers)), all)
+	if err := applyAll(pulled, built); err != nil {
 		return err
 	}
-	return t.makeMountPoints()
+	if manifest.BuiltLayers != images.BeingBuilt {
+		if err := t.addContainerFiles(manifest.Volumes); err != nil {
+			return err
+		}
+	}
+	if err := applyAll(built, all); err != nil || pulled == all {
+		return err
+	}
+	before := len(t.dressings)
+	err := t.makeMountPoints()
+	t.lastMountPoints = t.dressings[before:]
+	return err
+}
+
+// RegularFiles yields the path and size of each that a layer's entries make, up to any damage.
+func RegularFiles(entries []byte) iter.Seq2[string, int64] {
+	return func(yield func(string, int64) bool) {
+		decoder, _ := zstd.NewReader(bytes.NewReader(entries), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(entriesWindowBytes)) // the options are valid
+		defer decoder.Close()
+		for reader, e := bufio.NewReaderSize(decoder, maxEntryBytes), new(nodev1.ImageEntry); readEntry(reader, e) == nil; {
+			if e.Kind == nodev1.ImageEntry_MAKE && e.Mode&unix.S_IFMT == unix.S_IFREG && !yield(string(e.Path), e.Size) {
+				return
+			}
+		}
+	}
 }
 
 // A move is a directory that a layer renames, and where the layers below have it.
@@ -188,7 +211,8 @@ func (t *Tree) change(e *nodev1.ImageEntry) error {
 }
 
 func (t *Tree) describe(n *inode, e *nodev1.ImageEntry) error {
-	n.mode, n.modified, n.uid, n.gid, n.attributes = uint16(e.Mode), time.Unix(e.ModifiedS, int64(e.ModifiedNs)), e.Uid, e.Gid, nil
+	n.mode, n.modified, n.attributes = uint16(e.Mode), time.Unix(e.ModifiedS, int64(e.ModifiedNs)), nil
+	n.uid, n.gid = sandbox.OwnID(e.Uid), sandbox.OwnID(e.Gid)
 	for _, attribute := range e.Attributes {
 		n.attributes = append(n.attributes, string(attribute))
 	}

@@ -7,14 +7,18 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
 const (
-	// maxAttributeBytes is what one file's attributes may take on a scratch disk, to which a write copies them. There each
-	// takes attributeOverhead beside its name and value. That also bounds their number, which must fit in a byte.
-	maxAttributeBytes, attributeOverhead = 4000, 24
-	paxAttribute                         = "SCHILY.xattr."
-	accessList, defaultList              = "system.posix_acl_access", "system.posix_acl_default"
+	// maxPulledAttributeBytes is what one file's attributes may take on a scratch disk, to which a write copies them, beside the
+	// overlay's own. There each takes at most attributeOverhead beside its name and value.
+	maxPulledAttributeBytes, attributeOverhead = 4000, 24
+	// maxAttributeBytes is, by that count, more than a sandbox can give a file. It bounds their number, which must fit in a byte.
+	maxAttributeBytes       = 6000
+	paxAttribute            = "SCHILY.xattr."
+	accessList, defaultList = "system.posix_acl_access", "system.posix_acl_default"
 )
 
 // In EROFS, each of these stands for the start of a name.
@@ -22,8 +26,8 @@ const userIndex, accessIndex, defaultIndex, securityIndex = 1, 2, 3, 6
 
 // attributesOf returns the extended attributes that a program can see, each as EROFS stores it. The rest are for the host
 // that unpacks a layer: its security labels, and orders to its overlay filesystem.
-func attributesOf(header *tar.Header) (entries [][]byte, err error) {
-	room := maxAttributeBytes
+func attributesOf(header *tar.Header, maxBytes int) (entries [][]byte, err error) {
+	room := maxBytes
 	for _, key := range slices.Sorted(maps.Keys(header.PAXRecords)) {
 		name, isAttribute := strings.CutPrefix(key, paxAttribute)
 		value := header.PAXRecords[key]
@@ -37,9 +41,11 @@ func attributesOf(header *tar.Header) (entries [][]byte, err error) {
 		case name == "security.capability":
 			index, rest = securityIndex, "capability"
 		case name == accessList:
-			index, err = accessIndex, checkAccessList(value)
+			index = accessIndex
+			value, err = withOwnIDs(value)
 		case name == defaultList:
-			index, err = defaultIndex, checkAccessList(value)
+			index = defaultIndex
+			value, err = withOwnIDs(value)
 		default:
 			continue
 		}
@@ -50,12 +56,16 @@ func attributesOf(header *tar.Header) (entries [][]byte, err error) {
 		case len(name) > maxNameBytes || name == "user.":
 			return nil, fmt.Errorf("the name of an extended attribute is empty, or longer than %d bytes", maxNameBytes)
 		case room < 0:
-			return nil, fmt.Errorf("its extended attributes take over %d bytes", maxAttributeBytes)
+			return nil, fmt.Errorf("its extended attributes take over %d bytes", maxBytes)
 		}
-		entry := append(le.AppendUint16([]byte{byte(len(rest)), index}, uint16(len(value))), rest+value...)
-		entries = append(entries, append(entry, make([]byte, -len(entry)&3)...))
+		entries = append(entries, encodeAttribute(index, rest, value))
 	}
 	return entries, nil
+}
+
+func encodeAttribute(index byte, rest, value string) []byte {
+	entry := append(le.AppendUint16([]byte{byte(len(rest)), index}, uint16(len(value))), rest+value...)
+	return append(entry, make([]byte, -len(entry)&3)...)
 }
 
 // recordsOf is the inverse of attributesOf.
@@ -75,15 +85,21 @@ func recordsOf(entries []string) map[string]string {
 	return records
 }
 
-// checkAccessList reads the form that linux/posix_acl_xattr.h defines.
-func checkAccessList(list string) error {
+func withOwnIDs(accessList string) (string, error) {
+	list := []byte(accessList)
+	err := MapAccessList(list, sandbox.OwnID)
+	return string(list), err
+}
+
+// MapAccessList changes the users and groups that an access list names. linux/posix_acl_xattr.h defines its form.
+func MapAccessList(list []byte, to func(id uint32) uint32) error {
 	const headerBytes, entryBytes, namedUser, namedGroup = 4, 8, 0x02, 0x08
 	if len(list)%entryBytes != headerBytes {
 		return errors.New("its access list is malformed")
 	}
-	for entry := range slices.Chunk([]byte(list[headerBytes:]), entryBytes) {
-		if tag := le.Uint16(entry); (tag == namedUser || tag == namedGroup) && le.Uint32(entry[4:]) > maxID {
-			return fmt.Errorf("its access list names a user or group above %d, which no sandbox has", maxID)
+	for entry := range slices.Chunk(list[headerBytes:], entryBytes) {
+		if tag := le.Uint16(entry); tag == namedUser || tag == namedGroup {
+			le.PutUint32(entry[4:], to(le.Uint32(entry[4:])))
 		}
 	}
 	return nil

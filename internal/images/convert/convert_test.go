@@ -115,7 +115,7 @@ func list(t *testing.T, dir string, describe func(path string, info fs.FileInfo)
 		switch name {
 		case "/dev", "/proc", "/sys":
 			return filepath.SkipDir
-		case "", "/etc", "/mnt", "/tmp", "/etc/hosts", "/etc/hostname", "/etc/resolv.conf":
+		case "", "/etc", "/mnt", "/tmp", "/etc/hosts", "/etc/hostname", "/etc/resolv.conf", "/etc/mtab", "/.dockerenv":
 		default:
 			found[name[1:]] = describe(path, info)
 		}
@@ -237,6 +237,23 @@ func TestAttributesThatAProgramCanSeeAreKept(t *testing.T) {
 	require.Empty(t, attributes("/high"))
 }
 
+func TestOwnersAbove65535BecomeNobody(t *testing.T) {
+	listFor := func(id string) string { // the owner, that user, the group, the mask and others
+		const none = "\xff\xff\xff\xff"
+		return "\x02\x00\x00\x00\x01\x00\x06\x00" + none + "\x02\x00\x04\x00" + id + "\x04\x00\x04\x00" + none + "\x10\x00\x04\x00" + none + "\x20\x00\x04\x00" + none
+	}
+	file := withAttribute(File("f", 0o644, ""), accessList, listFor("\x00\x00\x01\x00"))
+	file.Uid, file.Gid = 1<<32, 65535
+	name := mount(t, Layer(file)) + "/f"
+	var status syscall.Stat_t
+	require.NoError(t, syscall.Stat(name, &status))
+	require.Equal(t, [2]uint32{65534, 65535}, [2]uint32{status.Uid, status.Gid})
+	list := make([]byte, 100)
+	size, err := syscall.Getxattr(name, accessList, list)
+	require.NoError(t, err)
+	require.Equal(t, listFor("\xfe\xff\x00\x00"), string(list[:size]))
+}
+
 func TestAnExactLayerHasRenamesHolesAndAnyName(t *testing.T) {
 	file := func(name, text string) Entry { return File(name, 0o644, text) }
 	image, err := convert(t, 1<<20, Layer(file("a/in/1", "1"), file("a/2", "2"), file("b/3", "3")))
@@ -293,8 +310,6 @@ func TestLimits(t *testing.T) {
 		"not a file":           {Dir("d", 0o755), HardLink("l", "d")},
 		"leads out":            {HardLink("l", "a/../../b")},
 		"take over 4000":       {withAttribute(File("f", 0o644, ""), "user.large", strings.Repeat("v", 4000))},
-		"names a user":         {withAttribute(File("f", 0o644, ""), accessList, "\x02\x00\x00\x00\x02\x00\x04\x00\x00\x00\x01\x00")},
-		`"/d/f": its owner`:    {{Header: tar.Header{Name: "d/f", Typeflag: tar.TypeReg, Uid: 1 << 32}}},
 		"are not supported":    {{Header: tar.Header{Name: "x", Typeflag: 'Z'}}},
 		"/etc: not a director": {File("etc", 0o644, "")},
 	} {

@@ -1,9 +1,9 @@
 package convert
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"math"
@@ -24,6 +24,7 @@ const (
 	blockBits        = 12
 	blockBytes       = 1 << blockBits
 	superblockOffset = 1024
+	uuidOffset       = 48 // within that
 	nidBytes         = 32 // an inode's address is its offset in these
 	direntBytes      = 12
 	extendedAndFlat  = 1 // the format of an inode
@@ -54,13 +55,6 @@ type filesystem struct {
 	blocks       int64
 }
 
-// Check returns the error that Disk would for the tree's own faults. The tree cannot be used afterwards.
-func (t *Tree) Check() error { return newFilesystem().number(t.root) }
-
-func newFilesystem() *filesystem {
-	return &filesystem{head: make([]byte, blockBytes), attributeIDs: map[string]uint32{}, slotBytes: inodeBytes}
-}
-
 // Tables is where a filesystem's own tables are kept. It must be empty.
 type Tables interface {
 	io.Writer
@@ -69,10 +63,8 @@ type Tables interface {
 
 // Disk gives every inode its place. The tree cannot be used afterwards.
 func (t *Tree) Disk(tables Tables) (*images.Disk, error) {
-	f := newFilesystem()
-	if err := f.number(t.root); err != nil {
-		return nil, err
-	}
+	f := &filesystem{head: make([]byte, blockBytes), attributeIDs: map[string]uint32{}, slotBytes: inodeBytes}
+	f.number(t.root)
 	// A writer keeps its first error for Close.
 	var written int64
 	var failure error
@@ -102,19 +94,15 @@ func (t *Tree) Disk(tables Tables) (*images.Disk, error) {
 }
 
 // number finds every inode that still has a name.
-func (f *filesystem) number(root *inode) error {
+func (f *filesystem) number(root *inode) {
 	root.links = 2
-	if err := f.add(root); err != nil {
-		return fmt.Errorf("/: %w", err)
-	}
+	f.add(root)
 	for i := 0; i < len(f.inodes); i++ {
 		dir := f.inodes[i]
 		for _, name := range slices.Sorted(maps.Keys(dir.entries)) {
 			n := dir.entries[name].inode
 			if n.links == 0 {
-				if err := f.add(n); err != nil {
-					return fmt.Errorf("%.200q: %w", dir.path()+"/"+name, err)
-				}
+				f.add(n)
 			}
 			n.links++
 			if n.is(unix.S_IFDIR) { // for its . and its ..
@@ -126,13 +114,9 @@ func (f *filesystem) number(root *inode) error {
 	for i, n := range f.sparse {
 		n.number = uint32(len(f.inodes) + i)
 	}
-	return nil
 }
 
-func (f *filesystem) add(n *inode) error {
-	if n.uid > maxID || n.gid > maxID {
-		return fmt.Errorf("its owner or group is above %d, which no sandbox has: chown it in a last layer", maxID)
-	}
+func (f *filesystem) add(n *inode) {
 	if n.hasHoles {
 		f.sparse = append(f.sparse, n)
 	} else {
@@ -144,7 +128,6 @@ func (f *filesystem) add(n *inode) error {
 		}
 	}
 	f.slotBytes = max(f.slotBytes, n.encodedBytes())
-	return nil
 }
 
 func blocksFor(bytes int64) int64 { return (bytes + blockBytes - 1) / blockBytes }
@@ -163,6 +146,7 @@ func (f *filesystem) superblock(inodesAt, bytes int64) []byte {
 	le.PutUint64(super[16:], uint64(len(f.inodes)+len(f.sparse)))
 	le.PutUint32(super[36:], uint32(bytes/blockBytes))
 	le.PutUint32(super[40:], uint32(inodesAt/blockBytes))
+	super[uuidOffset] = 1 // a file that is written keeps its inode number only if no other layer of its overlay has this UUID
 	if len(f.sparse) > 0 {
 		le.PutUint32(super[80:], hasFilesInPieces)
 	}
@@ -210,24 +194,33 @@ func (f *filesystem) writeInodes(w *images.Writer) {
 // writeSparse tells the kernel where files have holes, so that a sandbox which writes to one does not copy those.
 func (f *filesystem) writeSparse(w *images.Writer, t *Tree) {
 	for i, n := range f.sparse {
-		bits := blockBits
-		for n.size>>bits >= int64(min(maxPieces, 2+maxPiecesInAll/len(f.sparse))) {
-			bits++
-		}
-		encoded := make([]byte, n.encodedBytes())
-		n.block = uint32(bits - blockBits) // which that field means in this format
-		f.encode(n, encoded)
-		le.PutUint16(encoded, extendedInPieces)
 		chunks, start := t.chunksAt(n.offset)
-		for at := n.offset; at < n.offset+n.size; at += 1 << bits {
-			address := uint32(math.MaxUint32) // a hole
-			if next := chunks.From(at - start); next < len(chunks) && start+chunks[next].At < min(at+1<<bits, n.offset+n.size) {
-				address = uint32(f.blocks + at/blockBytes)
-			}
-			encoded = le.AppendUint32(encoded, address)
-		}
-		_ = w.Add(int64(i)*inodeStrideBytes, encoded)
+		start = n.offset - start
+		_ = w.Add(int64(i)*inodeStrideBytes, f.encodeSparse(n, func(from, to int64) bool {
+			next := chunks.From(start + from)
+			return next < len(chunks) && chunks[next].At < start+to
+		}))
 	}
+}
+
+// encodeSparse returns the inode of a file with holes, and the addresses of its pieces. It asks hasData of each piece in order.
+func (f *filesystem) encodeSparse(n *inode, hasData func(from, to int64) bool) []byte {
+	bits := blockBits
+	for n.size>>bits >= int64(min(maxPieces, 2+maxPiecesInAll/len(f.sparse))) {
+		bits++
+	}
+	encoded := make([]byte, n.encodedBytes())
+	n.block = uint32(bits - blockBits) // which that field means in this format
+	f.encode(n, encoded)
+	le.PutUint16(encoded, extendedInPieces)
+	for at := int64(0); at < n.size; at += 1 << bits {
+		address := uint32(math.MaxUint32) // a hole
+		if hasData(at, min(at+1<<bits, n.size)) {
+			address = uint32(f.blocks + (n.offset+at)/blockBytes)
+		}
+		encoded = le.AppendUint32(encoded, address)
+	}
+	return encoded
 }
 
 // chunksAt returns the chunks of the layer that has an offset, and where that layer starts.
@@ -272,6 +265,14 @@ func (f *filesystem) encode(n *inode, b []byte) {
 	}
 }
 
+// DataOf returns where on the disk an encoded inode's data begins. That is 0 unless it is a regular file with data and no holes.
+func DataOf(b []byte) int64 {
+	if len(b) < inodeBytes || le.Uint16(b) != extendedAndFlat || le.Uint16(b[4:])&unix.S_IFMT != unix.S_IFREG {
+		return 0
+	}
+	return int64(le.Uint32(b[16:])) * blockBytes
+}
+
 // ownData returns the data of anything but a regular file. Each block of a directory has some entries, in
 // order of name, and then their names.
 func (n *inode) ownData() (data []byte) {
@@ -290,7 +291,7 @@ func (n *inode) ownData() (data []byte) {
 		for _, name := range names[:count] {
 			child := n.child(name)
 			data = le.AppendUint16(le.AppendUint64(data, child.nid()), uint16(nameOffset))
-			data = append(data, fileTypes[child.mode&unix.S_IFMT], 0)
+			data = append(data, cmp.Or(fileTypes[child.mode&unix.S_IFMT], whiteoutType), 0)
 			nameOffset += len(name)
 		}
 		for _, name := range names[:count] {

@@ -16,10 +16,14 @@ import (
 // mountPoints are made empty directories, whatever the image has there.
 var mountPoints = []string{"dev", "proc", "sys"}
 
+// IsMountPoint takes a name in the root.
+func IsMountPoint(name string) bool { return slices.Contains(mountPoints, name) }
+
 // etcFiles are what a container engine would put in /etc. A sandbox that may use the network has a DNS
 // server on its loopback.
 var etcFiles = map[string]string{
-	"hosts":       "127.0.0.1 localhost sandbox\n::1 localhost ip6-localhost ip6-loopback\n",
+	"hosts": "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\nfe00::\tip6-localnet\nff00::\tip6-mcastprefix\n" +
+		"ff02::1\tip6-allnodes\nff02::2\tip6-allrouters\n127.0.0.1\tsandbox\n",
 	"hostname":    "sandbox\n",
 	"resolv.conf": "nameserver 127.0.0.1\n",
 }
@@ -114,6 +118,30 @@ func (t *Tree) finish(workingDir string) error {
 		file := &inode{mode: unix.S_IFREG | 0o644, modified: epoch, target: etcFiles[name]}
 		if err := t.dress(etc, name, file); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// addContainerFiles adds what Docker gives a container, and BuildKit does not give a RUN. As in Docker, the image's own
+// file or link gives way, and its directory does not. A volume that cannot be a directory is left out.
+func (t *Tree) addContainerFiles(volumes []string) error {
+	for _, file := range []struct {
+		dir, name string
+		inode
+	}{
+		{"/", ".dockerenv", inode{mode: unix.S_IFREG | 0o755, modified: epoch}},
+		{"/etc", "mtab", inode{mode: unix.S_IFLNK | 0o777, modified: epoch, target: "/proc/mounts"}},
+	} {
+		if dir, err := t.directory(file.dir, false); err == nil && !dir.entries[file.name].is(unix.S_IFDIR) {
+			if err := t.dress(dir, file.name, &file.inode); err != nil {
+				return err
+			}
+		}
+	}
+	for _, volume := range volumes {
+		if _, err := t.directory(volume, false); err == unix.ENOENT {
+			_, _ = t.directory(volume, true)
 		}
 	}
 	return nil

@@ -61,7 +61,7 @@ func (l *LayerWriter) Add(header *tar.Header, content io.Reader) error {
 	case strings.HasPrefix(name, whiteout):
 		return l.Remove(dir + strings.TrimPrefix(name, whiteout))
 	}
-	return l.add(header, func() (hasHoles bool, err error) { return false, l.fill(0, header.Size, content) })
+	return l.add(header, maxPulledAttributeBytes, func() (hasHoles bool, err error) { return false, l.fill(0, header.Size, content) })
 }
 
 // Decompress undoes gzip or zstd, and passes anything else on as it is.

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/images"
-	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
 // Limits on an image, besides its bytes. The first three are those of Linux.
@@ -31,8 +30,6 @@ const (
 	largeTreeBytes = maxTreeBytes / 8
 	// maxSteps bounds the time that laying the layers over each other takes, to some seconds. A step is a look at one name.
 	maxSteps = 64 << 20
-	// maxID is the last user or group that a sandbox has.
-	maxID = sandbox.MaxID
 )
 
 // A Budget bounds the memory that a tree or a layer's index takes.
@@ -53,6 +50,8 @@ type Tree struct {
 	fileBytes int64           // of all those
 	moves     map[string]move // the present layer's, by their old paths
 	dressings []dressing
+	// lastMountPoints are the dressings that cover whatever layers made here have put there.
+	lastMountPoints []dressing
 }
 
 // An inode is a directory, a regular file, a symbolic link, a FIFO or a socket.

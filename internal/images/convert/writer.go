@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/images"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -105,7 +106,7 @@ type Extent struct{ Offset, Bytes int64 }
 
 // AddExact adds an entry whose name is never taken for a whiteout. A regular file has extents, in order, and data has them end to end.
 func (l *LayerWriter) AddExact(header *tar.Header, extents []Extent, data io.Reader) error {
-	return l.add(header, func() (hasHoles bool, err error) {
+	return l.add(header, maxAttributeBytes, func() (hasHoles bool, err error) {
 		var end, filled int64
 		for _, e := range extents {
 			if e.Offset < end || e.Offset%blockBytes != 0 || e.Bytes < 0 || e.Bytes > header.Size-e.Offset {
@@ -125,8 +126,10 @@ var kinds = map[byte]uint32{
 	tar.TypeReg: unix.S_IFREG, tar.TypeGNUSparse: unix.S_IFREG,
 }
 
-// add lets an owner that is too high pass, since a later layer may replace the file.
-func (l *LayerWriter) add(header *tar.Header, fill func() (hasHoles bool, err error)) (err error) {
+// storedID is one number for all that no sandbox has. It must not change, or a damaged layer could not be converted again to the same bytes.
+func storedID(id int) uint32 { return uint32(min(uint64(id), sandbox.MaxID+1)) }
+
+func (l *LayerWriter) add(header *tar.Header, attributeBytes int, fill func() (hasHoles bool, err error)) (err error) {
 	kind, known := kinds[header.Typeflag]
 	switch {
 	case header.Typeflag == tar.TypeChar || header.Typeflag == tar.TypeBlock:
@@ -140,13 +143,11 @@ func (l *LayerWriter) add(header *tar.Header, fill func() (hasHoles bool, err er
 	case !known:
 		return fmt.Errorf("tar entries of type %q are not supported", header.Typeflag)
 	}
-	entry := &nodev1.ImageEntry{
-		Mode: kind | uint32(header.Mode&0o7777), Uid: uint32(min(uint64(header.Uid), maxID+1)), Gid: uint32(min(uint64(header.Gid), maxID+1)),
-	}
+	entry := &nodev1.ImageEntry{Mode: kind | uint32(header.Mode&0o7777), Uid: storedID(header.Uid), Gid: storedID(header.Gid)}
 	if !header.ModTime.IsZero() {
 		entry.ModifiedS, entry.ModifiedNs = header.ModTime.Unix(), uint32(header.ModTime.Nanosecond())
 	}
-	if entry.Attributes, err = attributesOf(header); err != nil {
+	if entry.Attributes, err = attributesOf(header, attributeBytes); err != nil {
 		return err
 	}
 	switch kind {

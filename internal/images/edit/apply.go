@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/moby/patternmatcher"
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/images/convert"
@@ -38,13 +37,13 @@ type Target struct {
 	*convert.Editor
 	accounts accounts
 	effort   *Effort
+	mounts   []string // that this layer has made, or undone
 }
 
 // NewTarget takes a tree that has been composed.
 func NewTarget(ctx context.Context, tree *convert.Tree, layer *convert.LayerWriter) (*Target, error) {
-	users, usersErr := tree.ReadTable("passwd")
-	groups, groupsErr := tree.ReadTable("group")
-	return &Target{tree.Edit(layer), accounts{users, groups}, NewEffort(ctx, stepUnits)}, errors.Join(usersErr, groupsErr)
+	users, groups, err := tree.Accounts()
+	return &Target{Editor: tree.Edit(layer), accounts: accounts{users, groups}, effort: NewEffort(ctx, stepUnits)}, err
 }
 
 // A copier carries out one edit.
@@ -77,8 +76,8 @@ func (t *Target) Apply(edit *nodev1.ImageEdit, from *convert.Tree, pieces io.Rea
 		}
 	}
 	destination, err := c.effort.resolve(c, edit.Destination)
-	if err == nil && edit.Replace && c.Stat(destination) != nil {
-		err = c.Remove(destination)
+	if err == nil && edit.Replace {
+		err = c.cover(destination)
 	}
 	if err == nil {
 		err = c.copyAll(files, destination)
@@ -96,25 +95,6 @@ func (c *copier) copyAll(files []*nodev1.CopiedFile, destination string) error {
 		}
 	}
 	return nil
-}
-
-// restore undoes a mount, with the empty directories that were made for it.
-func (c *copier) restore() error {
-	at, err := c.effort.resolve(c.from, c.edit.Destination)
-	if err == nil && c.Stat(at) != nil {
-		err = c.Remove(at)
-	}
-	if original := c.from.Stat(at); err == nil && original != nil {
-		s := &selector{Files: c.from, excludes: &patternmatcher.PatternMatcher{}, most: maxImageFiles, effort: c.effort}
-		if err := s.addTree(&nodev1.CopiedFile{Source: original}); err != nil {
-			return err
-		}
-		return c.copyAll(s.found, at)
-	}
-	for dir := path.Dir(at); err == nil && c.from.Stat(dir) == nil && Is(c.Stat(dir), unix.S_IFDIR) && len(c.List(dir)) == 0; dir = path.Dir(dir) {
-		err = c.Remove(dir)
-	}
-	return err
 }
 
 func (c *copier) makeDirectories(dir string, mode int64) error {
@@ -166,6 +146,10 @@ func (c *copier) copy(file *nodev1.CopiedFile, destination string) error {
 		opened, sum, errWrongSum = c.from.Open(string(source.Path)), c.edit.Sha256, errors.New("it does not have that --checksum")
 	} else if len(sum) > 0 {
 		opened.Content = io.LimitReader(c.pieces, source.Size)
+	}
+	if opened.Sparse != nil && len(sum) == 0 && !c.edit.Unpack {
+		opened.Content = opened.Sparse
+		return c.write(file, opened, destination)
 	}
 	content := &stickyReader{Reader: opened.Content}
 	if opened.Content = content; len(sum) == 0 {

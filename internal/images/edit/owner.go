@@ -47,8 +47,8 @@ func lookUp(table, kind, name string, field int) (int, error) {
 	switch {
 	case errors.Is(err, strconv.ErrSyntax): // to BuildKit, a name that the image lacks means root
 		return 0, nil
-	case number > sandbox.MaxID:
-		return 0, fmt.Errorf("a sandbox has no %s above %d", kind, sandbox.MaxID)
+	case number > sandbox.MaxNamedID:
+		return 0, fmt.Errorf("there is no %s above %d", kind, sandbox.MaxNamedID)
 	}
 	return int(number), nil
 }

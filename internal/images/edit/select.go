@@ -2,7 +2,8 @@
 // so the image needs no shell.
 //
 // select.go finds the files, in a build's context or in an image. apply.go writes them as a layer, archive.go unpacks them,
-// owner.go reads --chown and --chmod, pieces.go says how a context's bytes travel, and effort.go bounds the work.
+// mounts.go makes a RUN's mounts, owner.go reads --chown and --chmod,
+// pieces.go says how a context's bytes travel, and effort.go bounds the work.
 package edit
 
 import (

@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/async/backoff"
 	"github.com/swarmbox/swarmbox/internal/images/registry"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -17,9 +18,12 @@ const (
 	checkTimeout = 10 * time.Second
 	// storePatience is how long a check waits for the store when it can do without, so that creates go on while that is down.
 	storePatience = 1500 * time.Millisecond
-	// recordAgainAfter paces the writes of a record while they fail.
-	recordAgainAfter = time.Second
+	// maxRecordRetries bounds the writes of names' records that are tried again at once.
+	maxRecordRetries = 8
 )
+
+// recordPauses pace the writes of a record while they fail.
+var recordPauses = backoff.Backoff{First: time.Second, Longest: 2 * time.Second}
 
 var errRegistryWent = errors.New("its registry stopped answering during the download")
 
@@ -41,7 +45,9 @@ func (l *Library) check(n *name, after time.Duration) {
 }
 
 func (l *Library) resolveAndRecord(n *name) (movedTo string, rest time.Duration, err error) {
-	movedTo, rest, err = l.resolve(n)
+	if movedTo, rest, err = l.resolve(n); err == nil {
+		l.addVolumes(n)
+	}
 	// Before anybody hears that it is ready, so that the name outlives this collector and the registry.
 	select {
 	case <-l.record(n):
@@ -80,7 +86,7 @@ func (l *Library) resolve(n *name) (movedTo string, rest time.Duration, err erro
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	n.learn(&nodev1.Image{Digest: image.Digest, Config: image.Config, File: image.File, HighNames: image.HighNames, Point: image.Point, ConfirmedMs: askedMs, ConfirmedBy: said.From})
+	n.learn(&nodev1.Image{Digest: image.Digest, Config: image.Config, File: image.File, HasVolumes: image.HasVolumes, Point: image.Point, ConfirmedMs: askedMs, ConfirmedBy: said.From})
 	return "", 0, err
 }
 
@@ -177,16 +183,21 @@ func (l *Library) record(n *name) <-chan struct{} {
 	}
 	n.recording = true
 	go func() {
-		done := l.tryToRecord(n)
+		done, _ := l.tryToRecord(n)
 		close(tried)
-		for !done && ctxtime.Sleep(l.ctx, recordAgainAfter) {
-			done = l.tryToRecord(n)
+		for pauses := recordPauses; !done && pauses.Wait(l.ctx); {
+			turn, err := l.recording.Take(l.ctx)
+			if err != nil {
+				return
+			}
+			done, err = l.tryToRecord(n)
+			turn.End(err)
 		}
 	}()
 	return tried
 }
 
-func (l *Library) tryToRecord(n *name) (done bool) {
+func (l *Library) tryToRecord(n *name) (done bool, _ error) {
 	l.mu.Lock()
 	image, recorded := n.latest, n.recorded
 	l.mu.Unlock()
@@ -208,18 +219,22 @@ func (l *Library) tryToRecord(n *name) (done bool) {
 	}
 	err := l.shelf.keep(l.ctx, image, records...)
 	missing, _ := err.(missingLayers)
+	if len(missing) > 0 && !slices.ContainsFunc(missing, func(layer *nodev1.ImageLayer) bool { return l.storeFromCache(l.ctx, layer) != nil }) {
+		err = l.shelf.keep(l.ctx, image, records...)
+		missing, _ = err.(missingLayers)
+	}
 	isGone := len(missing) > 0 && l.verify(l.ctx, missing[0], nil) == errDamaged
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if isGone && image == n.latest { // a check is now due, and converts it again
-		n.recorded, n.recording, n.checkBegan = nil, false, time.Time{}
-		return true
+		n.recorded, n.recording, n.isUnstored, n.checkBegan = nil, false, false, time.Time{}
+		return true, nil
 	}
-	if err == nil {
-		recorded = image
+	if n.recordErr = err; err == nil {
+		recorded, n.isUnstored = image, n.isUnstored && !isSameImage(image, n.latest)
 	}
 	n.recorded, n.recording = recorded, err != nil || !isSameImage(recorded, n.latest)
-	return !n.recording
+	return !n.recording, err
 }
 
 // recordOfPinned returns the record of REPOSITORY@DIGEST with the name's credentials. Only tryToRecord calls it.

@@ -24,7 +24,7 @@ const (
 	convertedPrefix = "converted-"
 )
 
-// obtainLayer returns a layer that is in this collector's store, and held there.
+// obtainLayer returns a layer that is in this collector's store, and held there. If req is without the store, it is only cached.
 func (l *Library) obtainLayer(ctx context.Context, req *nodev1.ConvertLayerRequest, note func(*nodev1.ConvertLayerProgress)) (*nodev1.ImageLayer, error) {
 	layer, err := l.delegate(ctx, req, note)
 	if err == nil && l.damage.has(layer) {
@@ -57,7 +57,7 @@ func (l *Library) delegate(ctx context.Context, req *nodev1.ConvertLayerRequest,
 		if last.GetError() != nil {
 			return nil, last.Error
 		}
-		if images.IsValid(last.GetLayer()) && l.shelf.checkEnd(ctx, last.Layer) == nil { // its cell may have another store
+		if images.IsValid(last.GetLayer()) && (req.WithoutStore || l.shelf.checkEnd(ctx, last.Layer) == nil) { // its cell may have another store
 			return last.Layer, nil
 		}
 	}
@@ -87,7 +87,7 @@ func (l *Library) convertAt(ctx context.Context, other *nodev1.Peer, req *nodev1
 	return err
 }
 
-// ConvertLayer puts a registry's layer in the store, unless it is there.
+// ConvertLayer puts a registry's layer in the store and in some collectors' caches, unless it is there.
 func (l *Library) ConvertLayer(ctx context.Context, req *nodev1.ConvertLayerRequest, send func(*nodev1.ConvertLayerProgress) error) error {
 	source, err := l.registry.Source(req.Image, req.RegistryAuth)
 	if err != nil {
@@ -150,16 +150,34 @@ func (c *conversion) run(ctx context.Context) (*nodev1.ImageLayer, error) {
 	if err != nil {
 		return nil, registry.AsOutage(err)
 	}
-	return layer, remote.CheckAccess()
+	if err := remote.CheckAccess(); err != nil {
+		return nil, err
+	}
+	if !c.req.WithoutStore {
+		_ = c.cacheLayer(ctx, c.req.CellCollectors, layer, nil) // it only saves time
+	}
+	return layer, nil
 }
 
-// recall returns nil unless the store has the layer.
+// recall returns nil unless the layer is where the request wants it.
 func (c *conversion) recall(ctx context.Context, record string) (*nodev1.ImageLayer, error) {
 	if c.req.Again {
 		return nil, nil
 	}
+	c.mu.Lock()
+	unstored := c.unstored[record]
+	c.mu.Unlock()
+	if c.req.WithoutStore {
+		if unstored == nil || !(cachedLayer{ctx, c.Library, c.req.CellCollectors, unstored}).isWhole() {
+			return nil, nil
+		}
+		return unstored, nil
+	}
 	image, err := c.shelf.lookUp(ctx, record)
 	layers := layersOf(image.GetFile())
+	if len(layers) == 0 && unstored != nil && err == nil { // it may have been stored since
+		layers = []*nodev1.ImageLayer{unstored}
+	}
 	if len(layers) == 0 {
 		return nil, err
 	}
@@ -188,6 +206,19 @@ func (c *conversion) download(ctx context.Context, remote io.Reader, record stri
 	if err != nil {
 		return nil, err
 	}
+	cached := make(chan error, 1)
+	go func() { cached <- c.cacheLayer(ctx, c.req.CellCollectors, layer, spool) }()
+	if c.req.WithoutStore {
+		if err := <-cached; err != nil {
+			return nil, registry.AsOutage(fmt.Errorf("the store is down, and it cannot be cached: %w", err))
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		makeRoom(c.unstored, maxTracked)
+		c.unstored[record] = layer
+		return layer, nil
+	}
+	defer func() { <-cached }() // which only saves time
 	if err := c.shelf.putLayer(ctx, layer, spool); err != nil {
 		return nil, registry.AsOutage(err)
 	}

@@ -1,9 +1,10 @@
 // Package library is a collector's part in images. Schedulers send all requests for one name to one collector, which asks the
 // registry what it stands for. That collector sends each layer to the one that the layer's digest picks, which converts it
-// unless the store has it. Any collector then serves any layer to workers.
+// unless the store has it. Any collector serves any layer to workers, which first ask those that cache it.
 //
 // library.go answers schedulers, check.go follows what each name stands for, pull.go makes an image and layer.go a layer.
-// shelf.go and parts.go are the store, roots.go keeps layers in it, sweep.go collects the rest, and spread.go serves workers.
+// shelf.go and parts.go are the store, roots.go keeps layers in it, and sweep.go collects the rest.
+// cached.go serves workers, homes.go fills the caches, tracker.go and relays.go send workers to each other, and spread.go looks into damage.
 package library
 
 import (
@@ -18,6 +19,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/async/backoff"
+	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/images/registry"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/store"
@@ -27,6 +30,9 @@ import (
 
 // DefaultMaxBytes is the size of the largest image, unpacked.
 const DefaultMaxBytes = 16 << 30
+
+// The room for layers on a collector's disk, by default: in a directory that it is given, and else in the temporary one.
+const DefaultCacheBytes, DefaultTemporaryCacheBytes = 64 << 30, 4 << 30
 
 const (
 	// The registry is asked what a name stands for at most this often: when it is in use, when the last answer
@@ -51,6 +57,9 @@ const (
 type Config struct {
 	// MaxBytes bounds an image, unpacked. 0 means DefaultMaxBytes.
 	MaxBytes int64
+	// CacheDir is where layers are cached, up to CacheBytes. Without one they do not outlive the process.
+	CacheDir   string
+	CacheBytes int64
 	// InsecureRegistries are those, as HOST:PORT, that may be plain HTTP or at a local address.
 	InsecureRegistries []string
 	// CloseLoopback keeps callers from naming a registry on loopback that is not one of those.
@@ -62,6 +71,8 @@ type Config struct {
 	// Self is this collector's address, and Dial reaches another.
 	Self string
 	Dial func(*nodev1.Peer) nodev1.CollectorClient
+	// CellCollectors, if set, returns those of this one's cell.
+	CellCollectors func() []*nodev1.Peer
 }
 
 // Check is for a Config that an operator has written.
@@ -71,28 +82,35 @@ func (c Config) Check() error {
 
 // A Library is safe for concurrent use.
 type Library struct {
-	ctx      context.Context
-	maxBytes int64
-	registry *registry.Client
-	shelf    *shelf
-	logger   *slog.Logger
-	self     string
-	dial     func(*nodev1.Peer) nodev1.CollectorClient
+	ctx            context.Context
+	maxBytes       int64
+	registry       *registry.Client
+	shelf          *shelf
+	logger         *slog.Logger
+	self           string
+	dial           func(*nodev1.Peer) nodev1.CollectorClient
+	cellCollectors func() []*nodev1.Peer
 	// These bound the images being pulled, the layers being converted, the trees being checked, and those that builds are changing.
 	pulling, converting, composing, editing *places
 
-	conversions        keyedLock     // by record
-	reading, receiving chan struct{} // these hold a token for each call of a worker's
-	hashing            chan struct{} // holds a token for each slow hash of a password
-	tracker            tracker
-	damage             damage
-	steps              steps
-	unwritten          unwritten
+	conversions keyedLock // by record
+	cache       *layerCache
+	recaching   chan struct{}   // holds a token for each call of cacheAgain that is at work
+	needsStore  images.Failures // by record: the images that have lately failed to do without it
+	silent      images.Failures
+	recording   *backoff.Turns
+	intake      *intake
+	hashing     chan struct{} // holds a token for each slow hash of a password
+	tracker     tracker
+	damage      damage
+	steps       steps
+	unwritten   unwritten
 
 	mu         sync.Mutex
 	names      map[sandbox.ImageKey]*name
-	pulls      map[string]*pull // by record: those in progress
-	collectors []*nodev1.Peer   // all, as a scheduler last said
+	pulls      map[string]*pull              // by record: those in progress
+	collectors []*nodev1.Peer                // all, as a scheduler last said
+	unstored   map[string]*nodev1.ImageLayer // by record: those converted while the store was down
 }
 
 // A name is an image's name with one client's credentials. Each has its own answer from the registry, so
@@ -102,18 +120,23 @@ type name struct {
 	record func() string // its name in the store
 	// The last result of recordOfPinned, since a password is slow to hash.
 	pinnedDigest, pinnedRecord string
+	volumesAsked               time.Time // only a check uses it
 
 	// Guarded by the library's mu.
 	// latest is the registry's last word that anybody here has heard. It has no file if the name was withdrawn.
-	latest    *nodev1.Image
-	recorded  *nodev1.Image // the last that the store is known to have
-	recording bool
-	pull      *pull         // set while the name stands for an image that is not ready
-	err       *apiv1.Error  // why the last check gave no image
-	movedTo   string        // the digest that it failed to convert, if that is why
-	checked   chan struct{} // nil unless a check is in progress
+	latest     *nodev1.Image
+	recorded   *nodev1.Image // the last that the store is known to have
+	recording  bool
+	recordErr  error // of the last try
+	isCaching  bool
+	isUnstored bool          // latest was converted while the store was down, and has yet to be recorded
+	pull       *pull         // set while the name stands for an image that is not ready
+	err        *apiv1.Error  // why the last check gave no image
+	movedTo    string        // the digest that it failed to convert, if that is why
+	checked    chan struct{} // nil unless a check is in progress
 
 	checkBegan, checkEnded time.Time // of the last that has ended
+	cachedAt               time.Time
 	restUntil              time.Time // until when movedTo is not converted again
 }
 
@@ -123,11 +146,18 @@ func New(ctx context.Context, config Config, objects store.Store, folder func() 
 		ctx: ctx, maxBytes: cmp.Or(config.MaxBytes, DefaultMaxBytes), registry: registry.NewClient(config.InsecureRegistries, !config.CloseLoopback, config.Realms...).WithMirrors(config.Mirrors),
 		shelf: newShelf(objects, folder), logger: logger,
 		self: config.Self, dial: config.Dial, pulling: &places{count: maxPulls}, composing: &places{count: maxConversions}, editing: &places{count: maxConversions},
-		reading: make(chan struct{}, maxReads), receiving: make(chan struct{}, maxReceives),
+		cache: newLayerCache(), recaching: make(chan struct{}, maxRecachings), cellCollectors: config.CellCollectors,
+		intake: newIntake(), recording: backoff.NewTurns(maxRecordRetries, recordPauses),
 		// Results come first, so conversions get half of the cores, and passwords a quarter.
 		converting: &places{count: min(max(runtime.NumCPU()/2, 2), maxConversions)},
 		hashing:    make(chan struct{}, min(max(runtime.NumCPU()/4, 1), maxConversions)),
-		names:      map[sandbox.ImageKey]*name{}, pulls: map[string]*pull{},
+		names:      map[sandbox.ImageKey]*name{}, pulls: map[string]*pull{}, unstored: map[string]*nodev1.ImageLayer{},
+	}
+	if l.cellCollectors == nil {
+		l.cellCollectors = func() []*nodev1.Peer { return nil }
+	}
+	if config.CacheBytes > 0 {
+		go l.tendCache(config.CacheDir, config.CacheBytes)
 	}
 	go l.shelf.sweepLoop(ctx, l.self, logger)
 	return l
@@ -145,6 +175,9 @@ func (l *Library) Prepare(req *nodev1.PrepareImageRequest) *nodev1.PrepareImageR
 		l.collectors = req.Collectors
 	}
 	n.learn(req.Known)
+	if req.OnlyIfPulled && !l.wasPulled(n) {
+		return &nodev1.PrepareImageResponse{Status: &apiv1.Image{Step: "asking its registry"}}
+	}
 	var since time.Time // only a check that began after this will do
 	if req.Recheck {
 		since = time.Now().Add(-time.Duration(req.WaitedMs) * time.Millisecond)
@@ -161,7 +194,21 @@ func (l *Library) Prepare(req *nodev1.PrepareImageRequest) *nodev1.PrepareImageR
 		}
 		l.mu.Lock()
 	}
-	return n.answer(since)
+	resp := n.answer(since)
+	if req.Recheck && resp.Image != nil {
+		l.cacheAgain(n)
+	}
+	return resp
+}
+
+// wasPulled is called with mu held, which it lets go while it asks the store.
+func (l *Library) wasPulled(n *name) bool {
+	if n.latest == nil {
+		l.mu.Unlock()
+		l.recall(n)
+		l.mu.Lock()
+	}
+	return l.isUsable(n.latest)
 }
 
 // learn keeps the later of two answers, so that a tag never goes backwards. The other may be nil.
@@ -206,6 +253,8 @@ func (n *name) answer(since time.Time) *nodev1.PrepareImageResponse {
 		return &nodev1.PrepareImageResponse{Error: n.err, Status: &apiv1.Image{Digest: n.movedTo}}
 	case n.latest.GetFile() == nil: // another collector has found it withdrawn, and the next check will say so
 		return &nodev1.PrepareImageResponse{Status: &apiv1.Image{Step: "asking its registry"}}
+	case recheck && n.isUnstored && n.recordErr != nil:
+		return &nodev1.PrepareImageResponse{Error: sandbox.Unavailable("the image cannot be stored now: %v", n.recordErr), Status: &apiv1.Image{Digest: n.latest.Digest}}
 	case recheck && !isSameImage(n.recorded, n.latest): // a pull promises that the name outlives every node
 		return &nodev1.PrepareImageResponse{Status: &apiv1.Image{Digest: n.latest.Digest, Step: "waiting for the store"}}
 	}

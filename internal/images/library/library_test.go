@@ -66,3 +66,28 @@ func TestACallThatHasEndedMovesNoTag(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "newer", found.Image.Config.User)
 }
+
+func TestASecondCollectorGivesOnlyWhatHasBeenPulled(t *testing.T) {
+	registry, err := imagetest.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	defer registry.Close()
+	image, err := registry.Push(t.Context(), "any:v1", imagetest.Image(v1.Config{}, imagetest.Layer(imagetest.File("file", 0o644, ""))))
+	require.NoError(t, err)
+	objects, err := store.Open(t.TempDir())
+	require.NoError(t, err)
+	open := func() *Library {
+		return New(t.Context(), Config{}, objects, func() (string, error) { return ".", nil }, slog.New(slog.DiscardHandler))
+	}
+	first, second, hedge := open(), open(), &nodev1.PrepareImageRequest{Image: image, OnlyIfPulled: true}
+
+	require.Nil(t, second.Prepare(hedge).Image)
+	second.mu.Lock()
+	n, err := second.find(hedge)
+	began := n.checked != nil || !n.checkBegan.IsZero()
+	second.mu.Unlock()
+	require.NoError(t, err)
+	require.False(t, began, "it would convert the image too")
+
+	require.Eventually(t, func() bool { return first.Prepare(&nodev1.PrepareImageRequest{Image: image}).Image != nil }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return second.Prepare(hedge).Image != nil }, time.Minute, time.Millisecond)
+}

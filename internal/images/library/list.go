@@ -37,13 +37,47 @@ func (l *Library) List(ctx context.Context, req *apiv1.ListImagesRequest) (*apiv
 		if record.GetImage().GetFile() != nil {
 			mu.Lock()
 			defer mu.Unlock()
-			resp.Images = append(resp.Images, &apiv1.StoredImage{
-				Name: record.Name, Digest: record.Image.Digest, StoredBytes: record.Image.File.Bytes, UsedUs: time.Unix(record.UsedS, 0).UnixMicro(),
-			})
+			resp.Images = append(resp.Images, listedAs(record, time.Unix(record.UsedS, 0)))
 		}
 		return err
 	})
-	return resp, unavailable(err)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	built, err := l.shelf.listBuilt(ctx, token)
+	resp.Images = append(resp.Images, built...)
+	return resp, err
+}
+
+func listedAs(record *nodev1.ImageRecord, used time.Time) *apiv1.StoredImage {
+	return &apiv1.StoredImage{Name: record.Name, Digest: record.Image.Digest, StoredBytes: record.Image.File.Bytes, UsedUs: used.UnixMicro()}
+}
+
+// listBuilt returns a page's built images and tags. Their roots are among those of steps, which have no names.
+func (s *shelf) listBuilt(ctx context.Context, token string) (built []*apiv1.StoredImage, _ error) {
+	roots, err := s.findRecords(ctx, rootPrefix+sandbox.BuiltRootPrefix+token)
+	if err != nil {
+		return nil, err
+	}
+	for i, object := range roots {
+		roots[i] = strings.TrimSuffix(strings.TrimPrefix(object, recordPrefix+rootPrefix), path.Ext(object))
+	}
+	slices.Sort(roots)
+	var mu sync.Mutex
+	err = each(ctx, slices.Compact(roots), func(ctx context.Context, root string) error {
+		record, err := s.firstCopy(ctx, rootPrefix+root, isAny)
+		if record.GetName() == "" {
+			return err
+		}
+		until, err := s.keptUntil(ctx, root, record)
+		if time.Now().Before(until) {
+			mu.Lock()
+			defer mu.Unlock()
+			built = append(built, listedAs(record, until.Add(-keepFor)))
+		}
+		return err
+	})
+	return built, unavailable(err)
 }
 
 func (s *shelf) findRecords(ctx context.Context, prefix string) (objects []string, _ error) {
@@ -85,7 +119,7 @@ func (l *Library) ListSnapshots(ctx context.Context, req *nodev1.StoredSnapshots
 			if image := record.GetImage(); image != nil {
 				mu.Lock()
 				defer mu.Unlock()
-				image.File, image.Config, image.HighNames = nil, nil, nil
+				image.File, image.Config = nil, nil
 				page.Images[sandbox.SnapshotOfRoot(roots[token])] = image
 			}
 			return err

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -70,7 +69,7 @@ func (l *Library) writeDoneLater(name string, done *nodev1.ImageRecord) {
 
 func (l *Library) writeDoneLoop() {
 	u := &l.unwritten
-	for ctxtime.Sleep(l.ctx, recordAgainAfter) {
+	for pauses := recordPauses; pauses.Wait(l.ctx); {
 		u.mu.Lock()
 		maps.DeleteFunc(u.records, func(_ string, done *nodev1.ImageRecord) bool { return !isLive(done) })
 		due := maps.Clone(u.records)

@@ -2,6 +2,7 @@ package library
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/images"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -17,7 +20,7 @@ import (
 // deleted first. So the store has a layer if it has that part.
 const (
 	layerPrefix            = "layer-"
-	partBytes, partsAtOnce = 4 << 20, 4
+	partBytes, partsAtOnce = images.PartBytes, 8
 )
 
 func layerKey(layer *nodev1.ImageLayer) string { return hex.EncodeToString(layer.Sha256) }
@@ -60,15 +63,44 @@ func (s *shelf) checkEnd(ctx context.Context, layer *nodev1.ImageLayer) error {
 	return err
 }
 
-// putLayer holds a layer, and writes the parts that are missing or wrong. So it resumes, and repairs, and never disturbs a sound part.
+func (s *shelf) lacksBothEnds(ctx context.Context, layer *nodev1.ImageLayer) (bool, error) {
+	if err := s.checkEnd(ctx, layer); err != errDamaged {
+		return false, err
+	}
+	if images.FileBytes(layer) <= partBytes {
+		return true, nil
+	}
+	hasBegun, err := s.hasBytes(ctx, partAt(layer, 0), 1)
+	return !hasBegun, err
+}
+
+// putPart takes as long as the part goes on moving, since many share the link to a store that may be slow.
+func (s *shelf) putPart(ctx context.Context, name string, data []byte) error {
+	folder, err := s.folder()
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	ctx, cancel := progress.Watch(ctx, env.Env{}, storeTimeout)
+	defer cancel()
+	return s.store.Put(ctx, folder, name, data)
+}
+
+// putLayer holds a layer, and writes the parts that are missing or wrong. So it resumes, and repairs.
+// If the store has neither end of the layer, there is nothing to resume, and it writes the parts without reading them.
 func (s *shelf) putLayer(ctx context.Context, layer *nodev1.ImageLayer, file io.ReaderAt) error {
 	unlock, err := s.writing.lock(ctx, layerKey(layer))
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	err = insist(ctx, func() error {
-		_, err := s.adopt(ctx, []*nodev1.ImageLayer{layer})
+	var isNew bool
+	err = insist(ctx, func() (err error) {
+		if !s.held.of(layer).isAdopted {
+			if _, err := s.adopt(ctx, []*nodev1.ImageLayer{layer}); err != nil {
+				return err
+			}
+		}
+		isNew, err = s.unguarded().lacksBothEnds(ctx, layer)
 		return err
 	})
 	if err != nil {
@@ -76,15 +108,20 @@ func (s *shelf) putLayer(ctx context.Context, layer *nodev1.ImageLayer, file io.
 	}
 	put := func(ctx context.Context, at int64) error {
 		name, size := partAt(layer, at), min(partBytes, images.FileBytes(layer)-at)
-		data, stored := make([]byte, size), make([]byte, size)
+		data := make([]byte, size)
 		if _, err := file.ReadAt(data, at); err != nil {
 			return err
 		}
 		return insist(ctx, func() error {
-			if _, err := s.unguarded().get(ctx, name, 0, stored); err != errDamaged && (err != nil || bytes.Equal(data, stored)) {
-				return err
+			if !isNew {
+				stored := make([]byte, size)
+				if _, err := s.unguarded().get(ctx, name, 0, stored); err == nil && bytes.Equal(data, stored) {
+					return s.check(ctx) // an earlier try may have left it in another store
+				} else if err != nil && err != errDamaged {
+					return err
+				}
 			}
-			return s.put(ctx, name, data)
+			return s.putPart(ctx, name, data)
 		})
 	}
 	last := (images.FileBytes(layer) - 1) / partBytes * partBytes

@@ -3,6 +3,7 @@ package library
 import (
 	"context"
 	"fmt"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	// A pull that nobody has asked about for so long is given up if other work waits for it.
 	giveUpUnwantedAfter = time.Minute
 	pullTimeout         = time.Hour
+	// A store that has not answered within lookUpPatience is taken to be down.
+	lookUpPatience = 5 * time.Second
 	// After a pull has failed, the image is left alone for so many times as long as that took. So clients
 	// that retry cannot keep a collector or a registry busy with it.
 	restAfterFailure, longestRest = 10, 5 * time.Minute
@@ -35,6 +38,9 @@ type pull struct {
 	step        atomic.Value // a string
 	done, total atomic.Int64 // bytes, in this step
 	askedAt     atomic.Pointer[time.Time]
+
+	// withoutStore says that its layers go only to collectors' disks. Whoever records the image then stores them.
+	withoutStore, hasConverted bool
 
 	ended chan struct{}
 	image *nodev1.Image
@@ -74,21 +80,34 @@ func (l *Library) obtain(n *name, digest string) (image *nodev1.Image, rest time
 			p.image, rest, err = l.load(n.source, p)
 			l.mu.Lock()
 			delete(l.pulls, record)
+			n.notePulled(p)
 			l.mu.Unlock()
 			close(p.ended)
 			return p.image, rest, err
 		}
 		<-p.ended
 		if p.image != nil {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			n.notePulled(p)
 			return p.image, 0, nil
 		}
 	}
 }
 
-// load finds an image in the store, or else puts it there.
+// notePulled is called with the library's mu held, once a pull has ended.
+func (n *name) notePulled(p *pull) {
+	if p.image != nil && p.hasConverted {
+		n.isUnstored, n.cachedAt = p.withoutStore, time.Now()
+	}
+}
+
+// load finds an image in the store, or else converts it.
 func (l *Library) load(source *registry.Source, p *pull) (image *nodev1.Image, rest time.Duration, err error) {
-	image, err = l.shelf.lookUp(l.ctx, p.record)
-	if err != nil {
+	looking, stop := context.WithTimeout(l.ctx, lookUpPatience)
+	defer stop()
+	image, err = l.shelf.lookUp(looking, p.record)
+	if p.withoutStore = err != nil; p.withoutStore && (len(l.cellCollectors()) == 0 || l.needsStore.Has(p.record)) {
 		return nil, 0, sandbox.Unavailable("the image cannot be prepared now: %v", err)
 	}
 	if l.isUsable(image) {
@@ -102,6 +121,7 @@ func (l *Library) load(source *registry.Source, p *pull) (image *nodev1.Image, r
 	}
 	defer l.pulling.leave(place)
 	began := time.Now()
+	p.hasConverted = true
 	image, err = l.convert(ctx, source, p, func(layerInTheWay bool) {
 		if (layerInTheWay || place.waiters.Load() > 0) && p.unwantedFor() > giveUpUnwantedAfter {
 			cancel(errUnwanted)
@@ -116,7 +136,12 @@ func (l *Library) load(source *registry.Source, p *pull) (image *nodev1.Image, r
 			explained = source.Explain(err)
 		}
 		l.logger.Warn("cannot convert an image", "digest", p.digest, "error", explained)
-		return nil, min(restAfterFailure*time.Since(began), longestRest), explained
+		rest = min(restAfterFailure*time.Since(began), longestRest)
+		if p.withoutStore && explained.Retryable { // it may be too large to cache, so it rests only until the store is back
+			l.needsStore.Note(p.record, rest)
+			rest = 0
+		}
+		return nil, rest, explained
 	}
 	l.logger.Info("converted an image", "digest", p.digest, "bytes", image.File.Bytes, "took", time.Since(began))
 	return image, 0, nil
@@ -135,13 +160,17 @@ func (l *Library) convert(ctx context.Context, source *registry.Source, p *pull,
 	}
 
 	p.begin("downloading", remote.Bytes)
-	manifest := &nodev1.ImageManifest{WorkingDir: remote.Config.WorkingDir, Layers: make([]*nodev1.ImageLayer, len(remote.Layers))}
+	manifest := &nodev1.ImageManifest{WorkingDir: remote.Config.WorkingDir, Volumes: remote.Volumes, Layers: make([]*nodev1.ImageLayer, len(remote.Layers))}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(layersAtOnce)
 	var unpacked atomic.Int64
+	collectors := l.cellCollectors()
 	points := make([]uint64, len(remote.Layers))
 	for i, layer := range remote.Layers {
-		req := &nodev1.ConvertLayerRequest{Image: source.Name(), RegistryAuth: source.Auth(), Digest: layer.Digest.String(), Bytes: layer.Size, Number: uint32(i + 1)}
+		req := &nodev1.ConvertLayerRequest{
+			Image: source.Name(), RegistryAuth: source.Auth(), Digest: layer.Digest.String(), Bytes: layer.Size, Number: uint32(i + 1),
+			CellCollectors: collectors, WithoutStore: p.withoutStore,
+		}
 		group.Go(func() (err error) {
 			var counted int64
 			manifest.Layers[i], err = l.obtainLayer(groupCtx, req, func(progress *nodev1.ConvertLayerProgress) {
@@ -160,9 +189,16 @@ func (l *Library) convert(ctx context.Context, source *registry.Source, p *pull,
 	}
 
 	p.begin("storing", 0)
-	image := &nodev1.Image{Digest: p.digest, Config: remote.Config, File: images.FileOf(manifest), Point: choosePoint(manifest.Layers, points)}
-	if err := l.inspect(ctx, source, image, manifest); err != nil {
+	image := &nodev1.Image{Digest: p.digest, Config: remote.Config, File: images.FileOf(manifest), HasVolumes: true, Point: choosePoint(manifest.Layers, points)}
+	open := l.storedLayers(ctx)
+	if p.withoutStore {
+		open = func(layer *nodev1.ImageLayer) io.ReaderAt { return cachedLayer{ctx, l, collectors, layer} }
+	}
+	if err := l.inspect(ctx, source, image, manifest, open); err != nil {
 		return nil, err
+	}
+	if p.withoutStore {
+		return image, nil
 	}
 	return image, registry.AsOutage(insist(ctx, func() error {
 		return l.shelf.writeRecord(ctx, p.record, &nodev1.ImageRecord{Image: image})
@@ -170,30 +206,34 @@ func (l *Library) convert(ctx context.Context, source *registry.Source, p *pull,
 }
 
 // inspect lays an image's layers over each other as a worker will, to refuse one that no worker could mount, and to fill in what depends on its files.
-func (l *Library) inspect(ctx context.Context, source *registry.Source, image *nodev1.Image, manifest *nodev1.ImageManifest) error {
+func (l *Library) inspect(ctx context.Context, source *registry.Source, image *nodev1.Image, manifest *nodev1.ImageManifest, open layerOpener) error {
 	place := &place{registry: registryOf(source)}
 	if err := l.composing.take(ctx, place); err != nil {
 		return err
 	}
 	defer l.composing.leave(place)
-	tree, err := l.compose(ctx, manifest, func() error { return l.composing.growLarge(ctx, place) })
+	tree, err := l.compose(ctx, manifest, open, func() error { return l.composing.growLarge(ctx, place) })
 	if err != nil {
 		return err
 	}
 	image.Config.WorkingDir = tree.WorkingDir(manifest.WorkingDir)
-	if image.HighNames, err = tree.HighNames(image.Config.User); err != nil {
-		return err
-	}
-	return tree.Check()
+	_, _, err = tree.Accounts() // for their size
+	return err
 }
 
-// compose returns a tree whose files are read from the store.
-func (l *Library) compose(ctx context.Context, manifest *nodev1.ImageManifest, growLarge func() error) (*convert.Tree, error) {
+type layerOpener func(*nodev1.ImageLayer) io.ReaderAt
+
+func (l *Library) storedLayers(ctx context.Context) layerOpener {
+	return func(layer *nodev1.ImageLayer) io.ReaderAt { return storedLayer{ctx, l.shelf, layer} }
+}
+
+// compose returns a tree whose files are read as they are needed.
+func (l *Library) compose(ctx context.Context, manifest *nodev1.ImageManifest, open layerOpener, growLarge func() error) (*convert.Tree, error) {
 	tree := convert.New()
 	tree.BeforeGrowingLarge = growLarge
 	return tree, tree.Compose(manifest, func(i int) ([]byte, images.Blob, error) {
 		layer := manifest.Layers[i]
-		file := storedLayer{ctx, l.shelf, layer}
+		file := open(layer)
 		index, err := images.ReadIndex(file, layer)
 		if err != nil {
 			_ = l.verify(ctx, layer, nil) // if it is damaged, the next try converts it again

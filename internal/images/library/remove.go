@@ -3,9 +3,12 @@ package library
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/store"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // referencesTo begins the name of a record for each name through which REPOSITORY@DIGEST has been pulled, be that a tag or itself.
@@ -24,12 +27,16 @@ func (l *Library) removeRecords(ctx context.Context, own string, req *apiv1.Remo
 	if err != nil {
 		return err
 	}
-	image, err := l.shelf.lookUp(ctx, own)
+	record, err := l.shelf.readRecord(ctx, own)
 	if err != nil {
 		return unavailable(err)
 	}
+	image := record.GetImage()
 	if image.GetFile() == nil {
 		return sandbox.NotFound("image %s has not been pulled, or was pulled with other credentials", req.Image)
+	}
+	if err := checkNotWrittenSince(record, req.BeganUs); err != nil {
+		return err
 	}
 	pinnedName := source.Repository() + "@" + image.Digest
 	pinned := l.recordOfName(pinnedName, req.RegistryAuth)
@@ -52,4 +59,24 @@ func (l *Library) removeRecords(ctx context.Context, own string, req *apiv1.Remo
 	}
 	l.shelf.changed(ctx)
 	return nil
+}
+
+// removeBuilt forgets a tag, or a step of a build. A record that cannot be read is removed all the same.
+func (l *Library) removeBuilt(ctx context.Context, req *nodev1.BuildStepRequest) error {
+	if req.BeganUs != 0 {
+		record, err := l.shelf.firstCopy(ctx, rootPrefix+req.Root, isAny)
+		if err != nil && !store.MayBeDamage(err) {
+			return unavailable(err)
+		}
+		if err := checkNotWrittenSince(record, req.BeganUs); err != nil {
+			return err
+		}
+	}
+	return l.DropRoots(ctx, req.Root)
+}
+
+// checkNotWrittenSince refuses a late copy of a removal whose key the store could not keep. A record's time is in whole seconds.
+// That is enough, since such a removal tries for longer than one to write its key before it returns.
+func checkNotWrittenSince(record *nodev1.ImageRecord, beganUs int64) error {
+	return sandbox.CheckNotOvertaken(beganUs, time.Unix(record.GetUsedS(), 0).UnixMicro(), time.Now())
 }

@@ -125,7 +125,7 @@ func TestALateCopyOfARemovalFromAFullStoreUndoesNoLaterBuild(t *testing.T) {
 		setTag(t, s, imageFor("later"), "build")
 		remove()
 		require.NotNil(t, findTag(t, s), "through the same collector")
-		time.Sleep(2 * recordAgainAfter)
+		time.Sleep(2 * recordPauses.Longest)
 		setTag(t, s, nil, "removal")
 		require.NotNil(t, findTag(t, s), "through another")
 	})
@@ -145,4 +145,39 @@ func TestATagDoesNotGoBackWhileItsFirstCopyCannotBeRead(t *testing.T) {
 	})}
 	_, err := l.BuildStep(t.Context(), &nodev1.BuildStepRequest{Root: tagRoot, IsNamed: true})
 	require.ErrorContains(t, err, syscall.EIO.Error())
+}
+
+func TestALateRemovalUndoesNoBuildThoughItsKeyDiedWithItsCollector(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects := &sync.Map{}
+		removal := &nodev1.BuildStepRequest{Root: tagRoot, Replace: true, Key: "removal", BeganUs: time.Now().UnixMicro()}
+		remove := func(s *shelf) error {
+			_, err := (&Library{ctx: t.Context(), shelf: s}).BuildStep(t.Context(), removal)
+			return err
+		}
+		require.NoError(t, remove(shelfOn(objects, func(call, _ string) error {
+			if call == "put" {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		next := shelfOn(objects, sound)
+		setTag(t, next, imageFor("later"), "build")
+		err := remove(next)
+		require.NotNil(t, findTag(t, next))
+
+		removal.BeganUs = apiv1.ErrorOf(err).GetSchedulerTimeUs()
+		require.NoError(t, remove(next), "a caller that is still there dates it again")
+		require.Nil(t, findTag(t, next))
+	})
+}
+
+func TestARemovalFromBeforeAPullLeavesIt(t *testing.T) {
+	s := newSite(t)
+	l, digest := s.newLibrary(), s.push("any")
+	s.pull(l)
+	err := l.Remove(t.Context(), &apiv1.RemoveImageRequest{Image: s.tag, Key: "1", BeganUs: time.Now().Add(-time.Hour).UnixMicro()})
+	require.Equal(t, apiv1.Error_conflict, apiv1.ErrorOf(err).GetCode())
+	s.registry.Close()
+	require.Equal(t, digest, s.pull(s.newLibrary()).Image.GetDigest())
 }

@@ -2,15 +2,13 @@ package library
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
-	"math/rand/v2"
 	"regexp"
-	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -18,79 +16,16 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// Besides the records of images, two kinds keep layers in the store. A root keeps an image that no registry has, until a time
-// that its owner sets. A hold keeps layers that a sandbox is using, or that are about to get another record.
-const (
-	rootPrefix, holdPrefix = "root-", "hold-"
-	// A hold lasts for holdFor, and is renewed once half of that is left.
-	holdFor = 6 * time.Hour
-	maxHeld = 128 << 10
-	// maxReceives layers are taken from workers at once.
-	maxReceives = 4
-)
+// A root is a record that keeps an image which no registry has, until a time that its owner sets.
+const rootPrefix = "root-"
 
 // A root has two copies, since nothing could make up for damage to its only one.
 var rootCopies = []string{".a", ".b"}
 
 var rootPattern = regexp.MustCompile(`^[A-Za-z0-9_.-]+$`)
 
-var errDoomed = errors.New("an unused layer of it is being deleted, and can be stored again in a few minutes")
-
-func (s *shelf) hold(ctx context.Context, layers []*nodev1.ImageLayer) error {
-	until := time.Now().Add(holdFor)
-	record := &nodev1.ImageRecord{UntilS: until.Unix()}
-	s.mu.Lock()
-	for _, layer := range layers {
-		if time.Until(s.heldUntil[string(layer.Sha256)]) < holdFor/2 {
-			record.Held = append(record.Held, layer.Sha256)
-		}
-	}
-	s.mu.Unlock()
-	if len(record.Held) == 0 {
-		return nil
-	}
-	if err := s.writeRecord(ctx, fmt.Sprintf("%s%d-%016x", holdPrefix, record.UntilS, rand.Uint64()), record); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, sum := range record.Held {
-		makeRoom(s.heldUntil, maxHeld)
-		s.heldUntil[string(sum)] = until
-	}
-	return nil
-}
-
-// adopt returns those of some layers that the store lacks. For half of holdFor, no sweep deletes the others, or what is then
-// written of these. sweep.go has the other half of the argument.
-func (s *shelf) adopt(ctx context.Context, layers []*nodev1.ImageLayer) (missing []*nodev1.ImageLayer, err error) {
-	if err := s.hold(ctx, layers); err != nil {
-		return nil, err
-	}
-	missing = make([]*nodev1.ImageLayer, len(layers))
-	err = s.inOneLook(ctx, func(s *shelf) error {
-		return eachLayer(ctx, layers, func(ctx context.Context, i int, layer *nodev1.ImageLayer) error {
-			if err := s.checkNotDoomed(ctx, layerKey(layer)); err != nil {
-				return err
-			}
-			if err := s.checkEnd(ctx, layer); err != errDamaged {
-				return err
-			}
-			missing[i] = layer
-			return nil
-		})
-	})
-	return slices.DeleteFunc(missing, func(layer *nodev1.ImageLayer) bool { return layer == nil }), err
-}
-
 // StoreLayer checks a layer that a worker sends, and puts it in the store.
 func (l *Library) StoreLayer(ctx context.Context, receive func() (*nodev1.StoreLayerRequest, error)) error {
-	select {
-	case l.receiving <- struct{}{}:
-		defer func() { <-l.receiving }()
-	default:
-		return sandbox.Refused("the collector is taking as many layers as it may")
-	}
 	piece, err := receive()
 	if err != nil {
 		return err
@@ -99,6 +34,11 @@ func (l *Library) StoreLayer(ctx context.Context, receive func() (*nodev1.StoreL
 	if !images.IsValid(layer) || images.FileBytes(layer) > 2*sandbox.MaxDiskMiB<<20 {
 		return sandbox.BadRequest("the layer is not one that a sandbox could have written")
 	}
+	release, err := l.intake.admitLayer(ctx, layer)
+	if err != nil {
+		return err
+	}
+	defer release()
 	spool, err := newSpool()
 	if err != nil {
 		return unavailable(err)
@@ -129,29 +69,45 @@ func unavailable(err error) error {
 }
 
 // KeepImage writes a root, if the store has all of its layers. A later call changes nothing, but may mend one of its copies.
-func (l *Library) KeepImage(ctx context.Context, req *nodev1.KeepImageRequest) (*nodev1.KeepImageResponse, error) {
+// A dry run only names the layers to send. It may leave out one that the store has just lost, which the real call then names.
+func (l *Library) KeepImage(ctx context.Context, req *nodev1.KeepImageRequest) (_ *nodev1.KeepImageResponse, err error) {
 	const maxRootBytes = 180
 	manifest, err := images.ManifestOf(req.Image.GetFile())
 	if err != nil || len(req.Root) > maxRootBytes || !rootPattern.MatchString(req.Root) || req.UntilS <= 0 || req.SizeVT() > maxRecordBytes/2 {
 		return nil, sandbox.BadRequest("a root needs a plain name, a time, and an image whose description has under %d bytes", maxRecordBytes/2)
 	}
-	old, until, err := l.Root(ctx, req.Root)
-	if err != nil {
-		return nil, err
+	if req.DryRun {
+		turn, refusal := l.intake.admitDryRun()
+		if refusal != nil {
+			return nil, refusal
+		}
+		defer func() { turn.End(err) }()
+		if unseen := l.shelf.notSeenStored(manifest.Layers); len(unseen) > 0 {
+			missing, err := l.shelf.adopt(ctx, unseen)
+			return &nodev1.KeepImageResponse{Missing: missing}, unavailable(err)
+		}
 	}
-	if old != nil && !isSameImage(old, req.Image) {
+	var old *nodev1.ImageRecord
+	missing, err := l.shelf.adoptAnd(ctx, manifest.Layers, func(s *shelf) (err error) {
+		old, err = s.readCopies(ctx, rootPrefix+req.Root)
+		return err
+	})
+	if err == nil && old.GetImage() != nil && !isSameImage(old.Image, req.Image) {
 		return nil, sandbox.BadRequest("the root %s has another image", req.Root)
 	}
-	missing, err := l.shelf.adopt(ctx, manifest.Layers)
 	if err != nil || len(missing) > 0 || req.DryRun {
 		return &nodev1.KeepImageResponse{Missing: missing}, unavailable(err)
 	}
 	record := &nodev1.ImageRecord{Image: req.Image.CloneVT(), UntilS: req.UntilS}
-	if old != nil {
-		record.Image, record.UntilS = old, until.Unix()
+	if old.GetImage() != nil {
+		record.Image, record.UntilS = old.Image, old.UntilS
 	}
 	record.Image.SourceCells = nil // this store has it all
-	if err := l.shelf.writeCopies(ctx, rootPrefix+req.Root, record); err != nil {
+	var writes errgroup.Group      // at once, since a root never changes
+	for _, suffix := range rootCopies {
+		writes.Go(func() error { return l.shelf.writeRecord(ctx, rootPrefix+req.Root+suffix, record.CloneVT()) })
+	}
+	if err := writes.Wait(); err != nil {
 		return nil, unavailable(err)
 	}
 	stamp, err := l.shelf.stampRecord(ctx, rootPrefix+req.Root)

@@ -6,18 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/async/backoff"
 	"github.com/swarmbox/swarmbox/internal/store"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // The store has each layer in parts (parts.go), and records that name layers. An image has a record under its repository and digest,
-// and one under each name that has stood for it. roots.go has the other kinds. A record is one zstd frame, which has a checksum.
+// and one under each name that has stood for it. roots.go and holds.go have the other kinds. A record is one zstd frame, which has a checksum.
 const (
 	recordPrefix, probePrefix = "record-", "probe"
 	maxRecordBytes            = 256 << 10
@@ -25,11 +24,13 @@ const (
 	frameBytes = 4 << 10
 
 	storeTimeout = 30 * time.Second
-	// An object whose write fails is written again after a pause, which doubles from the first of these to the last.
-	firstWritePause, lastWritePause = 100 * time.Millisecond, 1600 * time.Millisecond
+	// An object whose write fails is tried so many times in all, which takes about 3 s.
+	writeTries = 6
 	// An image is deleted once it has not been asked for in keepFor. Its records say when that last was, to within touchEvery.
 	keepFor, touchEvery = 7 * 24 * time.Hour, 24 * time.Hour
 )
+
+var writePauses = backoff.Backoff{First: 320 * time.Millisecond, Longest: 2 * time.Second}
 
 var errDamaged = errors.New("the store has damaged or lost a part of the image")
 
@@ -44,13 +45,11 @@ type shelf struct {
 	encoder *zstd.Encoder
 	decoder *zstd.Decoder
 	writing keyedLock // by layer
-
-	mu        sync.Mutex
-	heldUntil map[string]time.Time // by layer
+	held    holdings
 }
 
 func newShelf(objects store.Store, folder func() (string, error)) *shelf {
-	s := &shelf{store: objects, folder: folder, heldUntil: map[string]time.Time{}}
+	s := &shelf{store: objects, folder: folder}
 	// Only bad options make these fail.
 	s.encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(maxConversions), zstd.WithLowerEncoderMem(true))
 	s.decoder, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*maxRecordBytes))
@@ -115,10 +114,11 @@ func (s *shelf) probe(ctx context.Context) error {
 }
 
 // insist is for writing what took long to make. A store asks for some writes to be tried again.
-func insist(ctx context.Context, write func() error) error {
-	err := write()
-	for pause := firstWritePause; err != nil && pause <= lastWritePause && ctxtime.Sleep(ctx, pause/2+rand.N(pause)); pause *= 2 {
-		err = write()
+func insist(ctx context.Context, write func() error) (err error) {
+	for try := range writePauses.Tries(ctx) {
+		if err = write(); err == nil || try+1 == writeTries {
+			break
+		}
 	}
 	return err
 }

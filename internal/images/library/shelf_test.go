@@ -36,6 +36,14 @@ func (s memoryStore) Put(_ context.Context, _, name string, data []byte) error {
 	return err
 }
 
+func (s memoryStore) PutIfAbsent(_ context.Context, _, name string, data []byte) error {
+	err := s.before("put", name)
+	if err == nil {
+		s.objects.LoadOrStore(name, data)
+	}
+	return err
+}
+
 func (s memoryStore) Get(_ context.Context, _, name string, offset int64, into []byte) error {
 	if err := s.before("get", name); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package library
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -19,8 +20,11 @@ import (
 //
 // A late root must not be called stored just before its tombstone is written, either. So whoever misses the root writes a doubt and
 // then looks again, and whoever finds the root then looks for a doubt. One of them sees the other, and gives way.
+//
+// A doubt that has lapsed beside a root may be a dead collector's, or its tombstone may still be on its way. So a burial first claims the
+// snapshot's fate, with a conditional write, and so does whoever finds such a doubt. The first claim holds. See journal/snapshot-fates.md.
 const (
-	tombstonePrefix, doubtPrefix = "tombstone-", "doubt-"
+	tombstonePrefix, doubtPrefix, fatePrefix = "tombstone-", "doubt-", "fate-"
 	// A sweep deletes the root long before its tombstone lapses.
 	tombstoneLasts = 30 * 24 * time.Hour
 	doubtLasts     = 2 * storeTimeout
@@ -55,13 +59,13 @@ func (l *Library) FindSnapshotOfOtherCell(ctx context.Context, req *nodev1.FindS
 	return nil, sandbox.Unavailable("no collector of its cell answers")
 }
 
-// readSnapshot reads a snapshot's root, and then what may outrank that. Each may be nil.
+// readSnapshot reads a snapshot's root, and then what may outrank that. Each may be nil, and the doubt may have lapsed.
 func (s *shelf) readSnapshot(ctx context.Context, root string) (image *nodev1.Image, doubt, tombstone *nodev1.ImageRecord, err error) {
 	err = s.inOneLook(ctx, func(s *shelf) error {
 		record, rootErr := s.readCopies(ctx, rootPrefix+root)
 		image = record.GetImage()
 		var reads errgroup.Group
-		reads.Go(func() (err error) { doubt, err = s.readCopies(ctx, doubtPrefix+root); return err })
+		reads.Go(func() (err error) { doubt, err = s.firstCopy(ctx, doubtPrefix+root, isAny); return err })
 		reads.Go(func() (err error) { tombstone, err = s.readCopies(ctx, tombstonePrefix+root); return err })
 		if err := errors.Join(rootErr, reads.Wait()); tombstone == nil {
 			return err
@@ -76,11 +80,18 @@ func (l *Library) findSnapshot(ctx context.Context, req *nodev1.FindSnapshotRequ
 	// In a slow store a burial takes longer than any call, so it goes on for the next one to find.
 	burying, cancel := context.WithTimeout(context.WithoutCancel(ctx), doubtLasts/2)
 	defer cancel()
+	if err == nil && tombstone == nil && image != nil && doubt != nil && !isLive(doubt) {
+		if err = l.settleDoubt(burying, root, image); err == nil {
+			image, doubt, tombstone, err = l.shelf.readSnapshot(burying, root)
+		}
+	}
 	switch {
 	case err != nil:
 		return nil, err
 	case tombstone != nil:
 		return &nodev1.FoundSnapshot{State: apiv1.Snapshot_lost, Image: image, Error: tombstone.Error}, nil
+	case image == nil && req.NeverStored:
+		return l.bury(burying, root, nil, sandbox.Expired("%s has been deleted", req.Name))
 	case image == nil && !req.Abandoned:
 		return &nodev1.FoundSnapshot{}, nil
 	case image == nil && req.Vouched != nil:
@@ -125,7 +136,58 @@ func (l *Library) buryUnlessStored(ctx context.Context, root string, why *apiv1.
 	case image != nil:
 		return nil, errInDoubt
 	}
-	return l.bury(ctx, root, nil, why)
+	switch why, err := l.shelf.claimFate(ctx, root, why); {
+	case err != nil:
+		return nil, err
+	case why == nil:
+		return nil, errInDoubt
+	}
+	return l.buryAsFated(ctx, root, nil, why)
+}
+
+// settleDoubt finishes a burial that has claimed the fate. Otherwise it keeps any from doing so, and removes the doubt.
+func (l *Library) settleDoubt(ctx context.Context, root string, image *nodev1.Image) error {
+	why, err := l.shelf.claimFate(ctx, root, nil)
+	if why != nil {
+		_, err = l.buryAsFated(ctx, root, image, why)
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	tombstone, err := l.shelf.readCopies(ctx, tombstonePrefix+root) // a burial that has ended has removed its claim
+	for i := 0; err == nil && tombstone == nil && i < len(rootCopies); i++ {
+		err = l.shelf.remove(ctx, recordPrefix+doubtPrefix+root+rootCopies[i])
+	}
+	return err
+}
+
+// claimFate proposes why a snapshot is lost, or nil for stored, and returns the proposal that came first.
+func (s *shelf) claimFate(ctx context.Context, root string, why *apiv1.Error) (*apiv1.Error, error) {
+	fate, err := s.readRecord(ctx, fatePrefix+root) // for a store that has no conditional write
+	if fate != nil || err != nil {
+		return fate.GetError(), err
+	}
+	data, _ := (&nodev1.ImageRecord{Error: why, UntilS: time.Now().Add(doubtLasts).Unix()}).MarshalVT() // it cannot fail
+	err = s.call(ctx, func(ctx context.Context, folder string) error {
+		return s.store.PutIfAbsent(ctx, folder, recordPrefix+fatePrefix+root, s.encoder.EncodeAll(data, nil))
+	})
+	if err != nil {
+		return nil, err
+	}
+	if fate, err = s.readRecord(ctx, fatePrefix+root); fate == nil {
+		return nil, cmp.Or(err, errInDoubt)
+	}
+	return fate.Error, nil
+}
+
+// buryAsFated leaves only the tombstone to say so, which an operator can delete.
+func (l *Library) buryAsFated(ctx context.Context, root string, image *nodev1.Image, why *apiv1.Error) (*nodev1.FoundSnapshot, error) {
+	found, err := l.bury(ctx, root, image, why)
+	if err == nil {
+		_ = l.shelf.remove(ctx, recordPrefix+fatePrefix+root) // or else a sweep does
+	}
+	return found, err
 }
 
 func (l *Library) bury(ctx context.Context, root string, image *nodev1.Image, why *apiv1.Error) (*nodev1.FoundSnapshot, error) {

@@ -2,6 +2,7 @@ package library
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/store"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -89,4 +91,56 @@ func TestSweepsLeaveASnapshotThatWasCalledLostInAnUnfinishedCopy(t *testing.T) {
 		time.Sleep(freedWithin)
 		require.False(t, s.has(layer))
 	})
+}
+
+// An unconditionalStore takes a conditional write as a plain one.
+type unconditionalStore struct{ store.Store }
+
+func (s unconditionalStore) PutIfAbsent(ctx context.Context, folder, name string, data []byte) error {
+	return s.Put(ctx, folder, name, data)
+}
+
+func TestAWriteThatTheStoreHoldsUpChangesNoSnapshotsState(t *testing.T) {
+	for held, want := range map[string]apiv1.Snapshot_State{doubtPrefix: apiv1.Snapshot_stored, fatePrefix: apiv1.Snapshot_stored, tombstonePrefix: apiv1.Snapshot_lost} {
+		for _, conditional := range []bool{true, false} {
+			synctest.Test(t, func(t *testing.T) {
+				objects := &sync.Map{}
+				s := shelfOn(objects, sound)
+				slow := shelfOn(objects, func(call, name string) error {
+					if call == "put" && strings.HasPrefix(name, recordPrefix+held) {
+						time.Sleep(2 * doubtLasts)
+					}
+					return nil
+				})
+				if !conditional {
+					s.store, slow.store = unconditionalStore{s.store}, unconditionalStore{slow.store}
+				}
+				var burial sync.WaitGroup
+				burial.Go(func() { _, _ = findAbandoned(t, slow) })
+				synctest.Wait()
+				keepRoot(t, s, sandbox.SnapshotRoot(testSnapshot), imageOf(), keepFor)
+				time.Sleep(doubtLasts + time.Second)
+				for range 2 {
+					state, err := findAbandoned(t, s)
+					require.NoError(t, err, held)
+					require.Equal(t, want, state, held)
+					burial.Wait()
+				}
+			})
+		}
+	}
+}
+
+// The burial's claim lands between a reader's look at the fate and its own claim.
+func TestOnlyTheFirstClaimOfASnapshotsFateHolds(t *testing.T) {
+	objects, root := &sync.Map{}, sandbox.SnapshotRoot(testSnapshot)
+	other := shelfOn(objects, sound)
+	why, err := shelfOn(objects, func(call, _ string) (err error) {
+		if call == "put" {
+			_, err = other.claimFate(t.Context(), root, sandbox.Lost("with its worker"))
+		}
+		return err
+	}).claimFate(t.Context(), root, nil)
+	require.NoError(t, err)
+	require.Equal(t, apiv1.Error_lost, why.GetCode())
 }

@@ -7,45 +7,10 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
-
-// maxReads calls of ReadLayer are served at once, each with up to rangesAtOnce reads of the store. Others wait until their deadlines.
-const maxReads, rangesAtOnce = 128, 16
-
-// ReadLayer reads from the store for a worker, which checks what it gets.
-func (l *Library) ReadLayer(ctx context.Context, req *nodev1.ReadLayerRequest) (*nodev1.ReadLayerResponse, error) {
-	bytes, err := images.CheckRead(req)
-	if err != nil {
-		return nil, err
-	}
-	select {
-	case l.reading <- struct{}{}:
-		defer func() { <-l.reading }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	resp := &nodev1.ReadLayerResponse{Data: make([]byte, bytes)}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(rangesAtOnce)
-	rest := resp.Data
-	for _, r := range req.Ranges {
-		into := rest[:r.Bytes]
-		rest = rest[r.Bytes:]
-		group.Go(func() error {
-			_, err := storedLayer{ctx, l.shelf, req.Layer}.ReadAt(into, int64(r.Offset))
-			return err
-		})
-	}
-	if err = group.Wait(); err == errDamaged {
-		return nil, sandbox.NotFound("the store is down, or lacks a part of the layer")
-	}
-	return resp, unavailable(err)
-}
 
 // UseImage holds the layers of an image that a worker has mounted, or looks into a read of one that has failed.
 // The error is lost if the store has damaged what was read, and this collector cannot have that converted again.

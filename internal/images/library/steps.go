@@ -52,7 +52,7 @@ func (l *Library) BuildStep(ctx context.Context, req *nodev1.BuildStepRequest) (
 	case err != nil:
 		return nil, err
 	case s == nil && req.Replace:
-		return &nodev1.BuildStepResponse{}, l.once(ctx, req.Root, req.Key, func() error { return l.DropRoots(ctx, req.Root) })
+		return &nodev1.BuildStepResponse{}, l.once(ctx, req.Root, req.Key, func() error { return l.removeBuilt(ctx, req) })
 	case s == nil:
 		return l.findStep(ctx, req)
 	}
@@ -168,7 +168,7 @@ func (l *Library) makeStep(ctx context.Context, req *nodev1.BuildStepRequest) (*
 		err = errors.New("the store lacks a layer of the image: it has lost that, or the cells do not share one store")
 	}
 	if err == nil {
-		record := &nodev1.ImageRecord{Image: image, UntilS: time.Now().Add(keepFor).Unix()}
+		record := &nodev1.ImageRecord{Name: req.Name, Image: image, UntilS: time.Now().Add(keepFor).Unix()}
 		err = l.changeRoot(ctx, req.Root, func() error { return l.shelf.writeAndStamp(ctx, rootPrefix+req.Root, record) })
 	}
 	return &nodev1.BuildStepResponse{Image: image}, unavailable(err)
@@ -215,13 +215,10 @@ func (l *Library) editImage(ctx context.Context, req *nodev1.BuildStepRequest) (
 		if err != nil {
 			return nil, err
 		}
-		return l.compose(ctx, manifest, growLarge)
+		return l.compose(ctx, manifest, l.storedLayers(ctx), growLarge)
 	}
 	tree, err := compose(image.File)
 	if err != nil {
-		return nil, err
-	}
-	if image.HighNames, err = tree.HighNames(image.Config.GetUser()); err != nil {
 		return nil, err
 	}
 	spool, err := newSpool()
@@ -255,9 +252,6 @@ func (l *Library) editImage(ctx context.Context, req *nodev1.BuildStepRequest) (
 	}
 	if !target.Changed {
 		return image, nil
-	}
-	if err := tree.Check(); err != nil {
-		return nil, err
 	}
 	layer, err := writer.CloseUnique()
 	if err != nil {

@@ -61,7 +61,7 @@ func (s *sweptStore) restart() {
 	ctx, stop := context.WithCancel(s.t.Context())
 	s.stop = stop
 	for range 2 {
-		s.shelf = &shelf{store: &s.fillingStore, folder: s.shelf.folder, encoder: s.shelf.encoder, decoder: s.shelf.decoder, heldUntil: map[string]time.Time{}}
+		s.shelf = &shelf{store: &s.fillingStore, folder: s.shelf.folder, encoder: s.shelf.encoder, decoder: s.shelf.decoder}
 		go s.shelf.sweepLoop(ctx, fmt.Sprint(rand.Uint64()), slog.New(slog.DiscardHandler))
 	}
 }

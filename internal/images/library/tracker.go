@@ -33,13 +33,15 @@ type tracker struct {
 type tracked struct {
 	recall          sync.Once
 	holders         []*nodev1.LayerHolder // oldest first
+	relays          relays
 	reports         []*nodev1.StartupReads
 	saving, unsaved bool
 	point           uint64 // see points.go
 	imagesAtPoint   int
 }
 
-// FindLayer names some workers that have a layer, and its start-up set. Or else it notes what the caller has, or has read.
+// FindLayer names some workers that have a layer, and its start-up set. To a caller that has some of the layer, it names relays in place of that.
+// Or else it notes what the caller has read.
 func (l *Library) FindLayer(req *nodev1.FindLayerRequest) (*nodev1.FindLayerResponse, error) {
 	if len(req.Sha256) != len(images.Sum{}) || len(req.Reads.GetChunks()) > images.MaxStartupChunks {
 		return nil, sandbox.BadRequest("a layer is named by its SHA-256, and a report has at most %d chunks", images.MaxStartupChunks)
@@ -53,6 +55,9 @@ func (l *Library) FindLayer(req *nodev1.FindLayerRequest) (*nodev1.FindLayerResp
 	case req.Holder.GetWorker() != nil:
 		others := slices.DeleteFunc(layer.holders, func(h *nodev1.LayerHolder) bool { return h.Worker.Address == req.Holder.Worker.Address })
 		layer.holders = append(others[max(0, len(others)+1-maxHolders):], req.Holder)
+		if resp.Holders = layer.someHolders(); req.IsFetching {
+			resp.Relays = layer.relays.hear(req.Holder.Worker, time.Now())
+		}
 	case req.Reads != nil:
 		others := slices.DeleteFunc(layer.reports, func(r *nodev1.StartupReads) bool { return r.Mount == req.Reads.Mount })
 		layer.reports, layer.unsaved = append(others[max(0, len(others)+1-reportsKept):], req.Reads), true

@@ -28,9 +28,22 @@ func (c *Cache) List(ctx context.Context, req *apiv1.ListImagesRequest) (page *a
 	return page, err
 }
 
-// Remove has this scheduler, the name's collector and the store forget a name.
+// Remove has this scheduler, the name's collector and the store forget a name, as it was pulled with each choice of credentials.
 func (c *Cache) Remove(ctx context.Context, req *apiv1.RemoveImageRequest) error {
-	req = &apiv1.RemoveImageRequest{Image: canonical(req.Image), RegistryAuth: req.RegistryAuth, Key: req.Key}
+	isNotFound := func(err error) bool { return apiv1.ErrorOf(err).GetCode() == apiv1.Error_not_found }
+	choices := allChoices(req.RegistryAuth)
+	first := c.removeWith(ctx, req, choices[0])
+	if !choices.hasSecond() || first != nil && !isNotFound(first) {
+		return first
+	}
+	if second := c.removeWith(ctx, req, choices[1]); !isNotFound(second) {
+		return second
+	}
+	return first
+}
+
+func (c *Cache) removeWith(ctx context.Context, req *apiv1.RemoveImageRequest, auth *apiv1.RegistryAuth) error {
+	req = &apiv1.RemoveImageRequest{Image: canonical(req.Image), RegistryAuth: auth, Key: req.Key, BeganUs: req.BeganUs}
 	c.mu.Lock()
 	delete(c.names, sandbox.ImageKeyOf(req.Image, req.RegistryAuth))
 	c.mu.Unlock()

@@ -106,20 +106,38 @@ func New(fleet Fleet) *Cache { return &Cache{fleet: fleet, names: map[sandbox.Im
 // Pin gives each spec the image that it names, and takes the credentials out of it. It returns an error for
 // each, which is nil if the spec can be offered to a worker.
 func (c *Cache) Pin(ctx context.Context, specs []*sandbox.Spec) []*apiv1.Error {
-	names, asking := make([]*name, len(specs)), make([]<-chan struct{}, len(specs))
-	for i, spec := range specs {
-		names[i], asking[i] = c.look(spec.Image, spec.RegistryAuth, spec.AfterPull)
-		spec.RegistryAuth = nil
+	type lookup struct {
+		choices choices
+		name    *name // nil unless it is being asked about
+		asking  <-chan struct{}
+		answer  answer
 	}
+	lookups := make([]lookup, len(specs))
 	ctx, cancel := context.WithTimeout(ctx, createPatience)
 	defer cancel()
+	for turn := range len(choices{}) {
+		for i, spec := range specs {
+			l := &lookups[i]
+			if turn == 0 {
+				l.choices = c.choicesFor(spec.Image, spec.RegistryAuth)
+			}
+			if turn == 0 || l.choices.needSecond(l.answer) {
+				l.name, l.asking = c.look(spec.Image, l.choices[turn], spec.AfterPull)
+			}
+		}
+		for i := range lookups {
+			if l := &lookups[i]; l.name != nil {
+				l.answer, l.name = l.answer.or(c.await(ctx, l.name, l.asking)), nil
+			}
+		}
+	}
 	errs := make([]*apiv1.Error, len(specs))
 	for i, spec := range specs {
-		a := c.await(ctx, names[i], asking[i])
+		a := lookups[i].answer
 		if a.isBefore(spec.AfterPull) {
 			a = unanswered()
 		}
-		errs[i], spec.AfterPull = a.pin(spec), nil
+		errs[i], spec.AfterPull, spec.RegistryAuth = a.pin(spec), nil, nil
 	}
 	return errs
 }
@@ -137,11 +155,8 @@ func (a answer) pin(spec *sandbox.Spec) *apiv1.Error {
 	case len(spec.Command)+len(a.status.Config.GetCommand()) == 0 && !spec.Idle:
 		return sandbox.BadRequest("command must name a program, since image %s has none of its own", spec.Image)
 	}
-	user := cmp.Or(spec.User, a.image.Config.GetUser())
-	for _, name := range sandbox.NamesIn(user) {
-		if slices.Contains(a.image.HighNames, name) || sandbox.IsTooHighAnID(strings.TrimPrefix(name, ":")) {
-			return sandbox.BadRequest("user must name another user than %.256q, which in image %s has a user or group above %d", user, spec.Image, sandbox.MaxID)
-		}
+	if err := sandbox.CheckUser(cmp.Or(spec.User, a.image.Config.GetUser())); err != nil {
+		return sandbox.BadRequest("user must replace that of image %s: %s", spec.Image, apiv1.ErrorOf(err).Message)
 	}
 	spec.PinnedImage = a.pinned
 	return nil
@@ -175,8 +190,17 @@ func (c *Cache) Prepare(ctx context.Context, req *apiv1.PrepareImageRequest) (*a
 	}
 }
 
-// recheck gives the collector's own answer. Only for a digest, which cannot move, will what the scheduler had do in an outage.
 func (c *Cache) recheck(ctx context.Context, image string, auth *apiv1.RegistryAuth, began time.Time) answer {
+	choices := c.choicesFor(image, auth)
+	first := c.recheckWith(ctx, image, choices[0], began)
+	if !choices.needSecond(first) {
+		return first
+	}
+	return first.or(c.recheckWith(ctx, image, choices[1], began))
+}
+
+// recheckWith gives the collector's own answer. Only for a digest, which cannot move, will what the scheduler had do in an outage.
+func (c *Cache) recheckWith(ctx context.Context, image string, auth *apiv1.RegistryAuth, began time.Time) answer {
 	full := canonical(image)
 	c.mu.Lock()
 	n, req := c.find(full, auth)
@@ -307,24 +331,17 @@ func (c *Cache) renew(n *name, req *nodev1.PrepareImageRequest) answer {
 }
 
 func (c *Cache) ask(req *nodev1.PrepareImageRequest, timeout time.Duration) (_ answer, answered bool) {
-	all, known := c.collectors(), req.Known
-	if known == nil || req.Recheck { // it may have layers to share out
+	all := c.collectors()
+	if req.Known == nil || req.Recheck { // it may have layers to share out
 		req.Collectors = all
 	}
 	why := "no collector is known"
-	for _, peer := range c.choose(all, req.Image) {
-		cell, address := peer.Cell, peer.Address
-		if req.Known = known; known.GetCell() != cell { // whose store may be another
-			req.Known = nil
-		}
-		ctx, cancel := context.WithTimeout(context.Background(), timeout)
-		asked := time.Now()
-		resp, err := c.fleet.Dial(cell, address).PrepareImage(ctx, req)
-		cancel()
+	for peers := c.choose(all, req.Image); len(peers) > 0; peers = peers[1:] {
+		r := c.askFirst(peers, req, timeout)
+		cell, address, resp := r.peer.Cell, r.peer.Address, r.resp
 		switch {
-		case err != nil:
-			why = apiv1.ErrorOf(err).Message
-			c.failures.Note(address, avoidFor)
+		case r.err != nil:
+			why = apiv1.ErrorOf(r.err).Message
 			continue
 		case resp.Error != nil:
 			return answer{err: resp.Error, status: resp.Status}, true
@@ -336,7 +353,7 @@ func (c *Cache) ask(req *nodev1.PrepareImageRequest, timeout time.Duration) (_ a
 		others := slices.DeleteFunc(slices.Clone(c.fleet.Collectors(cell)), func(other string) bool { return other == address })
 		resp.Image.Cell, resp.Image.Collectors = cell, append([]string{address}, others...)
 		found := answerWith(resp.Image)
-		found.goodUntil = asked.Add(time.Duration(resp.GoodForMs) * time.Millisecond)
+		found.goodUntil = r.askedAt.Add(time.Duration(resp.GoodForMs) * time.Millisecond)
 		return found, true
 	}
 	return answer{err: sandbox.Unavailable("image %s cannot be prepared now: %s", req.Image, why)}, false

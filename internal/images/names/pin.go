@@ -13,9 +13,7 @@ import (
 func Pinner(image *nodev1.Image) func(*sandbox.Spec) *apiv1.Error { return answerWith(image).pin }
 
 func answerWith(image *nodev1.Image) answer {
-	forWorkers := image.CloneVT()
-	forWorkers.HighNames = nil
-	pinned, _ := forWorkers.MarshalVT() // it has been decoded
+	pinned, _ := image.MarshalVT() // it has been decoded
 	return answer{status: &apiv1.Image{Ready: true, Digest: image.Digest, Config: image.Config}, image: image, pinned: pinned}
 }
 

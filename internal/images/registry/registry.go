@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -86,7 +87,7 @@ func (c *Client) Source(image string, auth *apiv1.RegistryAuth) (*Source, error)
 func (c *Client) source(ref name.Reference, auth *apiv1.RegistryAuth) *Source {
 	transport := c.transport
 	transport.local = c.openLoopback && isLoopback(&url.URL{Host: ref.Context().RegistryStr()})
-	transport.registry, transport.limit = strings.TrimSuffix(ref.Context().RegistryStr(), ":443"), c.limits.of(ref.Context().Name(), auth)
+	transport.registry, transport.limit = strings.TrimSuffix(ref.Context().RegistryStr(), ":443"), c.limits.of(ref.Context(), auth)
 	return &Source{transport: transport, ref: ref, auth: auth}
 }
 
@@ -115,6 +116,9 @@ func (s *Source) authenticator() authn.Authenticator {
 	if !sandbox.HasCredentials(s.auth) {
 		return authn.Anonymous
 	}
+	if s.auth.Username == sandbox.IdentityTokenUser {
+		return authn.FromConfig(authn.AuthConfig{IdentityToken: s.auth.Password})
+	}
 	return &authn.Basic{Username: s.auth.Username, Password: s.auth.Password}
 }
 
@@ -130,6 +134,10 @@ func (s *Source) newPuller() *remote.Puller {
 // An error says that the name is withdrawn only if the registry itself refused it. Any other may come from
 // a proxy, from DNS or from an expired certificate, and says nothing about the name.
 func (s *Source) Digest(ctx context.Context) (digest string, withdrawn bool, err error) {
+	if err := s.transport.limit.checkOutage(); err != nil {
+		return "", false, err
+	}
+	defer func() { s.transport.limit.noteOutage(err) }()
 	if s.puller == nil {
 		s.puller = s.newPuller()
 	}
@@ -193,6 +201,8 @@ func withdraws(status int, code transport.ErrorCode) bool {
 // An Image is what a manifest describes.
 type Image struct {
 	Config *apiv1.ImageConfig
+	// Volumes are absolute, and in order.
+	Volumes []string
 	// Layers has the lowest first.
 	Layers []v1.Descriptor
 	// Bytes is the size of the layers as they are sent.
@@ -224,7 +234,17 @@ func (s *Source) Open(ctx context.Context, digest string) (*Image, error) {
 		}
 		opened.Bytes += layer.Size
 	}
-	opened.Config, err = configOf(image)
+	file, err := image.ConfigFile()
+	if err != nil {
+		return nil, fmt.Errorf("its config: %w", err)
+	}
+	for _, volume := range slices.Sorted(maps.Keys(file.Config.Volumes)) {
+		opened.Volumes = append(opened.Volumes, path.Join("/", volume))
+	}
+	if all := strings.Join(opened.Volumes, ""); len(all) > maxUsedConfigBytes || strings.ContainsRune(all, 0) {
+		return nil, fmt.Errorf("the names of its volumes have a NUL, or over %d bytes", maxUsedConfigBytes)
+	}
+	opened.Config, err = configOf(file)
 	return opened, err
 }
 
@@ -265,11 +285,7 @@ func choose(manifests []v1.Descriptor) int {
 	return i
 }
 
-func configOf(image v1.Image) (*apiv1.ImageConfig, error) {
-	file, err := image.ConfigFile()
-	if err != nil {
-		return nil, fmt.Errorf("its config: %w", err)
-	}
+func configOf(file *v1.ConfigFile) (*apiv1.ImageConfig, error) {
 	if file.OS != "" && file.OS != "linux" || file.Architecture != "" && file.Architecture != runtime.GOARCH {
 		return nil, fmt.Errorf("it is for %s/%s, and this cluster runs linux/%s", file.OS, file.Architecture, runtime.GOARCH)
 	}

@@ -79,6 +79,9 @@ func (f *file) compose(tablesFD int, sum []byte) error {
 		return index.Entries, images.Blob{
 			Chunks: index.Chunks, File: layer,
 			Fetch: func(first, end int) error { return f.fetch(i, first, end) }, NoteRead: func(chunk int) { f.noteRead(i, chunk) },
+			Expect: func(chunk int) {
+				f.directory.worker.hint(&nodev1.ChunksNeeded{Disk: f.name, Layer: uint32(i), Chunks: []uint32{uint32(chunk)}})
+			},
 		}, nil
 	})
 	if err == nil {
@@ -119,7 +122,10 @@ func (f *file) fetch(layer, first, end int) error {
 }
 
 // The chunks that have been read are reported so long after the first, and once more. The first report is for a launch that is under way.
-const firstReportAfter, lastReportAfter, maxStartupBytes = 2 * time.Second, 10 * time.Second, 64 << 20
+const firstReportAfter, maxStartupBytes = 2 * time.Second, 64 << 20
+
+// StartupLasts is how long after a disk's first read the last report is made.
+const StartupLasts = 10 * time.Second
 
 // A startup records the first reads of a disk.
 type startup struct {
@@ -140,7 +146,7 @@ func (f *file) noteRead(layer, chunk int) {
 	if s.read == nil {
 		s.read = map[int]map[uint32]bool{}
 		time.AfterFunc(firstReportAfter, f.reportReads)
-		time.AfterFunc(lastReportAfter, func() {
+		time.AfterFunc(StartupLasts, func() {
 			s.isOver.Store(true)
 			f.reportReads()
 		})

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -9,8 +10,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/swarmbox/swarmbox/internal/process/goruntime"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -18,9 +21,17 @@ var sending sync.Mutex
 
 // send fails only if the other process has gone.
 func send(to io.Writer, need *nodev1.ChunksNeeded) {
+	message := encode(need)
 	sending.Lock()
 	defer sending.Unlock()
-	_, _ = protodelim.MarshalTo(to, need)
+	_, _ = to.Write(message)
+}
+
+// encode makes a message that takes one write, and so wakes its reader once.
+func encode(need *nodev1.ChunksNeeded) []byte {
+	var message bytes.Buffer
+	_, _ = protodelim.MarshalTo(&message, need) // its text is UTF-8
+	return message.Bytes()
 }
 
 // receive returns when the other process has gone.
@@ -52,6 +63,14 @@ func (a *asker) ask(need *nodev1.ChunksNeeded) error {
 	return nil
 }
 
+// hint needs no answer, and is dropped if it would have to wait for the worker. A pipe takes so short a write whole or not at all.
+func (a *asker) hint(need *nodev1.ChunksNeeded) {
+	if sending.TryLock() {
+		defer sending.Unlock()
+		_, _ = unix.Write(needsFD, encode(need))
+	}
+}
+
 func (a *asker) readAnswers(from io.Reader) {
 	receive(from, func(need *nodev1.ChunksNeeded) {
 		if answer, ok := a.waiting.LoadAndDelete(need.Id); ok {
@@ -64,7 +83,7 @@ func (a *asker) readAnswers(from io.Reader) {
 func (p *process) meetNeeds(needs *os.File) {
 	defer needs.Close()
 	receive(needs, func(need *nodev1.ChunksNeeded) {
-		go func() {
+		goruntime.Go(func() {
 			answer := &nodev1.ChunksNeeded{Id: need.Id}
 			if err := p.meet(need); err != nil {
 				answer.Error = strings.ToValidUTF8(err.Error(), "?")
@@ -72,7 +91,7 @@ func (p *process) meetNeeds(needs *os.File) {
 			if need.Id != 0 {
 				send(p.lifeline, answer)
 			}
-		}()
+		})
 	})
 }
 
@@ -88,6 +107,12 @@ func (p *process) meet(need *nodev1.ChunksNeeded) error {
 	}
 	if need.WereRead {
 		file.source.NoteReads(int(need.Layer), need.Chunks)
+		return nil
+	}
+	if need.Id == 0 {
+		if file.source.Expect != nil {
+			file.source.Expect(int(need.Layer), need.Chunks)
+		}
 		return nil
 	}
 	return file.source.Fetch(int(need.Layer), need.Chunks)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/images"
+	"github.com/swarmbox/swarmbox/internal/process/goruntime"
 	"github.com/swarmbox/swarmbox/internal/timing"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -27,8 +29,12 @@ const (
 	processName = "swarmbox-images"
 	// A file's name is a serial number, the worker's descriptor of the file for its tables, and the image's sum.
 	nameFormat = "%d-%d-%x"
+	// These are the server's ends of its pipes to the worker.
+	answersFD, needsFD = 0, 4
 	// maxCPUs bounds what sandboxes' reads take outside their own limits. One checks over 1 GB a second.
 	maxCPUs = 4
+	// monitorSlack is short beside a slow disk's read, or only maxCPUs of those would be under way at once.
+	monitorSlack = 400 * time.Microsecond
 	// maxReads are in progress at once, each of at most maxReadBytes. One image's loop device sends at most 128, so reads that
 	// wait for the store leave room for those of other images.
 	maxReads, maxReadBytes = 16 << 10, 256 << 10
@@ -47,7 +53,6 @@ func init() {
 // serve returns when the worker has gone.
 func serve() error {
 	_ = os.WriteFile("/proc/self/comm", []byte(processName), 0) // it is only for people
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxCPUs))
 	// A service manager sends these to all of a worker's processes, and the worker then lets its sandboxes finish.
 	signal.Ignore(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
 	if err := dieIfStopped(); err != nil {
@@ -56,19 +61,30 @@ func serve() error {
 	if err := exitWithWorker(); err != nil {
 		return err
 	}
-	d := &directory{worker: &asker{to: os.NewFile(4, "needs")}, composing: make(chan struct{}, maxCPUs), hints: make(chan *nodev1.ChunksNeeded, maxGroupsWatched)}
+	if err := errors.Join(unix.SetNonblock(answersFD, true), unix.SetNonblock(needsFD, true)); err != nil {
+		return err
+	}
+	d := &directory{worker: &asker{to: os.NewFile(needsFD, "needs")}, composing: make(chan struct{}, maxCPUs), hints: make(chan *nodev1.ChunksNeeded, maxGroupsWatched)}
 	go func() {
 		for hint := range d.hints {
 			send(d.worker.to, hint)
 		}
 	}()
+	// A thread that waits for a request keeps its place among GOMAXPROCS until Go's monitor takes that back, which a calm monitor
+	// does late. So one place is left over: go-fuse has one more such thread than the GOMAXPROCS that it finds.
+	runtime.GOMAXPROCS(maxCPUs - 2)
 	_, err := fs.Mount("/dev/fd/3", d, &fs.Options{MountOptions: fuse.MountOptions{
 		MaxBackground: maxReads, MaxWrite: maxReadBytes, ExtraCapabilities: fuse.CAP_ASYNC_DIO, DisableSplice: true,
 	}})
 	if err != nil {
 		return err
 	}
-	d.worker.readAnswers(os.Stdin)
+	runtime.GOMAXPROCS(maxCPUs)
+	goruntime.CalmMonitor(monitorSlack)
+	// Go's poller hands an answer to its read on the thread that it wakes, unless that is init's, which is locked.
+	var answers sync.WaitGroup
+	answers.Go(func() { d.worker.readAnswers(os.NewFile(answersFD, "answers")) })
+	answers.Wait()
 	return nil
 }
 
@@ -142,6 +158,7 @@ type file struct {
 	startup   startup
 	waits     *Waits
 	walks     walks
+	opens     opens
 	reported  sync.Once
 }
 
@@ -165,6 +182,7 @@ func (f *file) Read(_ context.Context, _ fs.FileHandle, into []byte, offset int6
 	if err != nil && err != io.EOF {
 		return nil, f.fail(err)
 	}
+	f.noteOpen(offset, into[:n])
 	return fuse.ReadResultData(into[:n]), 0
 }
 

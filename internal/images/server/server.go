@@ -5,6 +5,7 @@
 // The server is a process of its own: this program, started again. A worker that is stopped then holds up no read of what it has. And a worker
 // that dies cannot deadlock, as it would by closing a loop device that waits for its own answer.
 // server.go is the worker's side, process.go and compose.go are the server's, and needs.go is how it asks for chunks.
+// walks.go and opens.go guess the next reads.
 package server
 
 import (
@@ -67,6 +68,8 @@ type Source struct {
 	// Fetch returns once a layer's file has some chunks. NoteReads is told which were read soon after the mount.
 	Fetch     func(layer int, chunks []uint32) error
 	NoteReads func(layer int, chunks []uint32)
+	// Expect, if it is set, is told of chunks that are likely to be read next.
+	Expect func(layer int, chunks []uint32)
 }
 
 // A Mount is a disk that a runtime has mounted.

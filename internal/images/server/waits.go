@@ -77,6 +77,11 @@ func (w *Waits) count(change int) {
 	w.shared.fullSince.Store(now)
 }
 
+func (w *Waits) beganWithin(lately time.Duration) bool {
+	defer runtime.KeepAlive(w)
+	return time.Duration(monotonicNs()-w.shared.began.Load()) < lately || w.shared.reading.Load() < 0
+}
+
 // IsJammed reports whether even a read of what the worker has would now wait.
 func (w *Waits) IsJammed() bool {
 	if w == nil {
