@@ -40,6 +40,8 @@ type Runtime interface {
 	Name() string
 	// Roots names the root filesystems that a spec may ask for, besides the default.
 	Roots() []string
+	// Isolations names those that a spec may have, besides the default.
+	Isolations() []string
 	// CheckImages returns why it cannot run images, or nil.
 	CheckImages() error
 	// MountImage lets specs be started whose pinned image is the source's, until it is unmounted.
@@ -64,7 +66,7 @@ type Runtime interface {
 	// ReserveDisk takes the room that a spec with an image requests, for a later Start of that very spec. release does not
 	// wait, and is called once the sandbox is gone or will never start.
 	ReserveDisk(*sandbox.Spec) (release func(), err error)
-	// Ready is false while a worker that has come back could start nothing on time. It needs an
+	// Ready is false while a worker that is new, or has come back, could start nothing on time. It needs an
 	// enclosure to become true, and then stays so.
 	Ready() bool
 	// Enclose makes an empty enclosure. A worker has at most one open at a time.
@@ -121,7 +123,11 @@ type Process interface {
 	// Network is what it may reach. SetNetwork replaces that, and resets the connections that are no longer allowed.
 	Network() *apiv1.Network
 	SetNetwork(context.Context, *apiv1.SetNetworkRequest) error
-	// Exec starts a command inside the sandbox, which is killed if ctx ends. An error means that nothing
+	// ReadLogs returns the next bytes of the output that its result will have, after waiting up to wait_s for some. It works during a pause.
+	ReadLogs(context.Context, *apiv1.ReadLogsRequest) (*apiv1.Logs, error)
+	// Stats reads what it uses now, but for cpu_used_millis. Only a group heeds the service.
+	Stats(ctx context.Context, service string) (*apiv1.Stats, error)
+	// Exec starts a command inside the sandbox, which is cancelled if ctx ends. An error means that nothing
 	// was started. Otherwise the caller must call Follow. The request's key and offset are not looked at.
 	Exec(ctx context.Context, req *apiv1.ExecRequest) (Command, error)
 	// ReadFile and WriteFile see what the sandbox sees, with its permissions and limits. Neither holds
@@ -169,8 +175,10 @@ type Command interface {
 	// WriteStdin is for a command whose stdin was left open, one call at a time. If last is set,
 	// the input ends once all of the data has been written.
 	WriteStdin(ctx context.Context, data []byte, last bool) (written int, err error)
-	// Signal and Resize do nothing to a command that has ended.
+	// Signal, Cancel and Resize do nothing to a command that has ended. Signal 9 kills every descendant, and Cancel
+	// kills by the request's kill_scope, as the timeout does.
 	Signal(signal int)
+	Cancel()
 	Resize(*apiv1.Terminal)
 }
 

@@ -5,7 +5,7 @@ import (
 	"os"
 )
 
-// A Restorer is a Runtime that heeds WithTemplate.
+// A Restorer is a Runtime that heeds WithLibrary.
 type Restorer interface {
 	// CanRestore is false if its sandboxes have no /proc.
 	CanRestore() bool
@@ -13,16 +13,25 @@ type Restorer interface {
 	RootDirs(root string) map[string]string
 }
 
-type templateKey struct{}
-
-// WithTemplate has Start leave a sealed file open in the sandbox's program, and name it in LD_AUDIT, as the last variable.
-// The file must stay open until Start has returned. See package warm.
-func WithTemplate(ctx context.Context, file *os.File) context.Context {
-	return context.WithValue(ctx, templateKey{}, file)
+// A Library is a file that a program's dynamic linker is to load. See package warm.
+type Library struct {
+	File *os.File
+	// IsTemplate has it named in LD_AUDIT, and not in LD_PRELOAD.
+	IsTemplate bool
+	// HoldMemory is for any other, which is an importer. It is told what the imports have taken, and returns how much to raise the limit by.
+	HoldMemory func(takenMiB int64) (grantedMiB int64)
 }
 
-// TemplateOf returns nil for a start that has none.
-func TemplateOf(ctx context.Context) *os.File {
-	file, _ := ctx.Value(templateKey{}).(*os.File)
-	return file
+type libraryKey struct{}
+
+// WithLibrary has Start leave a file open in the sandbox's program, and name it in the last variable.
+// The file must stay open until Start has returned.
+func WithLibrary(ctx context.Context, library Library) context.Context {
+	return context.WithValue(ctx, libraryKey{}, library)
+}
+
+// LibraryOf has no file for a start that has none.
+func LibraryOf(ctx context.Context) Library {
+	library, _ := ctx.Value(libraryKey{}).(Library)
+	return library
 }

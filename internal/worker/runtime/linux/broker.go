@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/kernel"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/wire"
 )
 
 // This is the worker's side of helper/src/listeners.c. See journal/broker.md.
@@ -20,52 +22,54 @@ const brokerRetry = 100 * time.Millisecond
 // errVisitorVanished is no failure of the host's: a sandbox that ends kills its visitors.
 var errVisitorVanished = errors.New("the visitor has gone")
 
-// provideBroker answers an init that has a program waiting on one of its listeners. Without a broker the program
+// provide answers an init that has a program waiting on one of its listeners. Without a broker the program
 // would hang, and be blamed, so the sandbox is lost if the host has none.
-func (p *process) provideBroker(listener int64) {
+func (b *brokers) provide(listener int64) {
+	p := b.process
 	var granted int64 // which grows with each try, since a program that is forking can take the room
-	defer func() { p.allowBrokerThreads(-granted) }()
-	err := p.runBroker(listener, &granted)
+	defer func() { b.allowThreads(-granted) }()
+	err := b.run(listener, &granted)
 	for (errors.Is(err, unix.EAGAIN) || err == errVisitorVanished) && ctxtime.Sleep(p.live, brokerRetry) {
-		err = p.runBroker(listener, &granted)
+		err = b.run(listener, &granted)
 	}
-	if err != nil && p.live.Err() == nil && !p.enclosure.fenced() {
+	if err != nil && p.live.Err() == nil && !p.enclosure.Fenced() {
 		err = fmt.Errorf("start a broker: %w", err)
 		p.logLoss(err)
 		p.lose(err)
 	}
 }
 
-// runBroker returns when the broker has ended. It is outside the bound on visits, since all of those could be waiting for it.
-func (p *process) runBroker(listener int64, granted *int64) error {
-	q := newRequest()
-	defer q.close()
-	q.number(visitBroker)
-	q.number(listener)
-	if err := q.cgroups(p.slot.cgroups); err != nil {
+// run returns when the broker has ended. It is outside the bound on visits, since all of those could be waiting for it.
+func (b *brokers) run(listener int64, granted *int64) error {
+	p := b.process
+	q := wire.NewRequest()
+	defer q.Close()
+	q.Number(visitBroker)
+	q.Number(listener)
+	if err := writeCgroups(q, p.slot.Cgroups); err != nil {
 		return err
 	}
-	q.number(firstBrokerThreads)
-	visitor, err := p.branch(orderBranch, 0)
+	q.Number(firstBrokerThreads)
+	visitor, err := p.branch(wire.OrderBranch, 0)
 	if err != nil {
 		return err
 	}
 	defer visitor.Close()
-	defer context.AfterFunc(p.live, visitor.stopListening)()
-	*granted += p.allowBrokerThreads(firstBrokerThreads)
+	defer context.AfterFunc(p.live, visitor.StopListening)()
+	*granted += b.allowThreads(firstBrokerThreads)
 	started := false
-	f, err := visitor.call(q)
-	for ; err == nil; f, err = visitor.receive() {
+	f, err := visitor.Call(q)
+	for ; err == nil; f, err = visitor.Receive() {
 		started = true
-		if f.kind == frameWantsBroker {
-			more := p.allowBrokerThreads(max(f.value, 0))
+		if f.Kind == wire.FrameWantsBroker {
+			more := b.allowThreads(max(f.Value, 0))
 			*granted += more
-			_ = visitor.order(orderExtend, more) // if it has gone, the next receive says so
+			_ = visitor.Order(wire.OrderExtend, more) // if it has gone, the next receive says so
 		}
 	}
 	if started {
 		return nil
-	} else if _, failed := errors.AsType[*failure](err); !failed {
+	} else if _, failed := errors.AsType[*wire.Failure](err); !failed {
 		return errVisitorVanished
 	}
 	return err
@@ -74,41 +78,41 @@ func (p *process) runBroker(listener int64, granted *int64) error {
 // A broker begins with room for its first thread, one that serves a call, and one that waits for the next.
 const firstBrokerThreads = 3
 
-// brokerThreads are added to a sandbox's pids.max, so that they take nothing from its max_processes.
-type brokerThreads struct {
+// brokers are those of one sandbox. Their threads are added to its pids.max, so that they take nothing from its max_processes.
+type brokers struct {
+	process *process
+
 	mu      sync.Mutex
 	allowed int64
 	ended   bool // the cgroup may be another sandbox's
 }
 
-// allowBrokerThreads returns by how much the limit has moved. Each of a sandbox's threads can have one call in progress, which bounds it.
-func (p *process) allowBrokerThreads(more int64) int64 {
-	b := &p.brokerThreads
+// allowThreads returns by how much the limit has moved. Each of a sandbox's threads can have one call in progress, which bounds it.
+func (b *brokers) allowThreads(more int64) int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.ended {
 		return 0
 	}
 	before := b.allowed
-	p.setBrokerThreadsLocked(min(before+more, p.maxProcesses+firstBrokerThreads*maxVisits))
+	b.setThreadsLocked(min(before+more, b.process.maxProcesses+firstBrokerThreads*maxVisits))
 	return b.allowed - before
 }
 
-func (p *process) endBrokerThreads() {
-	b := &p.brokerThreads
+func (b *brokers) end() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.ended = true
-	if p.setBrokerThreadsLocked(0); b.allowed != 0 {
-		p.slot.spoil()
+	if b.setThreadsLocked(0); b.allowed != 0 {
+		b.process.slot.Spoil()
 	}
 }
 
-func (p *process) setBrokerThreadsLocked(count int64) {
-	if count == p.brokerThreads.allowed {
+func (b *brokers) setThreadsLocked(count int64) {
+	if count == b.allowed {
 		return
 	}
-	if retryWhile(unix.EMFILE, func() error { return p.slot.setPidsMax(p.slot.pidsMax - p.brokerThreads.allowed + count) }) == nil {
-		p.brokerThreads.allowed = count
+	if kernel.RetryWhile(unix.EMFILE, func() error { return b.process.slot.SetPidsMax(b.process.slot.PidsMax - b.allowed + count) }) == nil {
+		b.allowed = count
 	}
 }

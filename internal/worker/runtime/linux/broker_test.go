@@ -45,3 +45,23 @@ for _, into in reversed(pipes):
 	spec.Command = []string{"sh", "-c", "cat /sys/fs/cgroup/pids/pids.max || cat /sys/fs/cgroup/pids.max"}
 	require.Equal(t, "20\n", string(h.Run(spec).Stdout))
 }
+
+// The parent goes on only once both threads of its child have stopped.
+func TestASpliceGoesOnAfterAStopOfItsProcess(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	result := enclose(t, linux.Config{}).Run(runtimetest.Command("python3", "-c", `
+import ctypes, os, signal, socket, sys, threading, time
+(source, feed), (sink, _) = os.pipe(), socket.socketpair()
+if child := os.fork():
+    time.sleep(0.5)
+    os.kill(child, signal.SIGSTOP)
+    os.waitpid(child, os.WUNTRACED)
+    os.kill(child, signal.SIGCONT)
+    os.write(feed, b"x")
+    sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+threading.Thread(target=time.sleep, args=[600], daemon=True).start()
+if ctypes.CDLL(None, use_errno=True).splice(source, None, sink.fileno(), None, ctypes.c_size_t(1), 0) != 1:
+    sys.exit(os.strerror(ctypes.get_errno()))`))
+	runtimetest.RequireEnding(t, result, apiv1.Reason_completed, 0)
+}

@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -20,69 +18,19 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// A dialogue is a command whose output is gathered while the test talks to it.
-type dialogue struct {
-	runtime.Command
-	t     *testing.T
-	ended chan struct{}
-
-	mu     sync.Mutex
-	result apiv1.Result
-}
-
-func converse(t *testing.T, s *runtimetest.Sandbox, req *apiv1.ExecRequest) *dialogue {
-	command, err := s.Process.Exec(t.Context(), req)
-	require.NoError(t, err)
-	return follow(t, command)
-}
-
-func follow(t *testing.T, command runtime.Command) *dialogue {
-	d := &dialogue{Command: command, t: t, ended: make(chan struct{})}
-	go func() {
-		defer close(d.ended)
-		_ = command.Follow(func(event *apiv1.ExecEvent) error { // the test looks for the exit
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			d.result.Stdout, d.result.Stderr = append(d.result.Stdout, event.Stdout...), append(d.result.Stderr, event.Stderr...)
-			d.result.ExitCode, d.result.Reason = event.Exit.GetExitCode(), event.Exit.GetReason()
-			return nil
-		})
-	}()
-	return d
-}
-
-func (d *dialogue) say(text string) {
-	_, err := d.WriteStdin(d.t.Context(), []byte(text), false)
-	require.NoError(d.t, err)
-}
-
-func (d *dialogue) hear(text string) {
-	d.t.Helper()
-	require.EventuallyWithT(d.t, func(t *assert.CollectT) {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		assert.Contains(t, string(d.result.Stdout), text, "stderr: %s", d.result.Stderr)
-	}, runtimetest.Patience/4, pollInterval)
-}
-
-func (d *dialogue) requireEnding(reason apiv1.Reason, exitCode int32) {
-	d.t.Helper()
-	<-d.ended
-	runtimetest.RequireEnding(d.t, &d.result, reason, exitCode)
-}
-
 func TestLiveStdin(t *testing.T) {
 	t.Parallel()
 	s, req := liveSandbox(t), shell("echo pid $$; cat /dev/stdin; echo closed")
 	req.Stdin, req.OpenStdin = []byte("first "), true
-	d := converse(t, s, req)
-	d.say("second ")
-	d.hear("first second ")
-	require.True(t, strings.HasPrefix(string(d.result.Stdout), "pid "+strconv.Itoa(int(d.Pid()))+"\n"))
+	d := s.Converse(req)
+	d.Say("second ")
+	d.Hear("first second ")
+	pid := d.Pid()
 	_, err := d.WriteStdin(t.Context(), []byte("last "), true)
 	require.NoError(t, err)
-	d.requireEnding(apiv1.Reason_completed, 0)
-	d.hear("second last closed")
+	d.RequireEnding(apiv1.Reason_completed, 0)
+	require.True(t, strings.HasPrefix(string(d.Wait().Stdout), "pid "+strconv.Itoa(int(pid))+"\n"))
+	d.Hear("second last closed")
 	_, err = d.WriteStdin(t.Context(), []byte("late"), false)
 	runtimetest.RequireCode(t, apiv1.Error_conflict, err)
 }
@@ -91,7 +39,7 @@ func TestAWriteToACommandThatIsNotReadingSaysHowFarItGot(t *testing.T) {
 	t.Parallel()
 	s, req := liveSandbox(t), shell("until [ -e go ]; do sleep 0.05; done; wc -c")
 	req.OpenStdin = true
-	d, data := converse(t, s, req), make([]byte, 4<<20)
+	d, data := s.Converse(req), make([]byte, 4<<20)
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
 	written, err := d.WriteStdin(ctx, data, true)
@@ -99,28 +47,28 @@ func TestAWriteToACommandThatIsNotReadingSaysHowFarItGot(t *testing.T) {
 	s.Output("touch go")
 	_, err = d.WriteStdin(t.Context(), data[written:], true)
 	require.NoError(t, err)
-	d.hear("4194304\n")
+	d.Hear("4194304\n")
 }
 
 func TestSignals(t *testing.T) {
 	t.Parallel()
 	s, mark := liveSandbox(t), marker()
-	d := converse(t, s, shell("trap 'echo caught' USR1; echo ready; while :; do sleep 0.05; done"))
-	d.hear("ready")
+	d := s.Converse(shell("trap 'echo caught' USR1; echo ready; while :; do sleep 0.05; done"))
+	d.Hear("ready")
 	d.Signal(int(syscall.SIGUSR1))
-	d.hear("caught")
+	d.Hear("caught")
 	d.Signal(int(syscall.SIGTERM))
-	d.requireEnding(apiv1.Reason_completed, 128+15)
+	d.RequireEnding(apiv1.Reason_completed, 128+15)
 
 	// One that comes before the program has been executed is not lost.
-	d = converse(t, s, &apiv1.ExecRequest{Command: []string{"sleep", "1000"}})
+	d = s.Converse(&apiv1.ExecRequest{Command: []string{"sleep", "1000"}})
 	d.Signal(int(syscall.SIGINT))
-	d.requireEnding(apiv1.Reason_completed, 128+2)
+	d.RequireEnding(apiv1.Reason_completed, 128+2)
 
-	d = converse(t, s, shell(hideDescendants(mark)+"sleep 1000"))
+	d = s.Converse(shell(hideDescendants(mark) + "sleep 1000"))
 	awaitSleepers(t, mark, hiddenDescendants)
 	d.Signal(sandbox.SIGKILL)
-	d.requireEnding(apiv1.Reason_killed, runtime.KilledExitCode)
+	d.RequireEnding(apiv1.Reason_killed, runtime.KilledExitCode)
 	require.Empty(t, sleepers(mark))
 }
 
@@ -152,12 +100,12 @@ time.sleep(%d)`
 			end(s, command)
 			s.Wait()
 
-			d := follow(t, command)
-			<-d.ended
-			require.Equal(t, count, strconv.Itoa(len(d.result.Stdout)), name)
-			require.Equal(t, "last words", string(d.result.Stderr), name)
+			d := runtimetest.Follow(t, command)
+			d.Wait()
+			require.Equal(t, count, strconv.Itoa(len(d.Wait().Stdout)), name)
+			require.Equal(t, "last words", string(d.Wait().Stderr), name)
 			if lingerSeconds > 0 {
-				d.requireEnding(apiv1.Reason_killed, runtime.KilledExitCode)
+				d.RequireEnding(apiv1.Reason_killed, runtime.KilledExitCode)
 			}
 		}
 	}
@@ -188,9 +136,9 @@ func TestACommandsLastOutputIsNotDroppedByASlowHost(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		signalAll(visitor, syscall.SIGCONT)
-		d := follow(t, command)
-		d.requireEnding(apiv1.Reason_completed, 0)
-		require.Equal(t, "last words\n", string(d.result.Stdout))
+		d := runtimetest.Follow(t, command)
+		d.RequireEnding(apiv1.Reason_completed, 0)
+		require.Equal(t, "last words\n", string(d.Wait().Stdout))
 	}
 }
 
@@ -199,20 +147,20 @@ func TestTerminals(t *testing.T) {
 	h := enclose(t, linux.Config{})
 	for _, writable := range []bool{false, true} {
 		s := h.Begin(&sandbox.Spec{Idle: true, WritableRoot: writable})
-		d := converse(t, s, &apiv1.ExecRequest{Command: []string{"bash", "--norc"}, Terminal: &apiv1.Terminal{Rows: 30}})
-		d.say("stty size; tty; echo to stderr | tr a-z A-Z >&2\n")
-		d.hear("30 80\r\n/dev/pts/0\r\nTO STDERR\r\n")
+		d := s.Converse(&apiv1.ExecRequest{Command: []string{"bash", "--norc"}, Terminal: &apiv1.Terminal{Rows: 30}})
+		d.Say("stty size; tty; echo to stderr | tr a-z A-Z >&2\n")
+		d.Hear("30 80\r\n/dev/pts/0\r\nTO STDERR\r\n")
 		d.Resize(&apiv1.Terminal{Rows: 50, Columns: 132})
-		d.say("until [ \"$(stty size)\" = '50 132' ]; do sleep 0.05; done; echo $((6 * 7)) resized\n")
-		d.hear("42 resized")
+		d.Say("until [ \"$(stty size)\" = '50 132' ]; do sleep 0.05; done; echo $((6 * 7)) resized\n")
+		d.Hear("42 resized")
 
 		mark := marker()
-		d.say("sleep " + mark + "\n")
+		d.Say("sleep " + mark + "\n")
 		awaitSleepers(t, mark, 1)
-		d.say("\x03")
+		d.Say("\x03")
 		awaitSleepers(t, mark, 0)
-		d.say("exit 3\n")
-		d.requireEnding(apiv1.Reason_completed, 3)
+		d.Say("exit 3\n")
+		d.RequireEnding(apiv1.Reason_completed, 3)
 
 		// None of the output is lost to an exit that follows at once.
 		result := s.Do(&apiv1.ExecRequest{Command: []string{"head", "-c", "1000000", "/dev/zero"}, Terminal: &apiv1.Terminal{}})
@@ -248,7 +196,7 @@ func TestAWriteThatALossCutsShortSaysLost(t *testing.T) {
 		s, req := h.Begin(runtimetest.Command("sleep", mark)), shell("sleep 1000")
 		init := parent(awaitSleepers(t, mark, 1)[0])
 		req.OpenStdin = true
-		d := converse(t, s, req)
+		d := s.Converse(req)
 		if byFence {
 			require.NoError(t, h.Extend(time.Now().Add(time.Second)))
 		} else {
@@ -303,6 +251,6 @@ func TestAKillThatComesAsItsCommandEndsSparesTheNext(t *testing.T) {
 			command.Signal(sandbox.SIGKILL)
 			return nil
 		}))
-		converse(t, s, shell("true")).requireEnding(apiv1.Reason_completed, 0)
+		s.Converse(shell("true")).RequireEnding(apiv1.Reason_completed, 0)
 	}
 }

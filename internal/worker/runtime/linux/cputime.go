@@ -2,23 +2,20 @@ package linux
 
 import (
 	"context"
-	"fmt"
 	"math"
 	goruntime "runtime"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/cgroup"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/meter"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/threads"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/tracing"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/verdict"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
-
-// The verdict of cpu_time_s goes by the CPU time that a program has used when it ends, so it does not depend on how soon
-// the worker kills it.
 
 // A cpuBudget is the cpu_time_s of a sandbox or a command. It is nil if there is none.
 type cpuBudget struct {
@@ -53,24 +50,19 @@ func (b *cpuBudget) enforce(ctx context.Context, limitCores float64, used func()
 	}
 }
 
-// judge completes an ending that has its usage.
-func (b *cpuBudget) judge(ending *apiv1.Result) {
-	if b == nil || ending.Usage == nil {
-		return
+func (b *cpuBudget) evidence() verdict.CPUBudget {
+	if b == nil {
+		return verdict.CPUBudget{}
 	}
-	killedAt := time.Duration(b.killedAt.Load())
-	ending.Usage.CpuS = max(ending.Usage.CpuS, killedAt.Seconds())
-	othersDoing := ending.Reason == apiv1.Reason_failed_to_start || ending.Reason == apiv1.Reason_killed && killedAt == 0
-	if ending.Usage.CpuS > b.limit.Seconds() && !othersDoing {
-		ending.Reason, ending.ExitCode = apiv1.Reason_cpu_limit, runtime.KilledExitCode
-	}
+	return verdict.CPUBudget{Limit: b.limit, KilledAt: time.Duration(b.killedAt.Load())}
 }
 
-func (p *process) limitCPUTime() {
-	if c := p.slot.cgroups; p.cpuBudget != nil && c != nil {
-		go p.cpuBudget.enforce(p.live, p.stalls.limitCores, func() time.Duration {
-			used, _ := c.cpuUsed() // the next reading may succeed
-			return max(used-p.usageBefore.cpu, 0)
+func (s *startup) limitCPUTime() {
+	p := s.process
+	if c := p.slot.Cgroups; p.cpuBudget != nil && c != nil {
+		go p.cpuBudget.enforce(p.live, p.stalls.LimitCores, func() time.Duration {
+			used, _ := c.CPUUsed() // the next reading may succeed
+			return p.imports.cpuOfProgram(used - p.usageBefore.CPU)
 		}, p.Kill)
 	}
 }
@@ -78,36 +70,36 @@ func (p *process) limitCPUTime() {
 // limitCPUTime goes on until stop is called.
 func (c *command) limitCPUTime() (stop func()) {
 	p := c.process
-	if c.cpuBudget == nil || p.slot.cgroups == nil {
+	if c.cpuBudget == nil || p.slot.Cgroups == nil {
 		return func() {}
 	}
 	ctx, stop := context.WithCancel(p.live)
 	reapedAtFirst := time.Duration(math.MaxInt64) // which may all be earlier commands'
-	go c.cpuBudget.enforce(ctx, p.stalls.limitCores, func() time.Duration {
+	go c.cpuBudget.enforce(ctx, p.stalls.LimitCores, func() time.Duration {
 		ofEnded, _ := c.cpuOfEnded()
 		ifAlone := c.cpuIfAlone() // these first, so that they are from before the command's end
-		live, reaped, found := p.slot.cgroups.cpuOfCommand(c.pid)
+		live, reaped, found := threads.CPUOfCommand(p.slot.Cgroups, c.pid)
 		if !found {
 			return 0
 		}
 		reapedAtFirst = min(reapedAtFirst, reaped)
 		return max(live+reaped-reapedAtFirst, ifAlone, ofEnded)
-	}, c.hangUp)
+	}, c.killDescendants)
 	return stop
 }
 
-func (c *command) judgeCPUTime(ending *apiv1.Result) {
+// completeCPUTime adds what the ending of a command that has a budget may have missed.
+func (c *command) completeCPUTime(ending *apiv1.Result) {
 	if c.cpuBudget != nil && ending.Usage != nil {
 		ifAlone := c.cpuIfAlone()
 		ofEnded, sinceLastEnded := c.cpuOfEnded()
 		// Its orphans may have run on since its end, and for long if the worker was paused.
 		sinceEnd := time.Since(time.UnixMicro(ending.EndedUs))
 		mostIn := func(d time.Duration) float64 {
-			return max(min(d.Seconds()*float64(goruntime.NumCPU()), (d+2*cpuPeriod).Seconds()*c.process.stalls.limitCores), 0)
+			return max(min(d.Seconds()*float64(goruntime.NumCPU()), (d+2*cgroup.CPUPeriod).Seconds()*c.process.stalls.LimitCores), 0)
 		}
 		ending.Usage.CpuS = max(ending.Usage.CpuS, ifAlone.Seconds()-mostIn(sinceEnd), ofEnded.Seconds()-mostIn(sinceEnd-sinceLastEnded))
 	}
-	c.cpuBudget.judge(ending)
 }
 
 // meterEnded is called just before a command begins. cpuOfEnded is the time of its threads that have ended, by the tracer.
@@ -126,16 +118,16 @@ func (c *command) meterEnded(p *process) (cpuOfEnded func() (used, sinceLastEnde
 // So cpuIfAlone returns all that the sandbox has used since, or 0 if anything else may have run in it.
 func (p *process) meterCommand() (cpuIfAlone func() time.Duration) {
 	const helpersTime = 10 * time.Millisecond // which they may spend in the cgroup
-	c := p.slot.cgroups
+	c := p.slot.Cgroups
 	visits := p.visitsEver.Load()
 	if c == nil || p.visits.Load() > 1 {
 		return func() time.Duration { return 0 }
 	}
-	others, _ := c.threadsSince(nil)
-	before, errBefore := c.cpuUsed()
+	others, _ := meter.ThreadsSince(c, nil)
+	before, errBefore := c.CPUUsed()
 	return func() time.Duration {
-		used, err := c.cpuUsed()
-		now, _ := c.threadsSince(others)
+		used, err := c.CPUUsed()
+		now, _ := meter.ThreadsSince(c, others)
 		for tid, times := range others {
 			if now[tid] != times {
 				return 0
@@ -146,55 +138,4 @@ func (p *process) meterCommand() (cpuIfAlone func() time.Duration) {
 		}
 		return used - before - helpersTime
 	}
-}
-
-// cpuOfCommand takes its pid inside the sandbox. Its visitor adopts its orphans, so its processes are that one's descendants.
-// reaped is of all that the visitor has ever reaped.
-func (c *cgroups) cpuOfCommand(pid uint32) (live, reaped time.Duration, found bool) {
-	members, _ := c.members() // the next reading may succeed
-	children, visitor := map[int][]int{}, 0
-	isMember := map[int]bool{}
-	for _, member := range members {
-		isMember[member] = true
-	}
-	for _, member := range members {
-		parent, _, _ := processTimes(member)
-		children[parent] = append(children[parent], member)
-		if !isMember[parent] && innermostPid(member) == fmt.Sprint(pid) {
-			visitor = parent
-		}
-	}
-	if visitor == 0 {
-		return 0, 0, false
-	}
-	// Parents are read before their children, so that one which is reaped meanwhile is not counted twice.
-	_, _, reaped = processTimes(visitor)
-	for next := children[visitor]; len(next) > 0; next = append(next[1:], children[next[0]]...) {
-		_, own, ofChildren := processTimes(next[0])
-		live += own + ofChildren
-	}
-	return live, reaped, true
-}
-
-// processTimes returns zeros for a process that has gone.
-func processTimes(pid int) (parent int, own, reaped time.Duration) {
-	const ppid, utime, stime, cutime, cstime = 1, 11, 12, 13, 14 // after the name, in proc_pid_stat(5)
-	const tick = 10 * time.Millisecond
-	stat, _ := readAll(fmt.Sprint("/proc/", pid, "/stat"))
-	fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:]))
-	if len(fields) <= cstime {
-		return 0, 0, 0
-	}
-	field := func(i int) int {
-		number, _ := strconv.Atoi(fields[i])
-		return number
-	}
-	return field(ppid), time.Duration(field(utime)+field(stime)) * tick, time.Duration(field(cutime)+field(cstime)) * tick
-}
-
-func innermostPid(pid int) string {
-	status, _ := readAll(fmt.Sprint("/proc/", pid, "/status"))
-	_, rest, _ := strings.Cut(string(status), "\nNSpid:")
-	line, _, _ := strings.Cut(rest, "\n")
-	return line[strings.LastIndexByte(line, '\t')+1:]
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/cgroup"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/container"
 )
 
 // A killed process holds its files and locks until it has had a CPU to die on. So a result waits for deaths for as long as
@@ -25,28 +27,27 @@ type slowDeathWatch struct {
 }
 
 // noteSlowDeath answers the init's report, on an eventfd that makes it stop waiting. If the worker had no descriptor for that, the init asks again.
-func (p *process) noteSlowDeath(w *slowDeathWatch, stopWaiting *os.File) {
+func (t *teardown) noteSlowDeath(w *slowDeathWatch, stopWaiting *os.File) {
+	p := t.process
 	defer stopWaiting.Close()
 	_, _ = p.vouch() // so that calls hear of a loss, and not of an end
-	p.end(runtime.ErrEnded)
-	p.slot.forgiveDebt() // a process that is throttled cannot begin to die
-	if w.isOwnDoing(p.slot.cgroups) || time.Since(w.since) > longImageWait && p.container.imageIsStuck() {
+	p.life.moveTo(stageDying, runtime.ErrEnded)
+	p.slot.ForgiveDebt() // a process that is throttled cannot begin to die
+	if w.isOwnDoing(p.slot.Cgroups) || time.Since(w.since) > container.LongImageWait && p.container.ImageIsStuck() {
 		_, _ = stopWaiting.Write(binary.NativeEndian.AppendUint64(nil, 1))
 	}
 }
 
-func (w *slowDeathWatch) isOwnDoing(c *cgroups) bool {
+func (w *slowDeathWatch) isOwnDoing(c *cgroup.Group) bool {
 	if w.since.IsZero() {
 		w.since = time.Now()
 	}
-	if c == nil || !c.countsCPU() {
+	if c == nil || !c.CountsCPU() {
 		return time.Since(w.since) > timing.ShortDeathWait/2 // the init's next report would be too late
 	}
-	used, err := c.cpuUsed()
+	used, err := c.CPUUsed()
 	if err == nil && !w.measured {
 		w.cpuBefore, w.measured = used, true
 	}
 	return err == nil && used-w.cpuBefore >= costlyDeath
 }
-
-func (c *cgroups) countsCPU() bool { return c.v2 || exists(c.dirs[c.usageAt]+"/cpuacct.usage") }

@@ -177,11 +177,52 @@ func TestAStarvedRunnerThatGivesUpOnATestIsNotScoredThoughItExitsWithZero(t *tes
 	}
 }
 
+func TestAStarvedRunnerWhoseOutputIsItsVerdictIsNotScored(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h, script := enclose(t, linux.Config{}), shell(untilGo+"echo failed")
+	script.OutputIsVerdict = true
+	job, agent := h.Begin(&sandbox.Spec{Command: script.Command, OutputIsVerdict: true}), h.Begin(&sandbox.Spec{Idle: true})
+	command, err := agent.Process.Exec(t.Context(), script)
+	require.NoError(t, err)
+	for _, s := range []*runtimetest.Sandbox{job, agent} {
+		linux.Starve(s.Process)
+		_ = s.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may end before the answer
+	}
+	for _, outcome := range []sandbox.Outcome{job.Wait(), exitOf(t, command)} {
+		require.Zero(t, outcome.GetExitCode())
+		require.NotEmpty(t, outcome.GetUnscorable())
+	}
+}
+
+func TestAStarvedProgramThatDiesAtItsOwnLimitIsScored(t *testing.T) {
+	needTracing(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{})
+	const tooMuch = "dd if=/dev/zero of=/dev/null bs=200M count=1; "
+	for script, unscorable := range map[string]string{
+		"sleep 0.6; " + tooMuch + "exit $?":      "",
+		tooMuch + "timeout -s KILL 0.1 sleep 60": sandbox.Starved,
+		tooMuch + "exit 1":                       sandbox.Starved,
+	} {
+		spec := runtimetest.Shell(untilGo + script)
+		spec.MemoryMib = 32
+		job := h.Begin(spec)
+		linux.Starve(job.Process)
+		_ = job.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may end before the answer
+		result := job.Wait()
+		require.Equal(t, apiv1.Reason_out_of_memory, result.Reason, script)
+		if result.Unscorable != sandbox.Frozen {
+			require.Equal(t, unscorable, result.Unscorable, script)
+		}
+	}
+}
+
 func TestACommandThatEndsAfterItsDeadlineLeavesNoChildren(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	s, child, first := enclose(t, linux.Config{}).Begin(&sandbox.Spec{Idle: true}), marker(), marker()
-	command := execute(t, s, fmt.Sprintf(`setsid sleep %s >/dev/null 2>&1 & exec python3 -S -c '
+	command := execute(t, s, fmt.Sprintf(`timeout 1000 sleep %s >/dev/null 2>&1 & exec python3 -S -c '
 import os, time
 while time.process_time() < 0.3: pass
 os.execlp("sleep", "sleep", "%s")'`, child, first))

@@ -184,6 +184,20 @@ func TestATimeoutAfterTheDiskStalledIsNotThePrograms(t *testing.T) {
 	runtimetest.RequireEnding(t, later.Wait(), apiv1.Reason_timeout, runtime.KilledExitCode)
 }
 
+// It dies at its limit of memory, as a program would whose queue to the disk had grown.
+func TestAFailureAfterTheDiskStalledBetweenTwoLooksIsNotScored(t *testing.T) {
+	r := newDiskRig(t)
+	s := r.begin("until [ -e /dev/shm/go ]; do sleep 0.05; done; dd if=/dev/zero of=log bs=1M count=1 oflag=direct; exec dd if=/dev/zero of=/dev/null bs=64M count=1")
+	linux.LookNoMore(s.Process)
+	const freeze, thaw = 0xc0045877, 0xc0045878 // FIFREEZE and FITHAW
+	require.NoError(t, unix.IoctlSetInt(int(r.disk.Fd()), freeze, 0))
+	defer unix.IoctlSetInt(int(r.disk.Fd()), thaw, 0)
+	require.NoError(t, s.WriteFile(t.Context(), &apiv1.File{Path: "/dev/shm/go"}))
+	require.Eventually(t, func() bool { return linux.IsStarved(s.Process) }, runtimetest.Patience, pollInterval)
+	require.NoError(t, unix.IoctlSetInt(int(r.disk.Fd()), thaw, 0))
+	require.NotEmpty(t, s.Wait().Unscorable)
+}
+
 func TestAKillFromTheHostOfAnyUserOfAnImageLosesIt(t *testing.T) {
 	needTracing(t)
 	r, mark := newDiskRig(t), marker()

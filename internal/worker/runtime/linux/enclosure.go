@@ -1,60 +1,48 @@
 package linux
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"maps"
-	"os"
-	"os/exec"
 	goruntime "runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/awake"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/fence"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/guard"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/hostlimits"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/meter"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/pool"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/pulse"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/rootfs"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/supplies"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/wire"
 )
 
 const cpusPerSpawner, maxSpawners = 8, 4
 
-// holderPatience outlasts a holder's fence, unless it has been stopped: see helper/src/holder.c.
-const holderPatience = 1600 * time.Millisecond
-
-// An enclosure is a holder, its spawner, and the pid namespace that the spawner is pid 1 of.
+// An enclosure is a holder, and a pid namespace with an anchor and a spawner: see package helper.
 type enclosure struct {
 	*linuxRuntime
-	holder  *exec.Cmd
-	lease   channel // to the holder
-	spawner channel
-	pidfd   *os.File        // the spawner's
-	reaped  chan struct{}   // closed once the holder has been waited for
-	broken  context.Context // ends once the spawner has begun to die
-	empty   chan struct{}   // closed once it, and so every sandbox, is gone
+	*fence.Fence
 
 	namespace   uint32 // the inode of its pid namespace
 	isForSpares bool   // see stockUp
 
-	forks   forkRefusals
-	awake   awakeClock
-	cpus    hostCPUs
-	pings   pings
-	guard   guard
-	changes rootChanges
-	drawn   chan struct{}  // a start has taken from the pools
-	users   sync.WaitGroup // starts in flight, and calls of done that are still owed
+	forks   hostlimits.ForkRefusals
+	awake   awake.Clock
+	cpus    meter.HostCPUs
+	guard   guard.Guard
+	changes rootfs.Changes
+	stocker *pool.Stocker
+
+	templates leanTemplates
 
 	recentRuns  recentRuns
-	occupancy   occupancy
+	quotaPulse  *pulse.Pulse
 	connections atomic.Int64 // into and out of its sandboxes
-
-	renewing sync.Mutex // held while talking to the holder; taken before mu
-	mu       sync.Mutex
-	deadline time.Time
-	closed   bool
 }
 
 func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
@@ -62,20 +50,18 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.measureKernelLimits()
-	e.measureDisk()
-	e.warnOfProcessLimit()
-	e.users.Go(func() { keepMeasuring(e.broken, e.measureKernelLimits) })
-	e.users.Go(func() { keepMeasuring(e.broken, e.measureVolumes) })
-	go keepMeasuring(e.broken, e.measureDisk)
-	e.users.Go(func() { e.awake.run(e.broken, &e.occupancy) })
-	e.users.Go(func() { e.guard.run(e.broken, r.slots.cgroups, &e.occupancy) })
-	e.users.Go(func() { e.changes.run(e.broken, &e.occupancy) })
-	e.users.Go(e.keepSpares)
-	e.users.Go(e.followForecast)
-	e.users.Go(e.sweepInits)
-	e.users.Go(e.favourLateRenewals)
-	e.users.Go(func() { r.slots.shared.watch(e.broken, r.slots.cgroups) })
+	measureKernelLimits := func() { e.MeasureKernelLimits(&e.forks) }
+	measureKernelLimits()
+	e.MeasureDisk()
+	e.WarnOfProcessLimit(e.logger)
+	e.Users.Go(func() { supplies.KeepMeasuring(e.Broken, measureKernelLimits) })
+	e.Users.Go(func() { supplies.KeepMeasuring(e.Broken, e.MeasureVolumes) })
+	go supplies.KeepMeasuring(e.Broken, e.MeasureDisk)
+	e.Users.Go(func() { e.awake.Run(e.Broken) })
+	e.Users.Go(func() { e.guard.Run(e.Broken, r.slots.Cgroups) })
+	e.Users.Go(func() { e.changes.Run(e.Broken) })
+	e.Users.Go(e.keepStocked)
+	e.Users.Go(func() { r.slots.Shared.Watch(e.Broken, r.slots.Cgroups, e.quotaPulse) })
 	return e, nil
 }
 
@@ -83,229 +69,85 @@ func (r *linuxRuntime) enclose(deadline time.Time) (*enclosure, error) {
 	if e := r.takeStocked(deadline); e != nil {
 		return e, nil
 	}
+	config := fence.Config{Program: r.program, DirLock: r.dirLock, Dock: r.dock.File, Cgroups: r.slots.Cgroups, Rootless: r.rootless}
+	started := fence.New(deadline)
+	if err := started.StartHolder(config); err != nil {
+		return nil, err
+	}
 	e := &enclosure{
-		linuxRuntime: r, deadline: deadline,
-		reaped: make(chan struct{}), empty: make(chan struct{}),
-		drawn: make(chan struct{}, 1),
-		forks: forkRefusals{proc: "/proc"},
+		linuxRuntime: r, Fence: started,
+		forks: hostlimits.ForkRefusals{Proc: "/proc"},
+		cpus:  meter.HostCPUs{Shared: r.cpuSample},
 	}
-	if err := e.startHolder(); err != nil {
-		if r.rootless {
-			err = fmt.Errorf("%w (without root, sandboxes need unprivileged user namespaces)", err)
-		}
-		return nil, fmt.Errorf("start the fence's holder: %w", err)
-	}
+	e.stocker = e.newStocker()
+	e.beginPulses()
 	if err := e.setUp(); err != nil {
-		e.endHolder()
+		e.EndHolder()
+		e.changes.Close()
+		e.templates.release()
 		return nil, fmt.Errorf("set up the sandboxes' spawner: %w", err)
 	}
-	var noteBroken func()
-	e.broken, noteBroken = context.WithCancel(context.Background())
-	go e.watchSpawner(noteBroken)
 	return e, nil
 }
 
-func (e *enclosure) startHolder() (err error) {
-	var theirs [2]*os.File
-	for i, c := range []*channel{&e.lease, &e.spawner} {
-		var fd int
-		*c, fd, err = newChannel()
-		if err != nil {
-			e.lease.Close()
-			return err
-		}
-		theirs[i] = os.NewFile(uintptr(fd), "worker")
-		defer theirs[i].Close()
+func (e *enclosure) setUp() error {
+	q := wire.NewRequest()
+	q.Flag(e.rootless)
+	q.Flag(e.lean)
+	q.Number(int64(min((goruntime.NumCPU()+cpusPerSpawner-1)/cpusPerSpawner, maxSpawners)))
+	if err := e.describeSys(q); err != nil {
+		return err
 	}
-	e.holder = &exec.Cmd{
-		Path: "/proc/self/fd/7", Args: []string{"swarmbox-helper"}, Env: []string{}, Dir: "/",
-		ExtraFiles:  []*os.File{theirs[0], theirs[1], e.dirLock, e.dock.file, e.program}, // 3 to 7
-		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL},
+	q.Number(int64(len(e.roots)))
+	var roots []*rootfs.Root
+	for _, name := range slices.Sorted(maps.Keys(e.roots)) {
+		rootfs.WriteRecipe(q, e.roots[name].Template)
+		roots = append(roots, e.roots[name])
 	}
-	if attr := e.holder.SysProcAttr; e.rootless {
-		attr.Cloneflags = unix.CLONE_NEWUSER | unix.CLONE_NEWNS
-		attr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
-		attr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
+	rootfs.WriteViews(q, roots, e.dock.FirstUID)
+	ready, err := e.templates.take(e.Spawner, q)
+	e.changes.Begin(ready.File, roots)
+	if err == nil && ready.File == nil && roots[0].View != nil {
+		err = wire.ErrNoDescriptor
 	}
-	started := make(chan error)
-	go func() {
-		// The kernel sends Pdeathsig when the parent thread ends, so this one is kept.
-		goruntime.LockOSThread()
-		defer goruntime.UnlockOSThread()
-		defer close(e.reaped)
-		err := e.holder.Start()
-		started <- err
-		if err == nil {
-			_ = e.holder.Wait() // how it ended makes no difference
-		}
-	}()
-	if err = <-started; err != nil {
-		e.lease.Close()
-		e.spawner.Close()
+	pid, err := e.Arm(err)
+	if err != nil {
+		return err
+	}
+	if c := e.slots.Cgroups; c != nil {
+		_ = c.Shares().ResetHost() // the helpers' cgroup may be new
+	}
+	e.forks.Spawner = pid
+	e.findNamespace(pid)
+	return nil
+}
+
+func (e *enclosure) Extend(deadline time.Time) error {
+	err := e.Fence.Extend(deadline)
+	if e.ticks.TakeTurn() {
+		go func() { e.ticks.MeasureStolen(e.cpus.Sample(meter.MeasureStolenEvery/2).Cpus, e.host) }()
 	}
 	return err
 }
 
-func (e *enclosure) setUp() error {
-	q := newRequest()
-	q.flag(e.rootless)
-	q.flag(e.lean)
-	q.number(int64(min(1+goruntime.NumCPU()/cpusPerSpawner, maxSpawners)))
-	if err := e.describeSys(q); err != nil {
-		return err
-	}
-	q.number(int64(len(e.roots)))
-	var roots []*root
-	for _, name := range slices.Sorted(maps.Keys(e.roots)) {
-		q.recipe(e.roots[name].template)
-		roots = append(roots, e.roots[name])
-	}
-	q.views(roots, e.dock.firstUID)
-	ready, err := e.spawner.call(q)
-	e.changes.begin(ready.file, roots)
-	if err == nil && ready.file == nil && roots[0].view != nil {
-		err = errNoDescriptor
-	}
-	_ = e.lease.send(hurryRequest(e.slots.cgroups)) // if the holder has gone, the next call says so
-	// The holder's answer also shows that it was alive when the spawner tied its life to it.
-	pid, holderErr := e.setTimer(e.deadline)
-	if _, failed := errors.AsType[*failure](holderErr); failed {
-		return holderErr
-	} else if err != nil {
-		return err
-	} else if holderErr != nil {
-		return runtime.ErrFenced
-	}
-	e.forks.spawner = pid
-	e.findNamespace(pid)
-	fd, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
-	if err != nil {
-		return os.NewSyscallError("pidfd_open", err)
-	}
-	e.pidfd = os.NewFile(uintptr(fd), "spawner")
-	return nil
-}
-
-// setTimer tells the holder when to fence. It answers with the spawner's pid.
-func (e *enclosure) setTimer(deadline time.Time) (pid int, err error) {
-	// Reading the kernel's clock first means that a pause here makes the fence early, never late.
-	now := clockNs(unix.CLOCK_BOOTTIME)
-	q := newRequest()
-	q.number(max(1, now+int64(time.Until(deadline)))) // 0 would disarm it
-	answer, err := e.lease.call(q)
-	return int(answer.value), err
-}
-
-func (e *enclosure) watchSpawner(noteBroken func()) {
-	for _, err := e.spawner.receive(); err == nil; _, err = e.spawner.receive() { // until it dies
-		e.pings.noteAnswer()
-	}
-	noteBroken()
-	// A pid 1 has not ended until the rest of its namespace has.
-	raw, _ := e.pidfd.SyscallConn()
-	_ = raw.Read(func(fd uintptr) bool {
-		for {
-			if ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0); err != unix.EINTR {
-				return ready > 0
-			}
-		}
-	})
-	close(e.empty)
-}
-
-// fenced goes by the clock as well, since on a host that has just been thawed the holder may not
-// have died yet.
-func (e *enclosure) fenced() bool {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.fencedLocked()
-}
-
-func (e *enclosure) fencedLocked() bool {
-	return e.broken.Err() != nil || e.closed || !time.Now().Before(e.deadline)
-}
-
-// fenceExplains says whether it was the fence that made an init vanish.
-func (e *enclosure) fenceExplains() bool {
-	// The spawner's socket closes before any init is killed, but we may hear of them in either order.
-	const hearingTime = time.Second
-	select {
-	case <-e.broken.Done():
-		return true
-	case <-time.After(hearingTime):
-		return e.fenced()
-	}
-}
-
-func (e *enclosure) Extend(deadline time.Time) error {
-	e.renewing.Lock()
-	defer e.renewing.Unlock()
-	if e.fenced() {
-		return runtime.ErrFenced
-	}
-	_, err := e.setTimer(deadline)
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if err != nil || e.fencedLocked() {
-		// Somebody may have seen the old deadline pass, so it stands, even if the holder has the new one.
-		e.closeLocked()
-		return runtime.ErrFenced
-	}
-	e.deadline = deadline
-	return nil
-}
-
-// use keeps Close waiting until users.Done is called.
-func (e *enclosure) use() error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.fencedLocked() {
-		return runtime.ErrFenced
-	}
-	e.users.Add(1)
-	return nil
-}
-
-func (e *enclosure) closeLocked() {
-	e.closed = true
-	e.lease.hangUp() // which starts the fence, if the deadline has not
-}
-
 func (e *enclosure) Close() error {
-	e.mu.Lock()
-	e.closeLocked()
-	e.mu.Unlock()
-	select {
-	case <-e.reaped:
-	case <-time.After(holderPatience):
-		_ = e.holder.Process.Kill()
-	}
-	<-e.empty
-	e.users.Wait()
-	for _, kept := range e.slots.takeInits(func(*slot) bool { return true }) {
+	isClean := e.Stop()
+	for _, kept := range e.slots.TakeInits(func(*pool.Slot) bool { return true }) {
 		kept.Close()
 	}
-	e.endHolder()
-	e.pidfd.Close()
-	e.forks.close()
+	e.changes.Close()
+	e.forks.Close()
+	e.clearing.Go(e.templates.release)
 	if !e.isForSpares { // the next has templates of its own, which may be newer
-		_ = e.views.close()
+		e.slots.DropNamespaces()
 	}
-	if c := e.slots.cgroups; c != nil && !e.holder.ProcessState.Success() {
-		_ = c.weigh() // it may have been killed with them raised; the next fence would also do this
+	if c := e.slots.Cgroups; c != nil && !isClean {
+		_ = c.Shares().Reset() // it may have been killed with them raised; the next fence would also do this
 	} else if c != nil {
-		_ = c.weighAll() // it has put back the weight that suited the host when it began
+		_ = c.Shares().ResetHost() // it has put back the weight that suited the host when it began
 	}
 	if e.rootless { // they belong to the holder's user namespace
-		return e.networks.close()
+		e.slots.Networks.Trim(0)
 	}
 	return nil
-}
-
-func (e *enclosure) endHolder() {
-	_ = e.holder.Process.Kill() // it may be dead already
-	<-e.reaped
-	e.lease.Close()
-	e.spawner.Close()
-	e.changes.opens.Close()
 }

@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/process/autogroup"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
@@ -303,22 +303,87 @@ func cgroupOf(pid int, controller string) string {
 	return "/sys/fs/cgroup" + strings.TrimSpace(strings.TrimPrefix(lines, "0::"))
 }
 
-func TestAWorkerWhoseRenewalIsLateGoesBeforeItsHelpers(t *testing.T) {
+// A process that is frozen under v1 cannot die, like one that waits for a lock of a starved kernel.
+func freezeUntilCleanup(t *testing.T, set func(string, any), pids ...int) {
+	t.Cleanup(func() { set("freezer.state", "THAWED") })
+	for _, pid := range pids {
+		set("cgroup.procs", pid)
+	}
+	set("freezer.state", "FROZEN")
+}
+
+func TestAStartThatIsHeldUpPastTheDeadlineNeverRuns(t *testing.T) {
+	for name, holderRuns := range map[string]bool{"after the holder's kills": true, "while the holder cannot run": false} {
+		t.Run(name, func(t *testing.T) {
+			_, set := newFreezer(t)
+			h, mark, never := enclose(t, linux.Config{Lean: true}), marker(), marker()
+			h.Begin(runtimetest.Command("sleep", mark))
+			helpers := family(holderOf(t, mark))
+			holder, anchor, rest := helpers[0], helpers[1], helpers[2:]
+			signalAll(rest, syscall.SIGSTOP)
+			require.Eventually(t, func() bool { return !h.Responds(t.Context(), 100*time.Millisecond) }, runtimetest.Patience, pollInterval)
+			spec, failed := runtimetest.Command("sleep", never), make(chan error, 1)
+			require.NoError(t, sandbox.Normalize(spec))
+			go func() {
+				_, err := h.Start(context.Background(), sandbox.ID{}, spec, func(*apiv1.Result) {}, func() {})
+				failed <- err
+			}()
+
+			deadline := time.Now().Add(2 * time.Second)
+			require.NoError(t, h.Extend(deadline))
+			if holderRuns {
+				freezeUntilCleanup(t, set, anchor)
+				awaitSleepers(t, mark, 0)
+			} else {
+				freezeUntilCleanup(t, set, anchor, holder)
+			}
+			time.Sleep(time.Until(deadline))
+			signalAll(rest, syscall.SIGCONT)
+			err := <-failed
+			require.Error(t, err)
+			require.NotErrorIs(t, err, runtime.ErrProgramsFault)
+			require.Empty(t, sleepers(never))
+		})
+	}
+}
+
+func TestTheFenceDoesNotWaitForASpawnerThatCannotDie(t *testing.T) {
+	_, set := newFreezer(t)
+	h, mark := enclose(t, linux.Config{}), marker()
+	h.Begin(runtimetest.Command("sleep", mark))
+	holder, spawner := holderOf(t, mark), parent(parent(awaitSleepers(t, mark, 1)[0]))
+	var spawners []int
+	for ; parent(spawner) != holder; spawner = parent(spawner) {
+		spawners = append(spawners, spawner)
+	}
+	require.NotEmpty(t, spawners, "a spawner is pid 1")
+	freezeUntilCleanup(t, set, spawners...)
+	require.NoError(t, syscall.Kill(holder, syscall.SIGKILL))
+	awaitSleepers(t, mark, 0)
+}
+
+func TestWorkersHelpersAndSandboxesHaveAShareOfTheCPUEach(t *testing.T) {
 	needRoot(t)
 	if !inOwnProcess(t) {
 		return
 	}
-	priority := func() int {
-		now, _ := syscall.Getpriority(syscall.PRIO_PROCESS, os.Getpid())
-		return now
+	r, mark := open(t, linux.Config{Slots: 1}), marker()
+	require.NoError(t, linux.JoinAsOneOfMany(r))
+	usual, _ := syscall.Getpriority(syscall.PRIO_PROCESS, 0)
+	defer autogroup.BoostSelf()() // as a witness is
+	h := runtimetest.Enclose(t, r, time.Hour)
+	h.Begin(runtimetest.Command("sleep", mark))
+	program := awaitSleepers(t, mark, 1)[0]
+	inherited := filepath.Dir(filepath.Dir(filepath.Dir(cgroupOf(program, "cpu"))))
+	require.Equal(t, inherited+"/swarmbox-nodes", cgroupOf(os.Getpid(), "cpu"))
+	require.Equal(t, inherited+"/swarmbox-helpers", cgroupOf(parent(program), "cpu"))
+	programs, _ := syscall.Getpriority(syscall.PRIO_PROCESS, program)
+	require.Equal(t, usual, programs)
+	if _, err := os.Stat(inherited + "/tasks"); err == nil { // v1
+		own, _ := syscall.Getpriority(syscall.PRIO_PROCESS, os.Getpid())
+		require.Greater(t, own, usual)
+		for _, pid := range family(holderOf(t, mark))[:2] {
+			require.Equal(t, inherited, filepath.Clean(cgroupOf(pid, "cpu")), "the fence is outside them")
+		}
 	}
-	usual := priority()
-	e, err := open(t, linux.Config{Slots: 1, OwnsProcess: true}).Enclose(time.Now().Add(timing.Lease))
-	require.NoError(t, err)
-	defer e.Close()
-	require.Eventually(t, func() bool {
-		return e.Extend(time.Now().Add(timing.Lease-timing.QuietAfter)) == nil && priority() > usual
-	}, runtimetest.Patience, pollInterval)
-	require.NoError(t, e.Extend(time.Now().Add(time.Hour)))
-	require.Eventually(t, func() bool { return priority() == usual }, runtimetest.Patience, pollInterval)
 }

@@ -1,17 +1,23 @@
 package linux
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/container"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/kernel"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/threads"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/wire"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -24,64 +30,72 @@ var errHeldUp = sandbox.Conflict("the sandbox's own programs held up the call fo
 
 var errWriteCutShort = errors.New("a write was cut short at its end, so an output file may be torn")
 
+// fileCalls are the reads and writes of one sandbox's files.
+type fileCalls struct {
+	process *process
+	writes  atomic.Int32 // that are in progress, or were cut short in place
+}
+
 // ReadFile writes what serve_read reads, in helper/src/visitor.c.
 func (p *process) ReadFile(ctx context.Context, req *apiv1.ReadFileRequest, emit func(*nodev1.FilePiece) error) error {
-	if err := p.container.checkUser(req.User); err != nil {
+	if err := p.container.CheckUser(req.User); err != nil {
 		return err
 	}
-	q := newRequest()
-	q.number(visitReadFile)
-	q.text(p.container.userFor(req.User))
-	q.text(p.container.locate(req.Path))
-	q.number(sandbox.MaxFileBytes)
-	return p.visitFile(ctx, q, func(f frame) error {
-		if f.kind == frameFile {
-			return emit(&nodev1.FilePiece{Size: uint64(f.value >> 1), Executable: f.value&1 == 1})
+	q := wire.NewRequest()
+	q.Number(visitReadFile)
+	q.Text(p.container.UserFor(req.User))
+	q.Text(p.container.Locate(req.Path))
+	q.Number(cmp.Or(int64(req.MaxBytes), sandbox.MaxFileBytes))
+	if q.Flag(req.MaxBytes > 0); req.MaxBytes > 0 {
+		q.Number(int64(req.Offset))
+	}
+	return p.files.visitFile(ctx, q, fileTime, func(f wire.Frame) error {
+		if f.Kind != wire.FrameFile {
+			return emit(&nodev1.FilePiece{Content: f.Body})
 		}
-		return emit(&nodev1.FilePiece{Content: f.body})
+		first := &nodev1.FilePiece{Size: uint64(f.Value >> 1), Executable: f.Value&1 == 1}
+		_, _ = binary.Decode(f.Body, binary.NativeEndian, &first.Identity) // only a part has one
+		return emit(first)
 	})
 }
 
 // WriteFile writes what serve_write reads, in helper/src/visitor.c.
 func (p *process) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) error {
-	return p.writeFileFrom(ctx, req, bytes.NewReader(req.File.GetContent()))
-}
-
-func (p *process) writeFileFrom(ctx context.Context, req *apiv1.WriteFileRequest, source io.Reader) error {
-	if err := p.container.checkUser(req.User); err != nil {
+	source := runtime.ContentOf(ctx, req.File.GetContent())
+	if err := p.container.CheckUser(req.User); err != nil {
 		return err
 	}
 	if err := p.suspension.admit(); err != nil {
 		return err
 	}
 	defer p.suspension.leave()
-	q := newRequest()
-	defer q.close()
-	q.number(visitWriteFile)
-	content, err := q.channel()
+	q := wire.NewRequest()
+	defer q.Close()
+	q.Number(visitWriteFile)
+	content, err := q.Channel()
 	if err != nil {
 		return p.explain(err)
 	}
 	defer content.Close()
-	if err := q.cgroups(p.slot.cgroups); err != nil {
+	if err := writeCgroups(q, p.backend.cgroupsToJoin(p.slot)); err != nil {
 		return p.explain(err)
 	}
-	q.text(p.container.userFor(req.User))
-	q.text(p.container.locate(req.File.GetPath()))
-	q.flag(req.File.GetExecutable())
-	q.number(int64(len(req.File.GetContent())))
-	if q.flag(req.Permissions != nil); req.Permissions != nil {
-		q.number(int64(req.Permissions.Mode))
-		q.number(int64(req.Permissions.Uid))
-		q.number(int64(req.Permissions.Gid))
+	q.Text(p.container.UserFor(req.User))
+	q.Text(p.container.Locate(req.File.GetPath()))
+	q.Flag(req.File.GetExecutable())
+	q.Number(source.Size())
+	if q.Flag(req.Permissions != nil); req.Permissions != nil {
+		q.Number(int64(req.Permissions.Mode))
+		q.Number(int64(req.Permissions.Uid))
+		q.Number(int64(req.Permissions.Gid))
 	}
-	go func() {
-		_, _ = io.Copy(content, source) // the visitor says why, if this fails
-		content.hangUp()
-	}()
-	p.writes.Add(1)
+	go func(reader io.ReadCloser) {
+		p.files.sendContent(content, reader)
+		content.HangUp()
+	}(source.Open())
+	p.files.writes.Add(1)
 	overwriting := false // the writer sends a frame before it changes the file in place
-	err = p.visitFile(ctx, q, func(frame) error {
+	err = p.files.visitFile(ctx, q, fileTime*time.Duration(sandbox.WriteTimes(uint64(source.Size()))), func(wire.Frame) error {
 		overwriting = true
 		return nil
 	})
@@ -89,21 +103,31 @@ func (p *process) writeFileFrom(ctx context.Context, req *apiv1.WriteFileRequest
 		why := apiv1.ErrorOf(err)
 		return apiv1.Errorf(why.Code, "%s; the file may be partly overwritten", why.Message)
 	}
-	p.writes.Add(-1)
+	p.files.writes.Add(-1)
 	return err
 }
 
+// sendContent closes the reader. A failed write is no error: a command need not read its stdin, and a file's writer says why it stopped.
+func (c *fileCalls) sendContent(to wire.Channel, content io.ReadCloser) {
+	defer content.Close()
+	if _, err := io.Copy(to.File, content); errors.Is(err, runtime.ErrUnreadable) {
+		c.process.logLoss(err)
+		c.process.lose(err)
+	}
+}
+
 // visitFile passes on the frames that come before the last.
-func (p *process) visitFile(ctx context.Context, q *request, handle func(frame) error) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, fileTime, errHeldUp)
+func (c *fileCalls) visitFile(ctx context.Context, q *wire.Request, limit time.Duration, handle func(wire.Frame) error) error {
+	p := c.process
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, errHeldUp)
 	defer cancel()
-	delaysBefore, imageWaitedBefore := p.delays(), p.container.imageWaited()
-	ownTimeBefore, passingOn := p.ownTime(), time.Duration(0)
+	delaysBefore, imageWaitedBefore := p.hostFaults.currentDelays(), p.container.ImageWaited()
+	ownTimeBefore, passingOn := c.ownTime(), time.Duration(0)
 	killsBefore, err := p.vouch()
 	if err != nil {
 		return err
 	}
-	v, err := p.visit(ctx)
+	v, err := p.visitors.visit(ctx)
 	if err != nil {
 		return err
 	}
@@ -111,12 +135,12 @@ func (p *process) visitFile(ctx context.Context, q *request, handle func(frame) 
 	v.ask(q)
 	for {
 		f, err := v.next()
-		if err != nil || f.kind == frameOK {
-			err = p.explainHoldUp(err, delaysBefore, p.container.imageWaited()-imageWaitedBefore)
-			if errors.Is(err, errHeldUp) && (p.ownTime()-ownTimeBefore-passingOn < fileTime*3/4 || !p.mayHoldUpFiles()) {
-				err = sandbox.Unavailable("the worker's host, or the link to the caller, held up the call for %v", fileTime)
+		if err != nil || f.Kind == wire.FrameOK {
+			err = c.explainHoldUp(err, delaysBefore, p.container.ImageWaited()-imageWaitedBefore)
+			if errors.Is(err, errHeldUp) && (c.ownTime()-ownTimeBefore-passingOn < limit*3/4 || !c.mayHoldUpFiles() || c.helpersAreHeld()) {
+				err = sandbox.Unavailable("the worker's host, or the link to the caller, held up the call for %v", limit)
 			}
-			return p.fileError(err, killsBefore)
+			return c.fileError(err, killsBefore)
 		}
 		began := time.Now()
 		if err := handle(f); err != nil {
@@ -128,54 +152,61 @@ func (p *process) visitFile(ctx context.Context, q *request, handle func(frame) 
 
 // mayHoldUpFiles reports whether one of the sandbox's threads wants a CPU, or is in a call that keeps a lock while it sleeps.
 // Otherwise a call has been waiting for its host, as for a helper that is stopped or one of the kernel's own locks.
-func (p *process) mayHoldUpFiles() bool {
-	if !p.hasPrograms() {
+func (c *fileCalls) mayHoldUpFiles() bool {
+	p := c.process
+	if !p.hostFaults.hasPrograms() {
 		return false
 	}
-	return p.slot.cgroups == nil || slices.ContainsFunc(p.slot.cgroups.threads(), func(tid int) bool {
-		call, _ := systemCallOf(tid)
-		return isInState(tid, "R") || call == unix.SYS_SPLICE || call == unix.SYS_SENDFILE
+	return p.slot.Cgroups == nil || slices.ContainsFunc(p.slot.Cgroups.Threads(), func(tid int) bool {
+		call, _ := kernel.SystemCallOf(tid)
+		return kernel.IsInState(tid, "R") || call == unix.SYS_SPLICE || call == unix.SYS_SENDFILE
 	})
 }
 
+// helpersAreHeld reports whether a call would have waited for its host, whatever the sandbox's programs did.
+func (c *fileCalls) helpersAreHeld() bool {
+	const patience = 3 * time.Second
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return threads.HasHeldHelper(c.process.slot.Cgroups) || c.process.probe.awaitInitUntil(ctx) != nil
+}
+
 // ownTime is a clock that stands still while the sandbox is stopped or stalled, or its worker is.
-func (p *process) ownTime() time.Duration {
-	stopped := p.delaysBeforeCommand().stopped
-	p.stalls.mu.Lock()
-	stalled := p.stalls.total(time.Now())
-	p.stalls.mu.Unlock()
-	return p.runningTime() - stopped - stalled
+func (c *fileCalls) ownTime() time.Duration {
+	p := c.process
+	stopped := p.hostFaults.delaysBeforeCommand().stopped
+	return p.suspension.runningTime() - stopped - p.stalls.Projection()
 }
 
 // explainHoldUp takes the blame for a call that has run out of time off the sandbox, if its disk or its image may be why.
-func (p *process) explainHoldUp(err error, before delays, imageWaited time.Duration) error {
-	if errors.Is(err, errHeldUp) && imageWaited > longImageWait {
+func (c *fileCalls) explainHoldUp(err error, before delays, imageWaited time.Duration) error {
+	if errors.Is(err, errHeldUp) && imageWaited > container.LongImageWait {
 		return sandbox.Unavailable("the call has waited for the sandbox's image to be fetched, and was given up after %v", fileTime)
 	}
-	if errors.Is(err, errHeldUp) && p.delays().diskHeldUpSince(before) {
+	if errors.Is(err, errHeldUp) && c.process.hostFaults.currentDelays().diskHeldUpSince(before) {
 		return sandbox.Unavailable("the worker's disk held up the call for %v", fileTime)
 	}
 	return err
 }
 
 // fileError returns what a call answers with. Neither a success nor a failure stands if the sandbox is lost.
-func (p *process) fileError(err error, killsBefore int64) error {
-	kills, lost := p.vouch()
-	failed, _ := errors.AsType[*failure](err)
+func (c *fileCalls) fileError(err error, killsBefore int64) error {
+	kills, lost := c.process.vouch()
+	failed, _ := errors.AsType[*wire.Failure](err)
 	if lost != nil || failed == nil {
 		return cmp.Or(lost, err)
 	}
-	writerRanOutOfMemory := failed.errno == unix.ENOMEM && kills > killsBefore
-	if !failed.own && !writerRanOutOfMemory {
+	writerRanOutOfMemory := failed.Errno == unix.ENOMEM && kills > killsBefore
+	if !failed.Own && !writerRanOutOfMemory {
 		return sandbox.Unavailable("the worker's host failed: %v", failed)
 	}
-	switch failed.errno {
+	switch failed.Errno {
 	case unix.ENOENT:
 		return sandbox.NotFound("%v", failed)
 	case unix.EACCES, unix.EPERM, unix.EROFS:
 		return apiv1.Errorf(apiv1.Error_forbidden, "%v", failed)
 	default:
-		return sandbox.BadRequest("%s: %s", failed.what, describeFileError(failed.errno))
+		return sandbox.BadRequest("%s: %s", failed.What, describeFileError(failed.Errno))
 	}
 }
 

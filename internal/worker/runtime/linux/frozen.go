@@ -5,69 +5,47 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/verdict"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
 // A program's own timers run on while it is frozen, so its outcome says for how long it was. See journal/frozen-hosts.md.
 
-// noteFreezesLocked completes an outcome's frozen_s. Its helper has put in the longest freeze of the whole host, by the
-// holder's clock. A program of the host can also stop a sandbox alone, and the worker can stop its network.
-//
-// It reports whether stops have taken from the timeout. They have unless the whole host was stopped, and so the holder's clock.
-func (p *process) noteFreezesLocked(result *apiv1.Result, before delays) (stopsCounted bool) {
-	if result.Usage == nil { // it failed to start
-		result.Usage = &apiv1.Usage{}
+// freezesLocked gathers those since before. ofHost is the longest of the whole host, which a helper reads from the holder's clock.
+func (s *hostFaults) freezesLocked(before delays, ofHost time.Duration) verdict.Freezes {
+	p := s.process
+	s.countOwnFreezeLocked()
+	s, clock := s, &p.enclosure.awake
+	faults := s.traces.hostFaults()
+	f := verdict.Freezes{
+		Host: ofHost, LongestStop: faults.LongestStop, AllStops: faults.AllStops - s.ownStops - before.stopped,
+		Held:        s.paused - before.paused, // pauses can follow each other at once
+		Interrupted: s.interruptedAt > before.at, InterruptionWasFatal: s.hasLostAProcessLocked(),
 	}
-	p.countOwnFreezeLocked()
-	faults, hostFroze := p.hostFaults.traces.hostFaults(), !sandbox.Scorable(result.Usage)
-	stopped := faults.AllStops - p.hostFaults.ownStops - before.stopped
-	stoppedAlone := stopped - sandbox.Seconds(result.Usage.FrozenS)
-	age, held := p.enclosure.awake.now()-before.at, p.hostFaults.paused-before.paused // pauses can follow each other at once
-	for _, hold := range p.hostFaults.holds {
+	for _, hold := range s.holds {
 		if hold.at > before.at {
-			held = max(held, hold.length)
+			f.Held = max(f.Held, hold.length)
 		}
 	}
-	longest := max(min(faults.LongestStop, stopped), held)
 	if p.wayOut.touched.Load() || p.needsWorker.Load() {
-		longest = max(longest, p.enclosure.awake.longestPauseAfter(before.pauses))
-		if result.Reason == apiv1.Reason_timeout {
-			longest = max(longest, p.briefPausesSince(before))
-		}
+		f.WorkerPause, f.BriefWorkerPauses = clock.LongestPauseAfter(before.pauses), clock.BriefPauses()-before.briefPauses
+		f.Lived = clock.Now() - before.at
 	}
-	if sandbox.FailedByItself(result) && stopped > age/10 { // its own timers add them up
-		longest = max(longest, stopped)
-	}
-	result.Usage.FrozenS = max(result.Usage.FrozenS, longest.Round(time.Millisecond).Seconds())
-	// These are measured, so they need no margin for ordinary scheduling. A user's own pauses and snapshots are routine, and so have a tenth.
-	mayHaveFiredTimer := stopped > negligibleStall || held > max(negligibleStall, age/10)
-	wasInterrupted := p.hostFaults.interruptedAt > before.at && sandbox.FailedByItself(result)
-	if mayHaveFiredTimer && p.mayHaveFailedLocked(result, before) || wasInterrupted || p.hostFaults.hasLostAProcessLocked() {
-		result.Unscorable = sandbox.Frozen
-	}
-	return stoppedAlone > awakeTick && !hostFroze
+	return f
 }
 
-// briefPausesSince adds up the worker's, if they have taken a tenth of the time. A timeout counts them all.
-func (p *process) briefPausesSince(before delays) time.Duration {
-	clock := &p.enclosure.awake
-	if sum := clock.briefPauses() - before.briefPauses; sum > (clock.now()-before.at)/10 {
-		return sum
+// waitForWorker is the pause of the worker that a command's output or input waited for, or its call for a broker.
+// That call comes by way of the init, and after a pause may still be unread.
+func (s *hostFaults) waitForWorker(before delays, hostFrozen, streamsWaited time.Duration) time.Duration {
+	p := s.process
+	pause := p.enclosure.awake.LongestPauseAfter(before.pauses)
+	if pause <= max(hostFrozen, streamsWaited) {
+		return min(pause, streamsWaited)
 	}
-	return 0
-}
-
-// noteWaitsForWorker completes a command's frozen_s with a pause of the worker, if its output or input waited for that, or its call
-// for a broker. That call comes by way of the init, and after a pause may still be unread.
-func (p *process) noteWaitsForWorker(usage *apiv1.Usage, before delays, streamsWaited time.Duration) {
-	pause := p.enclosure.awake.longestPauseAfter(before.pauses).Round(time.Millisecond).Seconds()
-	usage.FrozenS = max(usage.FrozenS, min(pause, streamsWaited.Round(time.Millisecond).Seconds()))
-	if pause <= usage.FrozenS {
-		return
+	if p.probe.awaitInit(); p.needsWorker.Load() {
+		return pause
 	}
-	if p.awaitInit(); p.needsWorker.Load() {
-		usage.FrozenS = pause
-	}
+	return streamsWaited
 }
 
 // A hold is a freeze by the worker, or a long wait of one of a sandbox's connections for something that the host is short of.
@@ -76,11 +54,11 @@ type hold struct {
 	at     time.Duration // when it was last seen, on the awake clock
 }
 
-func (p *process) noteHold(length time.Duration) {
+func (s *hostFaults) noteHold(length time.Duration) {
 	if length > sandbox.MaxFrozen {
-		p.hostFaults.mu.Lock()
-		defer p.hostFaults.mu.Unlock()
-		p.addHoldLocked(length)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.addHoldLocked(length)
 	}
 }
 
@@ -92,51 +70,49 @@ type ownFreeze struct {
 	isPause bool
 }
 
-func (p *process) beginOwnFreeze(isPause bool) {
-	p.hostFaults.mu.Lock()
-	defer p.hostFaults.mu.Unlock()
-	p.countSpellLocked()
-	p.hostFaults.ownFreeze = &ownFreeze{began: time.Now(), counted: p.hostFaults.traces.hostFaults().AllStops, isPause: isPause}
+func (s *hostFaults) beginOwnFreeze(isPause bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.countSpellLocked()
+	s.ownFreeze = &ownFreeze{began: time.Now(), counted: s.traces.hostFaults().AllStops, isPause: isPause}
 }
 
 // endOwnFreeze is called after the thaw.
-func (p *process) endOwnFreeze(stoppedAny bool) {
-	p.hostFaults.mu.Lock()
-	defer p.hostFaults.mu.Unlock()
+func (s *hostFaults) endOwnFreeze(stoppedAny bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if stoppedAny {
-		p.countOwnFreezeLocked()
+		s.countOwnFreezeLocked()
 	}
-	p.hostFaults.ownFreeze = nil
+	s.ownFreeze = nil
 }
 
 // countOwnFreezeLocked notes its length so far, and how much of it the tracer has taken for the host's.
-func (p *process) countOwnFreezeLocked() {
-	freeze := p.hostFaults.ownFreeze
+func (s *hostFaults) countOwnFreezeLocked() {
+	freeze := s.ownFreeze
 	if freeze == nil {
 		return
 	}
-	traced := max(p.hostFaults.traces.hostFaults().AllStops, freeze.counted)
-	p.hostFaults.ownStops += traced - freeze.counted
+	traced := max(s.traces.hostFaults().AllStops, freeze.counted)
+	s.ownStops += traced - freeze.counted
 	freeze.counted = traced
 	length := time.Since(freeze.began).Truncate(time.Millisecond) + time.Millisecond
 	if freeze.isPause {
-		p.hostFaults.paused += length - freeze.length
+		s.paused += length - freeze.length
 	}
 	freeze.length = length
-	p.addHoldLocked(length)
+	s.addHoldLocked(length)
 }
 
 // freezesSince is the usage of a command that has no ending of its own, as when its sandbox has ended under it.
-func (p *process) freezesSince(before delays, ofHost time.Duration) *apiv1.Usage {
-	p.hostFaults.mu.Lock()
-	defer p.hostFaults.mu.Unlock()
-	outcome := apiv1.Result{Usage: &apiv1.Usage{FrozenS: ofHost.Round(time.Millisecond).Seconds()}}
-	p.noteFreezesLocked(&outcome, before)
-	return outcome.Usage
+func (s *hostFaults) freezesSince(before delays, ofHost time.Duration) *apiv1.Usage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &apiv1.Usage{FrozenS: s.freezesLocked(before, ofHost).Longest(apiv1.Reason_completed).Seconds()}
 }
 
 // addHoldLocked forgets the holds that can no longer be any outcome's longest.
-func (p *process) addHoldLocked(length time.Duration) {
-	longer := slices.DeleteFunc(p.hostFaults.holds, func(earlier hold) bool { return earlier.length <= length })
-	p.hostFaults.holds = append(longer, hold{length, p.enclosure.awake.now()})
+func (s *hostFaults) addHoldLocked(length time.Duration) {
+	longer := slices.DeleteFunc(s.holds, func(earlier hold) bool { return earlier.length <= length })
+	s.holds = append(longer, hold{length, s.process.enclosure.awake.Now()})
 }

@@ -217,30 +217,34 @@ func TestOneShortFreezeSpoilsAFailureButNoSuccess(t *testing.T) {
 	needTracing(t)
 	t.Parallel()
 	const short = 200 * time.Millisecond
+	stop := func(pids []int, length time.Duration) {
+		signalAll(pids, syscall.SIGSTOP)
+		time.Sleep(length)
+		signalAll(pids, syscall.SIGCONT)
+	}
 	h := enclose(t, linux.Config{})
-	for name, hold := range map[string]func(s *runtimetest.Sandbox, pids []int, age time.Duration){
-		"a stop": func(_ *runtimetest.Sandbox, pids []int, _ time.Duration) {
-			signalAll(pids, syscall.SIGSTOP)
-			time.Sleep(short)
-			signalAll(pids, syscall.SIGCONT)
+	for name, hold := range map[string]func(s *runtimetest.Sandbox, mark string){
+		"a stop": func(_ *runtimetest.Sandbox, mark string) { stop(sleepers(mark), short) },
+		"a snapshot late in its life": func(s *runtimetest.Sandbox, _ string) {
+			linux.PretendToBeOld(s.Process)
+			require.NoError(t, linux.WhileFrozen(s.Process, func() { time.Sleep(short) }))
 		},
-		"a snapshot": func(s *runtimetest.Sandbox, _ []int, age time.Duration) {
-			require.NoError(t, linux.WhileFrozen(s.Process, func() { time.Sleep(max(short, age/2)) }))
-		},
+		"a pause of its machine": func(_ *runtimetest.Sandbox, mark string) { stop([]int{holderOf(t, mark)}, 500*time.Millisecond) },
 	} {
-		for ending, fails := range map[string]bool{"exit 1": true, "timeout 0.01 sleep 1000; true": true, "true": false} {
-			mark, began := marker(), time.Now()
-			s := h.Begin(runtimetest.Shell("sleep " + mark + " & " + untilGo + ending))
-			pids := awaitSleepers(t, mark, 1)
-			hold(s, pids, time.Since(began))
+		for _, ending := range []struct {
+			script                   string
+			outputIsVerdict, mayFail bool
+		}{{"exit 1", false, true}, {"timeout 0.01 sleep 1000; true", false, true}, {"true", true, true}, {"true", false, false}} {
+			mark := marker()
+			spec := runtimetest.Shell("sleep " + mark + " & " + untilGo + ending.script)
+			spec.OutputIsVerdict = ending.outputIsVerdict
+			s := h.Begin(spec)
+			awaitSleepers(t, mark, 1)
+			hold(s, mark)
 			_ = s.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may end before the answer
 			result := s.Wait()
-			// A busy host can make the freeze long, or what follows it.
-			if !fails {
-				require.Equal(t, !sandbox.Scorable(result.Usage), sandbox.WhyUnscorable(result) == sandbox.Frozen, "%s: %v", name, result)
-			} else if name == "a stop" || time.Since(began) < 10*short {
-				require.Equal(t, sandbox.Frozen, sandbox.WhyUnscorable(result), "%s, and then %s", name, ending)
-			}
+			wasLong := !sandbox.Scorable(result.Usage) // as a busy host can make it
+			require.Equal(t, ending.mayFail || wasLong, sandbox.WhyUnscorable(result) == sandbox.Frozen, "%s, and then %v: %v", name, ending, result)
 		}
 	}
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/egress"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/conns"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/wire"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -19,28 +21,40 @@ import (
 
 // A wayOut is a sandbox's policy, and what enforces it.
 type wayOut struct {
+	process *process
+
 	gateway atomic.Pointer[egress.Gateway]
 	// touched is set before its network namespace is changed, which then must not be used again.
 	touched  atomic.Bool
 	changing sync.Mutex
 	policy   atomic.Pointer[apiv1.Network]
+	peers    []egress.Peer // in its group
 }
 
 // takeNetwork returns a new sandbox's network namespace, or nil if its init is to make one.
-func (p *process) takeNetwork(allowed []string) (*os.File, error) {
-	namespace := p.enclosure.networks.take(p.tenant)
+func (w *wayOut) takeNetwork(allowed []string) (*os.File, error) {
+	p := w.process
+	if p.container != nil && p.container.Member != nil {
+		return p.joinNetwork(p.container.Member, allowed)
+	}
+	namespace := p.enclosure.slots.Networks.Take(p.tenant)
 	if len(allowed) == 0 {
 		return namespace, nil
 	}
 	if namespace == nil {
-		namespace = p.enclosure.makeNetwork()
+		namespace = p.enclosure.MakeNetwork()
 	}
 	if namespace == nil {
 		return nil, errors.New("no network namespace could be made")
 	}
+	return p.guardNetwork(namespace, allowed)
+}
+
+// guardNetwork gives a namespace its gateway, and closes it if that fails.
+func (p *process) guardNetwork(namespace *os.File, allowed []string) (*os.File, error) {
 	policy, err := sandbox.ParseNetworkPolicy(allowed)
 	if err == nil {
-		err = p.openGateway(namespace, policy)
+		err = p.wayOut.openGateway(namespace, policy)
 	}
 	if err != nil {
 		namespace.Close()
@@ -51,12 +65,12 @@ func (p *process) takeNetwork(allowed []string) (*os.File, error) {
 }
 
 // giveNetwork is for a namespace in which its init has seen no use.
-func (p *process) giveNetwork(namespace *os.File) {
-	if p.wayOut.touched.Load() {
+func (w *wayOut) giveNetwork(namespace *os.File) {
+	if w.touched.Load() {
 		namespace.Close()
 		return
 	}
-	p.enclosure.networks.give(namespace, p.tenant)
+	w.process.enclosure.slots.Networks.Give(namespace, w.process.tenant)
 }
 
 func (p *process) Network() *apiv1.Network {
@@ -83,7 +97,7 @@ func (p *process) SetNetwork(ctx context.Context, req *apiv1.SetNetworkRequest) 
 	case len(policy) > 0 && p.enclosure.lean:
 		return sandbox.BadRequest("%v", errLeanHasNoNetwork)
 	case len(policy) > 0:
-		err = p.openLiveGateway(ctx, policy)
+		err = p.wayOut.openLiveGateway(ctx, policy)
 	}
 	switch {
 	case p.live.Err() != nil:
@@ -97,57 +111,59 @@ func (p *process) SetNetwork(ctx context.Context, req *apiv1.SetNetworkRequest) 
 	return nil
 }
 
-func (p *process) openLiveGateway(ctx context.Context, policy sandbox.NetworkPolicy) error {
-	p.wayOut.touched.Store(true)
-	if err := p.enclosure.use(); err != nil {
+func (w *wayOut) openLiveGateway(ctx context.Context, policy sandbox.NetworkPolicy) error {
+	p := w.process
+	w.touched.Store(true)
+	if err := p.enclosure.Use(); err != nil {
 		return err
 	}
-	defer p.enclosure.users.Done()
-	v, err := p.visit(ctx)
+	defer p.enclosure.Users.Done()
+	v, err := p.visitors.visit(ctx)
 	if err != nil {
 		return err
 	}
 	defer v.end()
-	q := newRequest()
-	q.number(visitNetwork)
+	q := wire.NewRequest()
+	q.Number(visitNetwork)
 	v.ask(q)
 	answer, err := v.next()
 	if err != nil {
 		return err
-	} else if answer.file == nil {
-		return errNoDescriptor
+	} else if answer.File == nil {
+		return wire.ErrNoDescriptor
 	}
-	defer answer.file.Close()
-	return p.openGateway(answer.file, policy)
+	defer answer.File.Close()
+	return w.openGateway(answer.File, policy)
 }
 
-func (p *process) openGateway(namespace *os.File, policy sandbox.NetworkPolicy) error {
-	e, flow := p.enclosure, &outflow{}
-	p.wayOut.touched.Store(true)
+func (w *wayOut) openGateway(namespace *os.File, policy sandbox.NetworkPolicy) error {
+	p := w.process
+	e, flow := p.enclosure, &conns.Outflow{}
+	w.touched.Store(true)
 	sockets, err := e.makeSockets(namespace)
 	if err != nil {
 		sockets.Close()
 		return err
 	}
-	connected, disconnect := p.connected(flow)
-	gateway, err := e.gateways.Open(egress.Sandbox{Live: p.live, HeldUp: p.noteHold, End: p.endsOf(connected, flow)}, sockets, policy)
+	connected, disconnect := w.connected(flow)
+	gateway, err := e.gateways.Open(egress.Sandbox{Live: p.live, HeldUp: p.hostFaults.noteHold, End: w.endsOf(connected, flow), Peers: w.peers}, sockets, policy)
 	if err != nil {
 		disconnect()
 		return err
 	}
-	p.wayOut.gateway.Store(gateway)
-	flow.gateway.Store(gateway)
+	w.gateway.Store(gateway)
+	flow.Gateway.Store(gateway)
 	// Its connections can outlast its place on the worker.
 	context.AfterFunc(p.live, func() {
 		if giveBack := e.gateways.LendOwn(); giveBack != nil {
 			defer giveBack()
 		} else {
-			e.lingeringFiles.Add(egress.OwnDescriptors)
-			defer e.lingeringFiles.Add(-egress.OwnDescriptors)
+			e.LingeringFiles.Add(egress.OwnDescriptors)
+			defer e.LingeringFiles.Add(-egress.OwnDescriptors)
 		}
 		<-connected.Done()
 	})
-	e.users.Go(func() {
+	e.Users.Go(func() {
 		defer disconnect()
 		gateway.Serve(connected)
 	})
@@ -155,7 +171,7 @@ func (p *process) openGateway(namespace *os.File, policy sandbox.NetworkPolicy) 
 }
 
 func (e *enclosure) makeSockets(namespace *os.File) (sockets egress.Sockets, _ error) {
-	ours, fd, err := newChannel()
+	ours, fd, err := wire.NewChannel()
 	if err != nil {
 		return sockets, err
 	}
@@ -172,13 +188,13 @@ func (e *enclosure) makeSockets(namespace *os.File) (sockets egress.Sockets, _ e
 	}
 	go maker.Wait()
 	for _, socket := range []**os.File{&sockets.Firewall, &sockets.Listener, &sockets.Resolver, &sockets.Diagnostics} {
-		f, err := ours.receive()
+		f, err := ours.Receive()
 		if err != nil {
 			return sockets, err
-		} else if f.file == nil {
-			return sockets, errNoDescriptor
+		} else if f.File == nil {
+			return sockets, wire.ErrNoDescriptor
 		}
-		*socket = f.file
+		*socket = f.File
 	}
 	return sockets, nil
 }

@@ -1,8 +1,10 @@
 package linux_test
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	goruntime "runtime"
 	"syscall"
 	"testing"
@@ -17,6 +19,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // requireHoldIsSeen holds one sandbox that then ends by itself, and one that runs out of time.
@@ -75,16 +78,74 @@ func newHostFreezer(t *testing.T) (hold func(pid int)) {
 func TestAHostsDebuggerIsSeen(t *testing.T) {
 	needTracing(t)
 	t.Parallel()
-	requireHoldIsSeen(t, func(pid int) {
-		goruntime.LockOSThread()
-		defer goruntime.UnlockOSThread()
-		require.NoError(t, unix.PtraceSeize(pid))
-		require.NoError(t, unix.PtraceInterrupt(pid))
-		_, err := syscall.Wait4(pid, nil, unix.WALL, nil)
-		require.NoError(t, err)
-		time.Sleep(freeze)
-		require.NoError(t, unix.PtraceDetach(pid))
+	requireHoldIsSeen(t, func(pid int) { debug(t, pid, func() { time.Sleep(freeze) }) })
+}
+
+// debug stops a process as a debugger of the host does.
+func debug(t *testing.T, pid int, meanwhile func()) {
+	goruntime.LockOSThread()
+	defer goruntime.UnlockOSThread()
+	require.NoError(t, unix.PtraceSeize(pid))
+	require.NoError(t, unix.PtraceInterrupt(pid))
+	_, err := syscall.Wait4(pid, nil, unix.WALL, nil)
+	require.NoError(t, err)
+	meanwhile()
+	require.NoError(t, unix.PtraceDetach(pid))
+}
+
+// requireHoldSpoilsOnlyItsOwnCommands holds a sandbox's server twice, and runs commands during and after each hold.
+func requireHoldSpoilsOnlyItsOwnCommands(t *testing.T, hold func(pid int, meanwhile func())) {
+	mark := marker()
+	s := enclose(t, linux.Config{}).Begin(runtimetest.Command("sleep", mark))
+	server := awaitSleepers(t, mark, 1)[0]
+	isScorable := func() bool { return sandbox.Scorable(usageOf(t, execute(t, s, "sleep 1"))) }
+	for range 2 {
+		hold(server, func() { require.False(t, isScorable()) })
+		require.Eventually(t, isScorable, runtimetest.Patience, pollInterval) // a busy host can freeze one
+	}
+}
+
+func TestADebuggersHoldEndsWhenItLetsGo(t *testing.T) {
+	needTracing(t)
+	t.Parallel()
+	requireHoldSpoilsOnlyItsOwnCommands(t, func(pid int, meanwhile func()) { debug(t, pid, meanwhile) })
+}
+
+func TestAHoldOfCgroupV1EndsWhenItsProcessLeavesTheFreezer(t *testing.T) {
+	needTracing(t)
+	freezer, set := newFreezer(t)
+	requireHoldSpoilsOnlyItsOwnCommands(t, func(pid int, meanwhile func()) {
+		set("cgroup.procs", pid)
+		meanwhile()
+		require.NoError(t, os.WriteFile(filepath.Dir(freezer)+"/cgroup.procs", fmt.Append(nil, pid), 0))
 	})
+}
+
+func TestAFileCallThatWaitedForAStoppedHelperIsNotBlamedOnABusySandbox(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	for _, helper := range []string{"init", "visitor"} {
+		s, mark := enclose(t, linux.Config{}).Begin(&sandbox.Spec{Idle: true}), marker()
+		require.NoError(t, s.WriteFile(t.Context(), &apiv1.File{Path: "file", Content: make([]byte, 4<<20)}))
+		command := s.Converse(shell("while :; do :; done & exec sleep " + mark))
+		stopped := []int{parent(awaitSleepers(t, mark, 1)[0])}
+		if helper == "init" {
+			stopped[0] = parent(stopped[0])
+		}
+		ctx, timeIsUp := context.WithCancelCause(t.Context())
+		err := s.Process.ReadFile(ctx, &apiv1.ReadFileRequest{Path: "file"}, func(*nodev1.FilePiece) error {
+			if ctx.Err() == nil {
+				signalAll(stopped, syscall.SIGSTOP)
+				linux.PretendTimeHasPassed(s.Process, time.Hour, 0)
+				timeIsUp(linux.ErrHeldUp)
+			}
+			time.Sleep(200 * time.Millisecond) // until the call has noticed
+			return nil
+		})
+		signalAll(stopped, syscall.SIGCONT)
+		runtimetest.RequireCode(t, apiv1.Error_unavailable, err)
+		command.Cancel()
+	}
 }
 
 func TestAProgramThatAsksToBeTracedIsNotExcused(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -131,8 +132,9 @@ func TestAFileCallThatTheHostFailsCanBeRetried(t *testing.T) {
 }
 
 func TestASandboxWhoseForkTheHostRefusesIsLost(t *testing.T) {
-	_, h, _, _ := encloseWithPids(t)
-	mark := marker()
+	needRoot(t)
+	t.Parallel()
+	h, mark := enclose(t, linux.Config{Slots: 2}), marker()
 	s := h.Begin(&sandbox.Spec{Command: []string{"sleep", mark}, MaxProcesses: 512})
 	pids := pidsLimit{t, filepath.Dir(cgroupOf(awaitSleepers(t, mark, 1)[0], "pids"))} // above all of the worker's sandboxes
 	defer pids.set("max")
@@ -263,7 +265,7 @@ func TestALinkToALockedTerminalIsNotABadDisk(t *testing.T) {
 	s := liveSandbox(t)
 	req := shell("ln -s /dev/pts/1 locked; exec 3</dev/ptmx; echo held; sleep 1000")
 	req.Terminal = &apiv1.Terminal{}
-	converse(t, s, req).hear("held")
+	s.Converse(req).Hear("held")
 	_, err := s.ReadFile(t.Context(), "locked")
 	runtimetest.RequireCode(t, apiv1.Error_bad_request, err)
 	runtimetest.RequireCode(t, apiv1.Error_bad_request, s.WriteFile(t.Context(), &apiv1.File{Path: "locked"}))
@@ -277,7 +279,7 @@ func TestASandboxThatHoldsAllItsTerminalsIsBlamed(t *testing.T) {
 import os, time
 for _ in range(31): os.close(os.openpty()[0])
 print("held", flush=True), time.sleep(1000)`}}
-	converse(t, s, req).hear("held")
+	s.Converse(req).Hear("held")
 	runtimetest.RequireEnding(t, s.Do(req), apiv1.Reason_failed_to_start, 127)
 }
 
@@ -318,7 +320,7 @@ func inOwnProcess(t *testing.T) bool {
 		return true
 	}
 	t.Parallel()
-	cmd := exec.Command("/proc/self/exe", "-test.run=^"+t.Name()+"$")
+	cmd := exec.Command("/proc/self/exe", "-test.run=^"+t.Name()+"$", "-sandboxes="+strconv.Itoa(*sandboxes))
 	cmd.Env = append(os.Environ(), aloneEnv+"=1")
 	output, err := cmd.CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -411,15 +413,15 @@ func connectWithoutDescriptors(t *testing.T, hasOneToAccept bool) {
 import socket
 print("ready", flush=True), input()
 print(socket.create_connection(("127.0.0.1", %d)).recv(2))`, port)}}
-	d := converse(t, s, req)
-	d.hear("ready")
+	d := s.Converse(req)
+	d.Hear("ready")
 	var usual syscall.Rlimit
 	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 1, Max: usual.Max}))
 	if hasOneToAccept {
 		require.NoError(t, os.Stdin.Close())
 	}
-	d.say("go\n")
+	d.Say("go\n")
 	time.Sleep(2 * time.Second)
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual))
 	require.NoError(t, server.(*net.TCPListener).SetDeadline(time.Now().Add(runtimetest.Patience/4)))
@@ -427,7 +429,7 @@ print(socket.create_connection(("127.0.0.1", %d)).recv(2))`, port)}}
 	require.NoError(t, err)
 	defer conn.Close()
 	fmt.Fprint(conn, "hi")
-	d.hear("b'hi'")
+	d.Hear("b'hi'")
 	s.Kill()
 	require.False(t, sandbox.Scorable(s.Wait().Usage), "the wait may have outlasted the program's patience")
 }
@@ -443,7 +445,7 @@ func TestCallsLeaveDescriptorsForStarts(t *testing.T) {
 		s := h.Begin(&sandbox.Spec{Idle: true})
 		for range 100 {
 			if command, err := s.Process.Exec(t.Context(), req); err == nil {
-				follow(t, command)
+				runtimetest.Follow(t, command)
 			} else {
 				runtimetest.RequireCode(t, apiv1.Error_refused, err)
 			}

@@ -1,8 +1,6 @@
 package linux
 
 import (
-	"cmp"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,8 +9,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/worker/runtime"
-	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/hostlimits"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/scratch"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/threads"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/wire"
 )
 
 // A host can fail a sandbox without ending it: it kills one of its processes, refuses it a new one, or
@@ -21,13 +21,14 @@ import (
 
 // A hostFaults is what the worker has found out about one sandbox's host.
 type hostFaults struct {
+	process *process
+
 	refusedForks int64       // the enclosure's count at the start
 	delays       delays      // likewise
 	heldTooMuch  atomic.Bool // the guard has killed it
 	sentPackets  atomic.Bool // by the time that something in it failed
 
 	mu            sync.Mutex // held while looking, so that the slot cannot pass to another sandbox meanwhile
-	settled       bool       // there is nothing more to find out
 	memoryKills   int64      // at the sandbox's own limit
 	lost          error
 	holds         []hold
@@ -40,6 +41,8 @@ type hostFaults struct {
 	traces        traces // until it is settled
 }
 
+func (s *hostFaults) isSettled() bool { return s.process.life.hasReached(stageSettled) }
+
 func (s *hostFaults) loss() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -51,86 +54,54 @@ func (p *process) vouch() (memoryKills int64, lost error) {
 	s := &p.hostFaults
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p.examineLocked()
+	p.hostFaults.examineLocked()
 	return s.memoryKills, s.lost
 }
 
-// vouchForCommand is vouch for a command that has ended.
-func (p *process) vouchForCommand(result *apiv1.Result, before delays) (memoryKills int64, lost error) {
-	s := &p.hostFaults
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	p.examineLocked()
-	p.doubtLocked(result, before)
-	return s.memoryKills, s.lost
-}
-
-// settle returns the sandbox's last result, or nil if it is lost.
-func (p *process) settle(result *apiv1.Result) *apiv1.Result {
-	s := &p.hostFaults
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	p.examineLocked()
-	if p.idle {
-		p.noteFreezesLocked(result, s.delays)
-	} else {
-		p.doubtLocked(result, s.delays)
-	}
-	s.settled = true
-	s.traces.end()
-	p.end(runtime.ErrEnded)
-	if s.lost != nil {
-		p.slot.spoil()
-		return nil
-	}
-	if s.memoryKills > 0 {
-		p.slot.spoil()
-		result.Reason = blameMemory(result.Reason, result.ExitCode)
-	}
-	result.Reason = s.blameGuard(result.Reason)
-	return result
-}
-
-func (p *process) examineLocked() {
-	s := &p.hostFaults
-	if s.settled {
+func (s *hostFaults) examineLocked() {
+	p := s.process
+	if s.isSettled() {
 		return
 	}
-	kills, err := p.slot.ownMemoryKills(p.enclosure.oomLog)
+	kills, err := p.slot.OwnMemoryKills(p.enclosure.oomLog)
 	s.memoryKills = kills + s.traces.account.Kills()
 	if err == nil {
 		err = s.traces.check()
 	}
 	if err == nil {
-		err = p.storage().checkDisk()
+		err = p.storage().CheckDisk()
 	}
 	if err == nil {
-		err = p.slot.checkForks(p.maxProcesses)
+		err = p.slot.CheckForks(p.maxProcesses)
 	}
 	if err == nil {
-		err = p.enclosure.changes.check(&p.root)
+		err = p.enclosure.changes.Check(&p.root)
 	}
-	if err == nil && p.enclosure.forks.anySince(s.refusedForks) {
-		err = errHostRefusedFork
+	if err == nil && p.enclosure.forks.AnySince(s.refusedForks) {
+		err = hostlimits.ErrHostRefusedFork
 	}
 	if err != nil {
-		err = p.blameExcessLocked(err)
+		err = s.blameExcessLocked(err)
 		p.logLoss(err)
-		p.loseLocked(err)
+		s.loseLocked(err)
 	}
 }
 
 // delays count the times that the host has kept a sandbox waiting for long.
 type delays struct {
-	pauses      int64         // of the worker, through which all its traffic passes
-	briefPauses time.Duration // likewise
-	stalls      int64         // of its disks
-	overdue     time.Duration // of their requests
-	exhaustions exhaustions   // of the host's totals
-	at          time.Duration // on the awake clock
-	stopped     time.Duration // by a program of the host; it is 0 at the sandbox's start
-	paused      time.Duration // by its user; likewise
-	upsets      int64         // its own alarms and late failures, which a delay may cause; likewise
+	pauses      int64                  // of the worker, through which all its traffic passes
+	briefPauses time.Duration          // likewise
+	stalls      int64                  // of its disks
+	overdue     time.Duration          // of their requests
+	exhaustions hostlimits.Exhaustions // of the host's totals
+	at          time.Duration          // on the awake clock
+	stopped     time.Duration          // by a program of the host; it is 0 at the sandbox's start
+	paused      time.Duration          // by its user; likewise
+	lockSpins   time.Duration          // for its neighbours' locks; likewise
+	upsets      int64                  // its own alarms and late failures, which a delay may cause; likewise
+	alarms      int64                  // the first of those alone
+	// outputIsVerdict is the request's of the program or command that began then.
+	outputIsVerdict bool
 }
 
 // A slow disk may be why a program timed out if it has taken so much of its time, and at least this fraction.
@@ -146,89 +117,45 @@ func (d delays) diskHeldUpSince(before delays) bool {
 }
 
 // hostFailedStart does not go by the init alone, which blames a slow start on the request once that has used some CPU.
-func (p *process) hostFailedStart(failed *failure) bool {
-	return !failed.own || failed.errno == unix.ETIMEDOUT && p.delays().diskHeldUpSince(p.hostFaults.delays)
+func (s *hostFaults) hostFailedStart(failed *wire.Failure) bool {
+	return !failed.Own || failed.Errno == unix.ETIMEDOUT && s.currentDelays().diskHeldUpSince(s.delays)
 }
 
 // forgetDiskDelaysOfStart is called with the ending of the sandbox's own program, whose timeout counts from its exec.
 // Delays are noticed a second at a time, so a program that lived for less was held up only if it still waited for I/O.
-func (p *process) forgetDiskDelaysOfStart(ended time.Time, last lastReading) {
-	delayedSinceExec := slices.ContainsFunc(p.storage().volumes(), func(v *volume) bool {
-		return v.delayedUs.Load() > ended.Add(-last.lived).UnixMicro()
+func (s *hostFaults) forgetDiskDelaysOfStart(ended time.Time, last lastReading) {
+	delayedSinceExec := slices.ContainsFunc(s.process.storage().Volumes(), func(v *scratch.Volume) bool {
+		return v.DelayedUs.Load() > ended.Add(-last.lived).UnixMicro()
 	})
-	if delayedSinceExec && (last.lived >= slowDiskTime || last.threads.waitingForIO > 0) {
+	if delayedSinceExec && (last.lived >= slowDiskTime || last.threads.WaitingForIO > 0) {
 		return
 	}
-	now, s := p.delays(), &p.hostFaults
+	now, s := s.currentDelays(), s
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.delays.stalls, s.delays.overdue = now.stalls, now.overdue
 }
 
-func (p *process) delays() (d delays) {
-	d.pauses, d.at = p.enclosure.awake.longPauses(), p.enclosure.awake.now()
-	d.briefPauses, d.exhaustions = p.enclosure.awake.briefPauses(), p.enclosure.totals.exhaustions()
-	for _, v := range p.storage().volumes() {
-		d.stalls += v.stalls.Load()
-		d.overdue += time.Duration(v.overdue.Load())
+func (s *hostFaults) currentDelays() (d delays) {
+	p := s.process
+	d.pauses, d.at = p.enclosure.awake.LongPauses(), p.enclosure.awake.Now()
+	d.briefPauses, d.exhaustions = p.enclosure.awake.BriefPauses(), p.enclosure.Totals.Exhaustions()
+	for _, v := range p.storage().Volumes() {
+		d.stalls += v.Stalls.Load()
+		d.overdue += time.Duration(v.Overdue.Load())
 	}
 	return d
 }
 
-func (p *process) delaysBeforeCommand() delays {
-	d := p.delays()
-	p.hostFaults.mu.Lock()
-	defer p.hostFaults.mu.Unlock()
-	faults := p.hostFaults.traces.account.HostFaults()
-	d.stopped, d.upsets = faults.AllStops-p.hostFaults.ownStops, faults.Alarms+faults.LateFailures
-	d.paused = p.hostFaults.paused
+func (s *hostFaults) delaysBeforeCommand() delays {
+	d := s.currentDelays()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.traces.account.EndHolds(func() bool { return threads.MayBeHeld(s.process.slot.Cgroups) })
+	faults := s.traces.account.HostFaults()
+	d.stopped, d.upsets = faults.AllStops-s.ownStops, faults.Alarms+faults.LateFailures
+	d.paused, d.lockSpins, d.alarms = s.paused, faults.LockSpins, faults.Alarms
 	return d
-}
-
-// mayHaveFailedLocked reports whether a program that ended by itself shows any sign that a timer of its own has fired.
-// A test runner can exit with 0 though it has given up on a test, and so can a script whose runner has failed.
-func (p *process) mayHaveFailedLocked(result *apiv1.Result, before delays) bool {
-	faults := p.hostFaults.traces.hostFaults()
-	return result.Reason == apiv1.Reason_completed && (result.ExitCode != 0 || faults.Alarms+faults.LateFailures > before.upsets)
-}
-
-// doubtLocked loses a sandbox whose program or command has failed, if a shortage, or a delay that counted against its timeout, may be why.
-func (p *process) doubtLocked(result *apiv1.Result, before delays) {
-	stopsCounted := p.noteFreezesLocked(result, before)
-	if result.Usage.Starved && p.mayHaveFailedLocked(result, before) {
-		result.Unscorable = cmp.Or(sandbox.WhyUnscorable(result), sandbox.Starved)
-	}
-	var why error
-	switch {
-	case p.hostFaults.settled:
-	case result.ExitCode != 0 && result.Reason != apiv1.Reason_killed && p.enclosure.totals.exhaustedSince(before.exhaustions, p.hostFaults.sentPackets.Load()):
-		why = errors.New("its host ran out of open files, or of memory for TCP")
-	case result.Reason == apiv1.Reason_timeout:
-		why = p.excuse(stopsCounted, before)
-	}
-	if why != nil {
-		p.logLoss(why)
-		p.loseLocked(why)
-	}
-}
-
-// excuse returns the delay that may be why something has run out of time, or nil.
-func (p *process) excuse(stopsCounted bool, before delays) error {
-	switch {
-	case stopsCounted:
-		return errors.New("a program of its host stopped one of its processes")
-	case p.delays().diskHeldUpSince(before):
-		return errors.New("its host's disk stalled, or was too slow")
-	}
-	return nil
-}
-
-// wouldScoreTimeout reports whether a command that timed out now would be blamed for that.
-func (p *process) wouldScoreTimeout(before delays) bool {
-	p.hostFaults.mu.Lock()
-	defer p.hostFaults.mu.Unlock()
-	var sofar apiv1.Result
-	return p.excuse(p.noteFreezesLocked(&sofar, before), before) == nil && sandbox.Scorable(sofar.Usage)
 }
 
 func (p *process) logLoss(why error) {
@@ -239,32 +166,26 @@ func (p *process) logLoss(why error) {
 func (p *process) lose(why error) {
 	p.hostFaults.mu.Lock()
 	defer p.hostFaults.mu.Unlock()
-	p.loseLocked(why)
+	p.hostFaults.loseLocked(why)
 }
 
-func (p *process) loseLocked(why error) {
-	s := &p.hostFaults
-	if s.settled {
+func (s *hostFaults) loseLocked(why error) {
+	p := s.process
+	if s.isSettled() {
 		return
 	}
-	s.settled, s.lost = true, sandbox.Lost("sandbox %s was lost: %v", p.id, why)
+	s.lost = sandbox.Lost("sandbox %s was lost: %v", p.id, why)
 	s.traces.end()
 	p.Kill()
-	p.end(s.lost)
+	p.life.moveTo(stageSettled, s.lost)
 }
 
 // killForMemory ends a sandbox that holds too much outside its cgroup, as the kernel would have if it had counted that.
-func (p *process) killForMemory(why error) {
-	if p.live.Err() != nil || p.hostFaults.heldTooMuch.Swap(true) { // what was counted may be its slot's next sandbox's
+func (s *hostFaults) killForMemory(why error) {
+	p := s.process
+	if p.live.Err() != nil || s.heldTooMuch.Swap(true) { // what was counted may be its slot's next sandbox's
 		return
 	}
 	p.enclosure.logger.Warn("a sandbox is out of memory", "id", p.id, "because", why)
 	p.Kill()
-}
-
-func (s *hostFaults) blameGuard(reason apiv1.Reason) apiv1.Reason {
-	if reason == apiv1.Reason_killed && s.heldTooMuch.Load() {
-		return apiv1.Reason_out_of_memory
-	}
-	return reason
 }

@@ -135,11 +135,11 @@ func TestHoldingACommandsOutputDoesNotPutOffItsSandboxsEnd(t *testing.T) {
 	s.Output("mkfifo pid")
 	holder := []string{"sh", "-c", `(read pid < pid; exec python3 -c "$0" /proc/$pid/fd/1 1000) &`, python("hold", "", forever).Command[2]}
 	runtimetest.RequireEnding(t, s.Do(&apiv1.ExecRequest{Command: holder}), apiv1.Reason_completed, 0)
-	d := converse(t, s, shell("echo $$ > pid; sleep 1000"))
+	d := s.Converse(shell("echo $$ > pid; sleep 1000"))
 	awaitFile(t, s, "holding")
 	s.Kill()
 	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_killed, runtime.KilledExitCode)
-	d.requireEnding(apiv1.Reason_killed, runtime.KilledExitCode)
+	d.RequireEnding(apiv1.Reason_killed, runtime.KilledExitCode)
 }
 
 func TestSignallingHelpersCannotSpoilACall(t *testing.T) {

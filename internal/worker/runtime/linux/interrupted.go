@@ -3,16 +3,13 @@ package linux
 import (
 	"fmt"
 	"maps"
-	"os"
-	goruntime "runtime"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/kernel"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/threads"
 )
 
 // After a freeze, however short, the calls that signal(7) lists fail with EINTR. A program that handles no signal has no
@@ -31,28 +28,28 @@ type interruption struct {
 }
 
 // noteInterruptedCalls is called just before a thaw.
-func (p *process) noteInterruptedCalls() {
-	if p.slot.cgroups == nil {
+func (s *hostFaults) noteInterruptedCalls() {
+	p := s.process
+	if p.slot.Cgroups == nil || !p.backend.isOnHostKernel() { // a guest kernel repeats its own calls
 		return
 	}
 	found := map[int]*interruption{} // one for each process
 	branches := map[int]string{}
-	for _, tid := range p.slot.cgroups.threads() {
-		if !isInterrupted(tid) {
+	for _, tid := range p.slot.Cgroups.Threads() {
+		if !threads.IsInterrupted(tid) {
 			continue
 		}
-		if pid, err := readNumber(fmt.Sprint("/proc/", tid, "/status"), "\nTgid:\t"); err == nil {
-			inner, _ := strconv.Atoi(innermostPid(int(pid))) // it is frozen, and so still there
-			found[inner] = &interruption{tid: tid, pid: inner, branch: branchOf(int(pid), branches)}
+		if pid, err := kernel.ReadNumber(fmt.Sprint("/proc/", tid, "/status"), "\nTgid:\t"); err == nil {
+			inner, _ := strconv.Atoi(kernel.InnermostPid(int(pid))) // it is frozen, and so still there
+			found[inner] = &interruption{tid: tid, pid: inner, branch: threads.BranchOf(int(pid), branches)}
 		}
 	}
 	if len(found) == 0 {
 		return
 	}
-	s := &p.hostFaults
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.interruptedAt = p.enclosure.awake.now()
+	s.interruptedAt = p.enclosure.awake.Now()
 	if s.interruptions == nil {
 		s.interruptions = map[int]*interruption{}
 	}
@@ -67,20 +64,9 @@ func (p *process) noteInterruptedCalls() {
 	}()
 }
 
-// branchOf returns the pid, in the sandbox, of the init's child that a process descends from. For a command's, that is its visitor.
-func branchOf(pid int, known map[int]string) string {
-	if _, found := known[pid]; !found {
-		known[pid] = innermostPid(pid)
-		if parent, _ := readNumber(fmt.Sprint("/proc/", pid, "/status"), "\nPPid:\t"); parent > 0 && innermostPid(int(parent)) != "1" {
-			known[pid] = branchOf(int(parent), known)
-		}
-	}
-	return known[pid]
-}
-
 // settleInterruption reports whether it is now known to have been fatal, or not.
 func (s *hostFaults) settleInterruption(i *interruption, isLastLook bool) bool {
-	mayYetDie := !isLastLook && isInState(i.tid, "RD")
+	mayYetDie := !isLastLook && kernel.IsInState(i.tid, "RD")
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.wasFatalLocked(i) && !mayYetDie && s.interruptions[i.pid] == i {
@@ -105,29 +91,4 @@ func (s *hostFaults) forgetDeaths(visitorPid uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.interruptions, func(_ int, i *interruption) bool { return i.branch == fmt.Sprint(visitorPid) && s.wasFatalLocked(i) })
-}
-
-// isInterrupted reports whether a frozen thread is in a system call that the kernel will not restart.
-func isInterrupted(tid int) bool {
-	const epollWaitOnAMD64 = 232
-	call, fd := systemCallOf(tid)
-	switch call {
-	case unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2, unix.SYS_SEMOP, unix.SYS_SEMTIMEDOP, unix.SYS_RT_SIGTIMEDWAIT:
-		return true
-	case unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG, unix.SYS_RECVMMSG, unix.SYS_ACCEPT, unix.SYS_ACCEPT4,
-		unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG, unix.SYS_CONNECT:
-		// It is so only if the socket has a timeout. To ask that we would have to hold one of the sandbox's files, whose closing it can delay.
-		target, _ := os.Readlink(fmt.Sprint("/proc/", tid, "/fd/", int32(fd)))
-		return strings.HasPrefix(target, "socket:")
-	}
-	return call == epollWaitOnAMD64 && goruntime.GOARCH == "amd64"
-}
-
-// systemCallOf returns the call in which a thread waits, and its first argument. The call is -1 if there is none.
-func systemCallOf(tid int) (call int, first uint64) {
-	text, _ := readStart(fmt.Sprint("/proc/", tid, "/syscall"))
-	if _, err := fmt.Sscan(text, &call, &first); err != nil {
-		return -1, 0 // it is running, or has ended
-	}
-	return call, first
 }

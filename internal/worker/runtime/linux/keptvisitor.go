@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/wire"
 )
 
 // A visitor whose command has left nothing running stays for the sandbox's next, which saves a fork, a thread and
@@ -15,16 +17,16 @@ const visitorIdleFor = 15 * time.Second
 // A sandbox keeps at most one visitor.
 type keptVisitor struct {
 	exists atomic.Bool
-	offers chan channel
+	offers chan wire.Channel
 }
 
 // take returns no channel unless a visitor is waiting.
-func (k *keptVisitor) take() channel {
+func (k *keptVisitor) take() wire.Channel {
 	select {
 	case visitor := <-k.offers:
 		return visitor
 	default:
-		return channel{}
+		return wire.Channel{}
 	}
 }
 
@@ -34,31 +36,31 @@ func (v *visit) keepVisitor() {
 	if e.rootless || !e.keptVisitors.TryAcquire(1) {
 		return
 	}
-	if p.visitor.exists.Swap(true) {
+	if p.visitors.kept.exists.Swap(true) {
 		e.keptVisitors.Release(1)
 		return
 	}
-	visitor := v.duplicate()
+	visitor := v.Duplicate()
 	go func() {
 		defer e.keptVisitors.Release(1)
-		defer p.visitor.exists.Store(false)
-		if visitor.File != nil && !p.offerVisitor(visitor) {
+		defer p.visitors.kept.exists.Store(false)
+		if visitor.File != nil && !p.visitors.offerVisitor(visitor) {
 			visitor.Close()
 		}
 	}()
 }
 
 // offerVisitor reports whether a command has taken it.
-func (p *process) offerVisitor(visitor channel) bool {
-	ctx, cancel := context.WithTimeout(p.live, visitorIdleFor)
+func (vs *visitors) offerVisitor(visitor wire.Channel) bool {
+	ctx, cancel := context.WithTimeout(vs.process.live, visitorIdleFor)
 	defer cancel()
-	goOnListening := context.AfterFunc(ctx, visitor.stopListening)
-	if f, _ := visitor.receive(); !goOnListening() || f.kind != frameStays {
-		f.file.Close()
+	goOnListening := context.AfterFunc(ctx, visitor.StopListening)
+	if f, _ := visitor.Receive(); !goOnListening() || f.Kind != wire.FrameStays {
+		f.File.Close()
 		return false
 	}
 	select {
-	case p.visitor.offers <- visitor:
+	case vs.kept.offers <- visitor:
 		return true
 	case <-ctx.Done():
 		return false

@@ -22,7 +22,7 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-var sandboxes = flag.Int("sandboxes", min(100_000, 3200*goruntime.NumCPU()), "how many TestLeaksNothing runs")
+var sandboxes = flag.Int("sandboxes", min(100_000, 3600*goruntime.NumCPU()), "how many TestLeaksNothing runs")
 
 const leakSlots = 12
 
@@ -31,8 +31,11 @@ type census struct {
 	Processes, Descriptors, HelperDescriptors, Mounts, Cgroups, Goroutines int
 }
 
-// This test has the process to itself, since it does not run in parallel.
+// It takes minutes and about one core, so the other tests run beside it.
 func TestLeaksNothing(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
 	earlierGoroutines = goroutines()
 	pristine := steadyCensus("")
 	r := open(t, linux.Config{Slots: leakSlots})

@@ -1,9 +1,9 @@
 // Package linux runs sandboxes as processes in Linux namespaces. docs/security.md says what they
 // can and cannot do, and package helper draws the processes.
 //
-// A start takes a slot (a uid and its cgroups) and a network namespace from pools, waits its turn
-// at the host's gate, and hands the spawner one end of a socket. Everything else about that
-// sandbox goes over the socket, to and from its init.
+// A start waits its turn at the host's gate, takes a slot (a uid and its cgroups) from the pool, and
+// hands the spawner one end of a socket. Everything else about that sandbox goes over the socket, to
+// and from its init. docs/architecture.md draws the packages below this one.
 package linux
 
 import (
@@ -12,20 +12,29 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/egress"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
-	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/helper"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/backend"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/cgroup"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/container"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/hostdir"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/hostlimits"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/kernel"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/meter"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/pool"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/rootfs"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/supplies"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/tracing"
 )
 
@@ -48,7 +57,11 @@ type Config struct {
 	// unless the worker has run in Dir before.
 	// A host makes only about 1,500 a second, and each takes up to 0.5 MB of the kernel's memory.
 	Spares int
-	// SpareWait is the longest that Open makes spares; 0 means DefaultSpareWait. The rest are made afterwards.
+	// ImageSpares, if not 0, is how many slots are kept ready or in use for sandboxes in images, from the first of those on.
+	// A burst then makes no cgroups, namespaces or disks. It is off since each holds about 1.7 MB, and enlarges a table in
+	// every memory cgroup of the host. Set it on a host that must start thousands in seconds. See journal/burst.md.
+	ImageSpares int
+	// SpareWait is the longest that Open makes spares; 0 means DefaultSpareWait. The rest are made afterwards, before it is Ready.
 	SpareWait time.Duration
 	// SharedCPUMillis, if not 0, is one CPU limit for all sandboxes that ask for at least that much,
 	// until they need more between them. It is for hosts with tens of thousands that are mostly asleep.
@@ -60,85 +73,66 @@ type Config struct {
 	CapacityMiB int64
 	// Cluster names the worker's cluster. The workers of one count each other's promises of CPU, disk, memory and processes.
 	Cluster string
-	// OwnsProcess lets it raise its process's priority while its lease is running out. Another runtime's sandboxes could inherit that.
+	// OwnsProcess lets it move its process into the CPU cgroup of a crowded host's workers.
 	OwnsProcess bool
 	// Logger is told why sandboxes were lost. The default is slog's.
 	Logger *slog.Logger
 	// AllowNoLimits lets a user who is not root, and cannot make cgroups, run sandboxes with no limit on memory or CPU.
 	AllowNoLimits bool
+	// Kernels are those that a create may ask for by its isolation.
+	Kernels []backend.Kernel
 	// AllowUntraced lets it run where it cannot see every failure of its host, which may then be blamed on a program.
 	AllowUntraced bool
 }
 
-// reservedFiles are the descriptors that sandboxes must leave for the rest of a worker.
-const reservedFiles = 512
-
-// filesPerCall is about the most that a command, a file call or a connection into a sandbox holds.
-const filesPerCall = 4
-
 type linuxRuntime struct {
-	rootless    bool
-	lean        bool
-	ownsProcess bool
-	logger      *slog.Logger
-	hostDir     string
-	dirLock     *os.File
-	dock        *dock
-	ids         *idRanges
-	gate        *gate
-	stockGate   *gate               // see inSpareTime
-	calls       *semaphore.Weighted // those in progress in all its sandboxes
-	host        admission.Host
-	exits       runtime.ExitQueue
-	program     *os.File   // the helper's executable
-	lastPID     *os.File   // see openLastPID
-	stocked     *enclosure // see takeStocked
-	slots       *slotPool
-	networks    networkPool
-	views       keptViews
-	roots       map[string]*root
-	undo        []func() error
+	rootless  bool
+	lean      bool
+	logger    *slog.Logger
+	hostDir   string
+	dirLock   *os.File
+	dock      *hostdir.Dock
+	ids       *hostdir.IDRanges
+	gate      startGate
+	stockGate *hostdir.Gate       // for what is made ahead or removed
+	calls     *semaphore.Weighted // those in progress in all its sandboxes
+	host      admission.Host
+	ticks     *meter.HostTicks
+	exits     runtime.ExitQueue
+	program   *os.File   // the helper's executable
+	lastPID   *os.File   // see openLastPID
+	stocked   *enclosure // see takeStocked
+	slots     *pool.Pool
+	roots     map[string]*rootfs.Root
+	undo      []func() error
+	clearing  sync.WaitGroup // see leanTemplates
 
+	kernels      map[string]backend.Kernel // by isolation
 	keptVisitors *semaphore.Weighted
 
-	containers  containers
+	container.Containers
 	tracer      *tracing.Tracer
-	oomLog      *oomLog
-	rootDirs    rootDirs
+	wakeups     *tracing.Wakeups // nil if there is no tracer
+	cpuSample   hostdir.SharedReading[meter.CPUTimes]
+	oomLog      *hostlimits.OOMLog
+	rootDirs    rootfs.Dirs
 	rootDevices map[string]*os.File
 
-	memory           memorySupply
-	memoryEvictor    *evictor
-	diskEvictor      *evictor
-	hostLacksMemory  atomic.Bool
-	totals           hostTotals
-	strangers        *strangers
-	spareFiles       spareFiles
-	gateways         *egress.Host
-	lingeringFiles   atomic.Int64 // of the connections of sandboxes that have ended
-	diskMiB          atomic.Int64
-	workersMiB       atomic.Int64   // what the host's workers take beyond its margin
-	lender           runtime.Lender // may be nil
-	processLimit     atomic.Int64
-	defaultProcesses atomic.Int64
-	cpuMillis        int64
-	memoryMiB        int64
-	diskSizeMiB      int64
-	cluster          string
-	sources          admission.Sources // but for processes
+	supplies.Gauge
+	gateways *egress.Host
+	lender   runtime.Lender // may be nil
 
-	returning                 bool // it has run before, or its host was slow, and it has yet to catch up on its chores
-	moving                    atomic.Bool
-	moves                     *os.File // nil unless it has moved
-	spareSlots, spareNetworks int
-	releaseSuperblocks        func()
+	returning          bool // it has run before
+	move               hostdir.Move
+	spares             pool.Spares // but for inits and views: see newStocker
+	releaseSuperblocks func()
 }
 
 // Open prepares to run sandboxes. As root it enforces every limit or fails. As any other user it
 // works through user namespaces, and Unenforced says what that costs.
 func Open(config Config) (runtime.Runtime, error) {
-	r := &linuxRuntime{rootless: os.Geteuid() != 0, lean: config.Lean, ownsProcess: config.OwnsProcess, logger: cmp.Or(config.Logger, slog.Default())}
-	r.spareSlots, r.spareNetworks = cmp.Or(config.Spares, defaultSpareSlots), cmp.Or(config.Spares, defaultSpareNetworks)
+	r := &linuxRuntime{rootless: os.Geteuid() != 0, lean: config.Lean, logger: cmp.Or(config.Logger, slog.Default())}
+	r.spares = pool.Spares{Slots: cmp.Or(config.Spares, defaultSpareSlots), Networks: cmp.Or(config.Spares, defaultSpareNetworks)}
 	if err := r.open(config); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the linux runtime: %w", err), r.Close())
 	}
@@ -149,57 +143,74 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	if r.lean && r.rootless {
 		return errors.New("lean sandboxes need root")
 	}
-	r.spareFiles, err = prepareForSlots(config.Slots)
+	r.MaxLive, r.SpareSlots = config.Slots, r.spares.Slots
+	r.Files, err = supplies.PrepareForSlots(config.Slots)
 	if err != nil {
 		return err
 	}
 	files := r.cacheFiles(config.Slots)
-	r.gateways = egress.NewHost(r.spareFiles.connections(config.Slots))
-	r.calls = semaphore.NewWeighted(r.spareFiles.calls())
+	r.gateways = egress.NewHost(r.Files.Connections(config.Slots))
+	r.calls = semaphore.NewWeighted(r.Files.Calls())
 	config.Dir, err = filepath.Abs(config.Dir)
 	if err != nil {
 		return err
 	}
-	hostDir, err := openHost()
+	hostDir, err := hostdir.Open()
 	if err != nil {
 		return err
 	}
-	r.hostDir, r.returning = hostDir, unix.Access(filepath.Join(config.Dir, stageName), unix.F_OK) == nil
+	r.hostDir, r.returning = hostDir, unix.Access(filepath.Join(config.Dir, hostdir.StageName), unix.F_OK) == nil
 	if err := r.joinHost(hostDir, config.Dir); err != nil {
 		return err
 	}
-	if err := r.findSupplies(config); err != nil {
+	if err := r.Open(hostDir, config.Dir, config.Slots, int(r.Files.UnusedDisks()), r.lean); err != nil {
 		return err
 	}
-	r.roots, err = describeRoots(config, r.dock)
+	r.undo = append(r.undo, r.Containers.CloseContainers)
+	r.Containers.Forecast.Least = config.ImageSpares
+	r.undo = append(r.undo, r.Gauge.Close)
+	if err := r.Gauge.Begin(supplies.Config{
+		Dir: config.Dir, HostDir: hostDir, Cluster: config.Cluster, Dock: r.dock.Number,
+		CPUMillis: config.CPUMillis, MemoryMiB: config.MemoryMiB, Host: &r.host, Scratch: &r.Containers.Scratch,
+	}); err != nil {
+		return err
+	}
+	r.roots, err = rootfs.Describe(config.Dir, config.Roots, pool.SlotsFor(config.Slots), r.lean, r.dock)
 	if err != nil {
 		return err
 	}
-	r.openContainers(config)
+	r.openKernels(config.Kernels)
 	if err := r.openTraces(config); err != nil {
 		return err
 	}
-	cgroups, err := findCgroups()
+	cgroups, err := cgroup.Find()
 	if err != nil && !r.rootless {
 		return err
 	}
 	if err != nil && !config.AllowNoLimits {
 		return fmt.Errorf("sandboxes' memory and CPU cannot be limited, which needs --allow-no-limits: %w", err)
 	}
-	if err := r.dock.settle(cgroups); err != nil {
+	if err := r.dock.Settle(cgroups); err != nil {
 		return err
 	}
-	r.slots, r.networks.limit = newSlotPool(config.Slots, cgroups, r.dock), config.Slots
-	r.views.begin(config.Slots, config.Spares, r.spareFiles)
-	r.undo = append(r.undo, r.slots.close, r.networks.close, r.views.close)
-	r.startEvictors(cgroups, config.CapacityMiB)
-	if cgroups != nil {
-		cgroups.files = files
-		r.slots.alarm, err = newMemoryAlarm(cgroups)
-		if err != nil {
+	if cgroups != nil && config.OwnsProcess {
+		if err := cgroups.Shares().JoinWorkers(r.dock.Number); err != nil {
 			return err
 		}
-		if err := r.slots.shared.begin(cgroups, config.SharedCPUMillis); err != nil {
+	}
+	r.slots = pool.New(config.Slots, cgroups, r.dock)
+	maxViews := min(pool.SlotsFor(config.Slots), r.Files.Views())
+	r.slots.Kept = pool.KeptLimits{MaxViews: maxViews, ViewsAhead: min(config.Spares, maxViews), MaxBases: r.Containers.Scratch.MaxFree}
+	r.undo = append(r.undo, r.slots.Close)
+	if cgroups != nil {
+		cgroups.Files = files
+	}
+	r.startEvictors(cgroups, config.CapacityMiB)
+	if cgroups != nil {
+		if err := cgroups.Memory().Watch(); err != nil {
+			return err
+		}
+		if err := r.slots.Shared.Begin(cgroups, config.SharedCPUMillis); err != nil {
 			return err
 		}
 	}
@@ -209,26 +220,26 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	if err := r.stockUp(cmp.Or(config.SpareWait, DefaultSpareWait)); err != nil {
 		return err
 	}
-	opened, stale := time.Now(), r.dock.stale
-	sweep := time.AfterFunc(sweepAfter, func() {
-		sweepUnlessSwept(hostDir, opened)
-		clearUp(hostDir, stale, r.host)
+	opened, stale := time.Now(), r.dock.Stale
+	sweep := time.AfterFunc(hostdir.SweepAfter, func() {
+		hostdir.SweepUnlessSwept(hostDir, opened)
+		hostdir.ClearUp(hostDir, stale, r.host)
 	})
 	r.undo = append(r.undo, func() error {
 		sweep.Stop()
-		sweepDocks(hostDir, &r.host)
+		hostdir.SweepDocks(hostDir, &r.host, r.stockGate)
 		return nil
 	})
 	return nil
 }
 
 func (r *linuxRuntime) joinHost(hostDir, dir string) (err error) {
-	r.dirLock, err = lockDir(dir)
+	r.dirLock, err = hostdir.LockDir(dir)
 	if err != nil {
 		return err
 	}
 	r.undo = append(r.undo, r.dirLock.Close)
-	owner, err := ownerOf(r.dirLock)
+	owner, err := hostdir.OwnerOf(r.dirLock)
 	if err != nil {
 		return err
 	}
@@ -236,31 +247,40 @@ func (r *linuxRuntime) joinHost(hostDir, dir string) (err error) {
 	if err != nil {
 		return err
 	}
-	r.gate, err = openGate(hostDir)
+	r.ticks, err = kernel.MapShared[meter.HostTicks](filepath.Join(hostDir, "ticks"))
 	if err != nil {
 		return err
 	}
-	r.stockGate = &gate{}
-	r.stockGate.shared, err = mapShared[sharedGate](filepath.Join(hostDir, "stock-gate"))
+	r.gate, err = openStartGate(hostDir, r.host.Cores)
 	if err != nil {
 		return err
 	}
-	r.dock, err = takeDock(hostDir, owner)
+	r.host.InLine = r.gate.turns.Length
+	r.cpuSample, err = hostdir.ShareReading[meter.CPUTimes](hostDir, "cpu-sample", "/proc/stat")
 	if err != nil {
 		return err
 	}
-	r.dock.host = &r.host
-	r.undo = append(r.undo, r.dock.leave)
-	r.ids, err = openIDRanges(hostDir)
+	r.stockGate = &hostdir.Gate{}
+	r.stockGate.Shared, err = kernel.MapShared[hostdir.SharedGate](filepath.Join(hostDir, "stock-gate"))
 	if err != nil {
 		return err
 	}
-	r.undo = append(r.undo, r.ids.close)
-	r.dock.firstUID, err = r.ids.take(slotIDs)
+	r.dock, err = hostdir.TakeDock(hostDir, owner)
 	if err != nil {
 		return err
 	}
-	r.program, err = loadHelper(hostDir)
+	r.dock.Host, r.dock.Turns = &r.host, r.stockGate
+	r.undo = append(r.undo, r.dock.Leave)
+	r.ids, err = hostdir.OpenIDRanges(hostDir)
+	if err != nil {
+		return err
+	}
+	r.undo = append(r.undo, r.ids.Close)
+	r.dock.FirstUID, err = r.ids.Take(hostdir.SlotIDs)
+	if err != nil {
+		return err
+	}
+	r.program, err = hostdir.LoadHelper(hostDir)
 	if err != nil {
 		return err
 	}
@@ -275,7 +295,7 @@ func Unenforced() []string {
 		return nil
 	}
 	var list []string
-	if _, err := findCgroups(); err != nil {
+	if _, err := cgroup.Find(); err != nil {
 		list = append(list,
 			fmt.Sprintf("memory limits (%v)", err),
 			"CPU limits (the same reason)")
@@ -285,56 +305,15 @@ func Unenforced() []string {
 
 // NeedsAllowNoLimits reports whether the present user can run sandboxes only with Config.AllowNoLimits.
 func NeedsAllowNoLimits() bool {
-	_, err := findCgroups()
+	_, err := cgroup.Find()
 	return err != nil && os.Geteuid() != 0
 }
 
-// prepareForSlots checks the limit on descriptors, and grows their table now: a process with
-// threads stalls for milliseconds each time that it doubles. It returns how many the slots leave.
-func prepareForSlots(maxLive int) (spareFiles, error) {
-	if maxLive < 1 || maxLive > uidsPerDock {
-		return 0, fmt.Errorf("slots must be between 1 and %d", uidsPerDock)
-	}
-	var limit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
-		return 0, err
-	}
-	needed := maxLive + slotsFor(maxLive) + reservedFiles // a channel for each sandbox, and an alarm or a peak for each slot
-	if limit.Cur < uint64(needed) {
-		return 0, fmt.Errorf("%d slots need %d open files, and the limit is %d: raise ulimit -n", maxLive, needed, limit.Cur)
-	}
-	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, needed-1); err == nil {
-		unix.Close(fd)
-	}
-	return spareFiles(min(limit.Cur, math.MaxInt32)) - spareFiles(needed) + reservedFiles, nil
+func (r *linuxRuntime) Needs(spec *sandbox.Spec) admission.Supplies {
+	return r.NeedsOf(spec, r.maxProcesses(spec))
 }
 
-// loadHelper returns the helper as a sealed file in memory, which no disk has to let us execute
-// and no sandbox can change.
-func loadHelper(cacheDir string) (*os.File, error) {
-	program, err := helper.Program.Executable(cacheDir)
-	if err != nil {
-		return nil, err
-	}
-	return sealedFile("swarmbox-helper", program)
-}
-
-func sealedFile(name string, content []byte) (*os.File, error) {
-	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
-	if err != nil {
-		return nil, os.NewSyscallError("memfd_create", err)
-	}
-	file := os.NewFile(uintptr(fd), name)
-	if _, err = file.WriteAt(content, 0); err == nil {
-		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS,
-			unix.F_SEAL_WRITE|unix.F_SEAL_GROW|unix.F_SEAL_SHRINK|unix.F_SEAL_SEAL)
-	}
-	if err != nil {
-		file.Close()
-		return nil, err
-	}
-	return file, nil
-}
+func (r *linuxRuntime) BorrowFrom(lender runtime.Lender) { r.lender = lender }
 
 func (r *linuxRuntime) Name() string { return "linux" }
 
@@ -351,5 +330,9 @@ func (r *linuxRuntime) Close() (err error) {
 		err = errors.Join(err, undo())
 	}
 	r.undo = nil
+	r.clearing.Wait()
+	if r.slots != nil && r.slots.Cgroups != nil {
+		r.slots.Cgroups.Shares().RemoveIfLast()
+	}
 	return err
 }

@@ -35,6 +35,12 @@ func TestContract(t *testing.T) {
 	runtimetest.Contract(t, func(t *testing.T) runtime.Runtime { return open(t, linux.Config{}) })
 }
 
+func TestContractOfPrograms(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	runtimetest.ContractOfPrograms(t, func(t *testing.T) runtime.Runtime { return open(t, linux.Config{}) })
+}
+
 // TestWithoutRoot runs this package's tests again as nobody.
 func TestWithoutRoot(t *testing.T) {
 	needRoot(t)
@@ -80,19 +86,25 @@ func TestSaysThatTheLastRunIsStillDying(t *testing.T) {
 
 const pollInterval = 20 * time.Millisecond
 
-func needRoot(t *testing.T) {
+func needRoot(t testing.TB) {
 	if os.Geteuid() != 0 {
 		t.Skip("this needs root")
 	}
 }
 
-func open(t *testing.T, config linux.Config) runtime.Runtime {
+func open(t testing.TB, config linux.Config) runtime.Runtime {
 	t.Helper()
 	config.Dir, config.Slots = cmp.Or(config.Dir, t.TempDir()), cmp.Or(config.Slots, runtimetest.Slots)
 	config.AllowNoLimits, config.AllowUntraced = true, true
+	if *underGVisor {
+		config.Kernels = findGVisor(t)
+	}
 	r, err := linux.Open(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, r.Close()) })
+	if len(config.Kernels) > 0 {
+		return runtimetest.Requiring(config.Kernels[0].Isolation(), r)
+	}
 	return r
 }
 

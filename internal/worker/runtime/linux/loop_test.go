@@ -1,7 +1,6 @@
 package linux
 
 import (
-	"context"
 	"log/slog"
 	"testing"
 	"time"
@@ -9,20 +8,26 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/container"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/scratch"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/wire"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
 // processWithDisk returns a sandbox whose init never answers.
-func processWithDisk(t *testing.T) (*process, *volume) {
-	disk := new(volume)
+func processWithDisk(t *testing.T) (*process, *scratch.Volume) {
+	disk := new(scratch.Volume)
 	p := &process{
+		backend:   native{},
 		enclosure: &enclosure{linuxRuntime: &linuxRuntime{logger: slog.New(slog.DiscardHandler)}},
-		container: &container{disk: &scratchDisk{volume: disk}, image: &mountedImage{volume: new(volume)}},
+		container: &container.Container{Disk: &scratch.Disk{Volume: disk}, Image: &container.MountedImage{Volume: new(scratch.Volume)}},
 	}
-	p.live, p.end = context.WithCancelCause(t.Context())
+	p.bindParts()
+	p.live = p.life.begin()
+	t.Cleanup(func() { p.life.moveTo(stageGone, nil) })
 	var theirs int
 	var err error
-	p.init, theirs, err = newChannel()
+	p.init, theirs, err = wire.NewChannel()
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		unix.Close(theirs)
@@ -31,28 +36,28 @@ func processWithDisk(t *testing.T) (*process, *volume) {
 	return p, disk
 }
 
-func stall(disk *volume) {
-	disk.noticeDelays(deviceWork{waiting: true})
-	disk.noticeDelays(deviceWork{waiting: true})
+func stall(disk *scratch.Volume) {
+	disk.NoticeDelays(scratch.DeviceWork{Waiting: true})
+	disk.NoticeDelays(scratch.DeviceWork{Waiting: true})
 }
 
 func TestAFileCallThatAStalledDiskHeldUpCanBeRetried(t *testing.T) {
 	p, disk := processWithDisk(t)
-	before := p.delays()
-	require.Equal(t, errHeldUp, p.explainHoldUp(errHeldUp, before, 0))
+	before := p.hostFaults.currentDelays()
+	require.Equal(t, errHeldUp, p.files.explainHoldUp(errHeldUp, before, 0))
 	stall(disk)
-	require.True(t, apiv1.ErrorOf(p.explainHoldUp(errHeldUp, before, 0)).GetRetryable())
-	require.NoError(t, p.explainHoldUp(nil, before, 0))
+	require.True(t, apiv1.ErrorOf(p.files.explainHoldUp(errHeldUp, before, 0)).GetRetryable())
+	require.NoError(t, p.files.explainHoldUp(nil, before, 0))
 }
 
 func TestAStartThatRanOutOfTimeOnAStalledDiskIsNotTheRequests(t *testing.T) {
 	p, disk := processWithDisk(t)
-	p.hostFaults.delays = p.delays()
-	slow := &failure{errno: unix.ETIMEDOUT, own: true}
-	require.False(t, p.hostFailedStart(slow))
+	p.hostFaults.delays = p.hostFaults.currentDelays()
+	slow := &wire.Failure{Errno: unix.ETIMEDOUT, Own: true}
+	require.False(t, p.hostFaults.hostFailedStart(slow))
 	stall(disk)
-	require.True(t, p.hostFailedStart(slow))
-	require.False(t, p.hostFailedStart(&failure{errno: unix.ENOENT, own: true}))
+	require.True(t, p.hostFaults.hostFailedStart(slow))
+	require.False(t, p.hostFaults.hostFailedStart(&wire.Failure{Errno: unix.ENOENT, Own: true}))
 }
 
 func TestATimeoutOnASlowDiskIsNotThePrograms(t *testing.T) {
@@ -69,18 +74,18 @@ func TestATimeoutOnASlowDiskIsNotThePrograms(t *testing.T) {
 		"idle":                          {0, 0, 0, 60, false},
 	} {
 		p, disk := processWithDisk(t)
-		before := p.delays()
+		before := p.hostFaults.currentDelays()
 		for second := range test.busySeconds + 1 {
-			disk.noticeDelays(deviceWork{second * test.requests, second * test.mib * sectorsPerMiB, time.Duration(second) * time.Second, true})
+			disk.NoticeDelays(scratch.DeviceWork{Requests: second * test.requests, Sectors: second * test.mib * sectorsPerMiB, Busy: time.Duration(second) * time.Second, Waiting: true})
 		}
 		before.at -= time.Duration(test.seconds) * time.Second
-		p.doubtLocked(&apiv1.Result{Reason: apiv1.Reason_completed, ExitCode: 1}, before)
+		p.hostFaults.judgeLocked(&apiv1.Result{Reason: apiv1.Reason_completed, ExitCode: 1, Usage: &apiv1.Usage{}}, p.hostFaults.evidenceLocked(before, nil))
 		require.NoError(t, p.hostFaults.loss(), name)
-		p.doubtLocked(&apiv1.Result{Reason: apiv1.Reason_timeout}, before)
+		p.hostFaults.judgeLocked(&apiv1.Result{Reason: apiv1.Reason_timeout, Usage: &apiv1.Usage{}}, p.hostFaults.evidenceLocked(before, nil))
 		require.Equal(t, test.lost, p.hostFaults.loss() != nil, name)
 	}
 }
 
 func TestAFileCallThatWaitedForItsImageIsNotBlamedOnTheSandbox(t *testing.T) {
-	require.True(t, apiv1.ErrorOf(new(process).explainHoldUp(errHeldUp, delays{}, fileTime)).Retryable)
+	require.True(t, apiv1.ErrorOf(new(fileCalls).explainHoldUp(errHeldUp, delays{}, fileTime)).Retryable)
 }

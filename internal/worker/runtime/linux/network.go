@@ -11,12 +11,11 @@ import (
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/egress"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/conns"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/wire"
 )
 
 // This is the worker's side of helper/src/network.c.
-
-// maxDialled bounds the connections into one sandbox, whose buffers are the worker's.
-const maxDialled = 256
 
 var errLeanHasNoNetwork = errors.New("this worker's sandboxes are lean, and have no network")
 
@@ -27,45 +26,47 @@ func (p *process) Dial(ctx context.Context, port uint16) (tunnel.End, error) {
 	if p.suspension.pause.Load() != nil {
 		return nil, sandbox.ErrPaused
 	}
-	release := func() { p.dialled.Add(-1) }
-	if p.dialled.Add(1) > maxDialled {
-		release()
-		return nil, sandbox.Refused("the sandbox has %d connections open", maxDialled)
+	if !p.inbound.Take() {
+		return nil, sandbox.Refused("the sandbox has %d connections open", conns.MaxDialled)
 	}
+	d := &conns.Dialled{Places: &p.inbound}
 	if !p.enclosure.calls.TryAcquire(1) {
-		release()
+		p.inbound.Leave(d)
 		return nil, errTooManyCalls
 	}
-	release = func() {
+	release := func() {
 		p.enclosure.calls.Release(1)
-		p.dialled.Add(-1)
+		p.inbound.Leave(d)
 	}
-	conn, err := p.connect(ctx, port)
+	conn, err := p.wayOut.connect(ctx, port)
 	if err != nil {
 		release()
 		return nil, err
 	}
 	p.needsWorker.Store(true)
-	flow := &outflow{}
-	connected, disconnect := p.connected(flow)
-	inside := p.endsOf(connected, flow)(conn)
+	flow := &conns.Outflow{}
+	connected, disconnect := p.wayOut.connected(flow)
+	connected, d.Drop = context.WithCancelCause(connected)
+	d.End = p.wayOut.endsOf(connected, flow)(conn)
 	// A socket of ours would keep the sandbox's network namespace alive.
-	context.AfterFunc(connected, func() { inside.Close() })
-	return dialled{inside, sync.OnceFunc(func() {
+	context.AfterFunc(connected, func() { d.End.Close() })
+	d.Release = sync.OnceFunc(func() {
 		disconnect()
 		release()
-	})}, nil
+	})
+	return d, nil
 }
 
 // connected returns a context that ends when the sandbox's connections must be broken. That is at once if it is lost. After its
 // own end they have some time, since what its programs sent last may still be in the kernel.
-func (p *process) connected(flow *outflow) (context.Context, func()) {
+func (w *wayOut) connected(flow *conns.Outflow) (context.Context, func()) {
+	p := w.process
 	ctx, cancel := context.WithCancelCause(context.Background())
 	stop := context.AfterFunc(p.live, func() {
 		if context.Cause(p.live) == runtime.ErrEnded {
 			giveUp := func() { cancel(sandbox.Unavailable("the last bytes of sandbox %s were not taken in time", p.id)) }
-			defer context.AfterFunc(p.enclosure.broken, giveUp)()
-			flow.await(ctx)
+			defer context.AfterFunc(p.enclosure.Broken, giveUp)()
+			flow.Await(ctx)
 			giveUp()
 		}
 		cancel(context.Cause(p.live))
@@ -81,18 +82,19 @@ type insideEnd struct {
 	*tunnel.Socket
 	process   *process
 	connected context.Context
-	flow      *outflow
+	flow      *conns.Outflow
 	// These are safe to call twice.
 	noteFinished, noteClosed func()
 }
 
-func (p *process) endsOf(connected context.Context, flow *outflow) func(*net.TCPConn) egress.End {
+func (w *wayOut) endsOf(connected context.Context, flow *conns.Outflow) func(*net.TCPConn) egress.End {
+	p := w.process
 	return func(conn *net.TCPConn) egress.End {
-		flow.unfinished.Add(1)
+		flow.Unfinished.Add(1)
 		p.enclosure.connections.Add(1)
 		return insideEnd{
 			Socket: tunnel.NewSocket(conn, conn), process: p, connected: connected, flow: flow,
-			noteFinished: sync.OnceFunc(func() { flow.unfinished.Add(-1) }),
+			noteFinished: sync.OnceFunc(func() { flow.Unfinished.Add(-1) }),
 			noteClosed:   sync.OnceFunc(func() { p.enclosure.connections.Add(-1) }),
 		}
 	}
@@ -107,19 +109,19 @@ func (e insideEnd) Close() error {
 }
 
 func (e insideEnd) SpliceTo(pipe, n int) (int, error) {
-	e.flow.reads.Add(1)
+	e.flow.Reads.Add(1)
 	return e.Socket.SpliceTo(pipe, n)
 }
 
 // Read tells what the program did from what the platform did. The kernel closes the sockets of a killed program in order.
 func (e insideEnd) Read(p []byte) (int, error) {
 	n, err := e.Socket.Read(p)
-	e.flow.reads.Add(1)
+	e.flow.Reads.Add(1)
 	if err == nil {
 		return n, nil
 	}
 	e.noteFinished()
-	if lost := e.process.loss(); lost != nil {
+	if lost := e.process.wayOut.loss(); lost != nil {
 		return n, lost
 	}
 	switch {
@@ -132,11 +134,12 @@ func (e insideEnd) Read(p []byte) (int, error) {
 }
 
 // loss returns an error if the fence or the host has begun to kill the sandbox, though we may not have heard of that yet.
-func (p *process) loss() error {
-	if p.live.Err() == nil && p.enclosure.fenced() {
+func (w *wayOut) loss() error {
+	p := w.process
+	if p.live.Err() == nil && p.enclosure.Fenced() {
 		return sandbox.Unavailable("the worker of sandbox %s has lost its lease", p.id)
 	}
-	p.awaitInit()
+	p.probe.awaitInit()
 	if cause := context.Cause(p.live); cause != nil && cause != runtime.ErrEnded {
 		return cause
 	}
@@ -144,45 +147,35 @@ func (p *process) loss() error {
 	return lost
 }
 
-func (p *process) connect(ctx context.Context, port uint16) (*net.TCPConn, error) {
-	v, err := p.visit(ctx)
+func (w *wayOut) connect(ctx context.Context, port uint16) (*net.TCPConn, error) {
+	v, err := w.process.visitors.visit(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer v.end()
-	q := newRequest()
-	q.number(visitConnect)
-	q.number(int64(port))
+	q := wire.NewRequest()
+	q.Number(visitConnect)
+	q.Number(int64(port))
 	v.ask(q)
 	answer, err := v.next()
-	failed, _ := errors.AsType[*failure](err)
+	failed, _ := errors.AsType[*wire.Failure](err)
 	switch {
-	case failed != nil && failed.own:
-		if _, err := p.vouch(); err != nil { // the host may have killed the server
+	case failed != nil && failed.Own:
+		if _, err := w.process.vouch(); err != nil { // the host may have killed the server
 			return nil, err
 		}
-		return nil, sandbox.NotFound("nothing in the sandbox accepts connections on port %d: %v", port, failed.errno)
+		return nil, sandbox.NotFound("nothing in the sandbox accepts connections on port %d: %v", port, failed.Errno)
 	case failed != nil:
 		return nil, sandbox.Unavailable("the worker's host could not make the connection: %v", failed)
 	case err != nil:
 		return nil, err
-	case answer.file == nil:
-		return nil, sandbox.Unavailable("%v", errNoDescriptor)
+	case answer.File == nil:
+		return nil, sandbox.Unavailable("%v", wire.ErrNoDescriptor)
 	}
-	defer answer.file.Close()
-	conn, err := net.FileConn(answer.file)
+	defer answer.File.Close()
+	conn, err := net.FileConn(answer.File)
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		return tcp, nil
 	}
 	return nil, sandbox.Unavailable("the connection into the sandbox cannot be used: %v", err)
-}
-
-type dialled struct {
-	tunnel.End
-	release func()
-}
-
-func (d dialled) Close() error {
-	defer d.release()
-	return d.End.Close()
 }

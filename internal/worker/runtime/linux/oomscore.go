@@ -3,6 +3,9 @@ package linux
 import (
 	"fmt"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/cgroup"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/kernel"
 )
 
 // If memory runs out before the evictor can act, the kernel kills the process whose size, plus its oom_score_adj in thousandths
@@ -13,24 +16,19 @@ const baseOOMScore, maxOOMScore = 500, 1000
 // raiseOOMScore is called when a program or a command has begun. It waits, so that a brief one costs nothing and a command has joined its cgroups.
 func (p *process) raiseOOMScore() {
 	const after = 50 * time.Millisecond
-	capacityBytes := p.enclosure.memory.capacityBytes
+	capacityBytes := p.enclosure.Memory.CapacityBytes
 	if p.memoryRequestBytes >= p.memoryBytes || capacityBytes == 0 {
 		return
 	}
 	score := max(maxOOMScore-maxOOMScore*p.memoryRequestBytes/capacityBytes, baseOOMScore)
-	time.AfterFunc(after, func() {
-		m := &p.stalls
-		m.mu.Lock() // which keeps the slot its own
-		defer m.mu.Unlock()
-		if m.cgroups == nil {
-			return
-		}
-		pids, _ := m.cgroups.members() // without them the kernel only chooses less well
+	raise := func(c *cgroup.Group) {
+		pids, _ := c.Members() // without them the kernel only chooses less well
 		for _, pid := range pids {
 			path := fmt.Sprint("/proc/", pid, "/oom_score_adj")
-			if now, _ := readStart(path); now == fmt.Sprintln(baseOOMScore) && innermostPid(pid) != "1" { // a broker and an init keep theirs
-				_ = writeValue(path, score) // it may have ended
+			if now, _ := kernel.ReadStart(path); now == fmt.Sprintln(baseOOMScore) && kernel.InnermostPid(pid) != "1" { // a broker and an init keep theirs
+				_ = kernel.WriteValue(path, score) // it may have ended
 			}
 		}
-	})
+	}
+	time.AfterFunc(after, func() { p.stalls.WhileLive(raise) })
 }

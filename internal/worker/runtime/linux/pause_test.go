@@ -44,7 +44,7 @@ func TestAPauseOfTheHostIsNotATimeout(t *testing.T) {
 	require.NoError(t, s.SetTimeout(shortTimeout))
 	pause(family(holder))
 	s.Output("touch go")
-	follow(t, command).requireEnding(apiv1.Reason_completed, 0)
+	runtimetest.Follow(t, command).RequireEnding(apiv1.Reason_completed, 0)
 	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_timeout, runtime.KilledExitCode) // its clock goes on
 }
 
@@ -83,8 +83,8 @@ func TestAWaitToJoinItsCgroupsIsNotACommandsTimeout(t *testing.T) {
 		require.LessOrEqual(t, sleeper.Elapsed(), time.Since(thawed), "a client's own deadline goes by this")
 	}
 	for i := range sandboxes {
-		follow(t, quick[i]).requireEnding(apiv1.Reason_completed, 0)
-		follow(t, sleepers[i]).requireEnding(apiv1.Reason_timeout, runtime.KilledExitCode)
+		runtimetest.Follow(t, quick[i]).RequireEnding(apiv1.Reason_completed, 0)
+		runtimetest.Follow(t, sleepers[i]).RequireEnding(apiv1.Reason_timeout, runtime.KilledExitCode)
 	}
 }
 
@@ -105,9 +105,9 @@ func TestAPauseOfTheWorkerIsNotACommandsTimeout(t *testing.T) {
 	require.NoError(t, exec.Command("sh", "-c", script).Run())
 	_, err := reader.WriteStdin(t.Context(), []byte("late"), true)
 	require.NoError(t, err)
-	follow(t, printer).requireEnding(apiv1.Reason_completed, 0)
-	follow(t, reader).requireEnding(apiv1.Reason_completed, 0)
-	follow(t, sleeper).requireEnding(apiv1.Reason_timeout, runtime.KilledExitCode) // an open stdin is no escape
+	runtimetest.Follow(t, printer).RequireEnding(apiv1.Reason_completed, 0)
+	runtimetest.Follow(t, reader).RequireEnding(apiv1.Reason_completed, 0)
+	runtimetest.Follow(t, sleeper).RequireEnding(apiv1.Reason_timeout, runtime.KilledExitCode) // an open stdin is no escape
 }
 
 func TestAnOutcomeWhileTheWorkerHeldUpTheNetworkCannotBeScored(t *testing.T) {

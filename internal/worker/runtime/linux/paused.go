@@ -7,6 +7,8 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/cgroup"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/meter"
 )
 
 // A pause is a freeze that outlasts its call. See journal/pausing.md.
@@ -21,89 +23,80 @@ const (
 var errCannotPause = sandbox.BadRequest("the sandbox's worker has no cgroups, so it cannot pause it")
 
 type pause struct {
-	stop
+	meter.Stop
 	endChores func() // and waits for them
 	swapped   bool   // read after that
 }
 
 func (p *process) Pause(ctx context.Context) error {
-	if p.slot.cgroups == nil {
+	if p.slot.Cgroups == nil {
 		return errCannotPause
 	}
 	// An init answers once the sandbox's own program has begun. Until then it would not stop that program's clock.
-	if err := p.awaitInitUntil(ctx); err != nil {
+	if err := p.probe.awaitInitUntil(ctx); err != nil {
 		return err
 	}
-	return p.tryFreezing(ctx, pauseTries, func(ctx context.Context, try int) error { return p.tryPause(ctx, freezeWithin<<try) })
+	return p.suspension.tryFreezing(ctx, pauseTries, func(ctx context.Context, try int) error { return p.suspension.tryPause(ctx, cgroup.FreezeWithin<<try) })
 }
 
-func (p *process) tryPause(ctx context.Context, patience time.Duration) error {
-	p.suspension.gate.Lock()
-	defer p.suspension.gate.Unlock()
+func (s *suspension) tryPause(ctx context.Context, patience time.Duration) error {
+	p := s.process
+	s.gate.Lock()
+	defer s.gate.Unlock()
 	if p.live.Err() != nil { // and its slot may be another's
 		return context.Cause(p.live)
 	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	pause := &pause{stop: p.beginStop(true)}
-	if _, err := p.suspension.freezer.freeze(ctx, patience); err != nil {
-		p.endStop(pause.stop, true)
+	if s.pause.Load() != nil { // by a Halt, or before one
+		return nil
+	}
+	pause := &pause{Stop: s.beginStop(true)}
+	if _, err := s.freezer.Freeze(ctx, patience); err != nil {
+		s.endStop(pause.Stop, true)
 		return err
 	}
 	var chores sync.WaitGroup
 	lasting, end := context.WithCancel(p.live)
 	pause.endChores = func() { end(); chores.Wait() }
-	chores.Go(func() { pause.swapped = swapOut(lasting, p.slot.cgroups) })
+	chores.Go(func() { pause.swapped = cgroup.SwapOut(lasting, p.slot.Cgroups) })
 	if p.visits.Load() > 0 {
-		go p.freezeStrays(lasting)
+		go s.freezeStrays(lasting)
 	}
-	p.stalls.setPaused(true)
-	p.suspension.pause.Store(pause)
+	p.stalls.SetPaused(true)
+	s.pause.Store(pause)
 	return nil
 }
 
 // freezeStrays stops a command that was so slow to enter the sandbox's cgroups that it counted as started first.
-func (p *process) freezeStrays(lasting context.Context) {
+func (s *suspension) freezeStrays(lasting context.Context) {
 	for wait := firstStrayLook; wait < lastStrayLook && ctxtime.Sleep(lasting, wait); wait *= 2 {
-		p.suspension.gate.Lock()
+		s.gate.Lock()
 		if lasting.Err() == nil {
-			_, _ = p.suspension.freezer.freeze(lasting, freezeWithin) // one that cannot stop yet does as soon as it can
+			_, _ = s.freezer.Freeze(lasting, cgroup.FreezeWithin) // one that cannot stop yet does as soon as it can
 		}
-		p.suspension.gate.Unlock()
+		s.gate.Unlock()
 	}
 }
 
 func (p *process) Resume() {
 	p.suspension.gate.Lock()
 	defer p.suspension.gate.Unlock()
-	p.endPauseLocked()
+	if p.suspension.haltedUntil.Load() == nil {
+		p.suspension.endPauseLocked()
+	}
 }
 
-func (p *process) endPauseLocked() {
-	pause := p.suspension.pause.Load()
+func (s *suspension) endPauseLocked() {
+	p := s.process
+	pause := s.pause.Load()
 	if pause == nil {
 		return
 	}
 	if pause.endChores(); pause.swapped {
-		swapIn(p.live, p.slot.cgroups)
+		cgroup.SwapIn(p.live, p.slot.Cgroups)
 	}
-	p.endStop(pause.stop, true)
-	p.stalls.setPaused(false)
-}
-
-// setPaused keeps a meter from looking at timeouts whose clocks stand still. It would take the resume for a long stall.
-func (m *stallMeter) setPaused(paused bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	now := time.Now()
-	if paused {
-		m.stalled = m.total(now)
-	}
-	m.paused, m.lookedAt, m.rate, m.uncounted = paused, now, 0, 0
-	if !paused && m.cgroups != nil && m.timer != nil {
-		m.rate = float64(min(m.holds, 1))
-		m.timer.Reset(minLookGap)
-		m.due = now.Add(minLookGap)
-	}
+	s.endStop(pause.Stop, true)
+	p.stalls.SetPaused(false)
 }

@@ -192,6 +192,23 @@ func TestAFloodOfOpensHidesNoChangeAndLosesNothingElse(t *testing.T) {
 	}
 }
 
+func TestAFailureIsLostIfAFileHasLeftItsNamedRoot(t *testing.T) {
+	t.Parallel()
+	dir := tinyRoot(t)
+	h := enclose(t, linux.Config{Roots: map[string]string{"tiny": dir}})
+	const wait = "touch ready; until [ -e go ]; do sleep 0.05; done; "
+	reader, bystander := h.Begin(inRoot("tiny", false, wait+"cat /etc/deep/file")), h.Begin(inRoot("tiny", false, wait+"cat /top"))
+	awaitFile(t, reader, "ready")
+	time.Sleep(30 * time.Millisecond) // files' times move in ticks of up to 10 ms
+	require.NoError(t, os.Remove(dir+"/etc/deep/file"))
+	for _, s := range []*runtimetest.Sandbox{reader, bystander} {
+		_ = s.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may end before the answer
+	}
+	require.Nil(t, reader.Wait(), "it was blamed")
+	runtimetest.RequireEnding(t, bystander.Wait(), apiv1.Reason_completed, 0)
+	runtimetest.RequireEnding(t, h.Begin(inRoot("tiny", false, "cat /etc/deep/file")).Wait(), apiv1.Reason_completed, 1)
+}
+
 func TestOnlyAChangeThatASandboxMeetsLosesIt(t *testing.T) {
 	needRoot(t)
 	t.Parallel()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/wire"
 )
 
 // The kernel closes the pipes and sockets of a killed program just as the program would have. It can kill a sandbox before the
@@ -11,6 +13,8 @@ import (
 
 // A probe asks an init whether it lives. There is one question at a time, so the init never waits for room to answer.
 type probe struct {
+	process *process
+
 	asking sync.Mutex
 	answer chan struct{} // has room for one
 	// hostFrozenMs is the longest freeze of the host in the sandbox's life, by the last answer.
@@ -19,15 +23,16 @@ type probe struct {
 
 // awaitInit returns true if the init has outlived all that we have seen so far, and its fence has not begun.
 // Otherwise it returns once p.live has ended.
-func (p *process) awaitInit() bool {
-	p.probe.asking.Lock()
-	defer p.probe.asking.Unlock()
+func (r *probe) awaitInit() bool {
+	p := r.process
+	r.asking.Lock()
+	defer r.asking.Unlock()
 	if p.live.Err() != nil {
 		return false
 	}
-	_ = p.init.order(orderPing, 0) // this fails only in a sandbox that is ending
+	_ = p.init.Order(wire.OrderPing, 0) // this fails only in a sandbox that is ending
 	select {
-	case <-p.probe.answer:
+	case <-r.answer:
 		return true
 	case <-p.live.Done():
 		return false
@@ -35,9 +40,9 @@ func (p *process) awaitInit() bool {
 }
 
 // awaitInitUntil fails only if ctx ends first.
-func (p *process) awaitInitUntil(ctx context.Context) error {
+func (r *probe) awaitInitUntil(ctx context.Context) error {
 	answered := make(chan bool, 1)
-	go func() { answered <- p.awaitInit() }()
+	go func() { answered <- r.awaitInit() }()
 	select {
 	case <-answered:
 		return nil

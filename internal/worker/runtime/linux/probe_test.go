@@ -39,18 +39,18 @@ func TestWhatAKilledInitCutsShortIsLostBeforeItsSocketCloses(t *testing.T) {
 	h, mark := enclose(t, linux.Config{Slots: 1}), marker()
 	s := h.Begin(runtimetest.Command("sleep", mark))
 	init := parent(awaitSleepers(t, mark, 1)[0])
-	server := converse(t, s, &apiv1.ExecRequest{OpenStdin: true, Command: []string{"python3", "-c", `
+	server := s.Converse(&apiv1.ExecRequest{OpenStdin: true, Command: []string{"python3", "-c", `
 import socket, time
 server = socket.create_server(("127.0.0.1", 8000))
 print("listening", flush=True)
 client = server.accept()
 print("accepted", flush=True)
 time.sleep(1000)`}})
-	server.hear("listening")
+	server.Hear("listening")
 	conn, err := s.Process.Dial(t.Context(), 8000)
 	require.NoError(t, err)
 	defer conn.Close()
-	server.hear("accepted")
+	server.Hear("accepted")
 
 	written := make(chan error, 1)
 	go func() {

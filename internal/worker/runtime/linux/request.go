@@ -8,23 +8,17 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/cgroup"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/container"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/kernel"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/pool"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/rootfs"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/wire"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// These write the requests that start a sandbox or a command.
-
-// scratchFraction of a sandbox's memory may be files. They count as memory too, and this way a
-// program that fills its disk is told so, instead of being killed.
-const scratchFraction = 2
-
 // writableRoot stands in for the number of a template.
 const writableRoot = -1
-
-var defaultEnv = map[string]string{
-	"PATH": "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin",
-	"HOME": runtime.WorkDir,
-	"LANG": "C.UTF-8",
-}
 
 // isQuickToStart reports whether a program may borrow its init's memory until its exec, which saves a fork. The init cannot answer
 // meanwhile, and no request may make its own start late, and so get itself lost. The init is also charged for those files' pages.
@@ -39,123 +33,159 @@ func isQuickToStart(spec *sandbox.Spec) bool {
 }
 
 // describeNamespaces writes what a new init reads first.
-func (p *process) describeNamespaces(q *request, spec *sandbox.Spec, uid int64) error {
-	root := p.root.root
-	network, err := p.takeNetwork(spec.AllowNetwork)
+func (s *startup) describeNamespaces(q *wire.Request, spec *sandbox.Spec, uid int64) error {
+	p := s.process
+	root := p.root.Root
+	network, err := p.wayOut.takeNetwork(spec.AllowNetwork)
 	if err != nil {
 		return err
 	}
-	q.file(network)
-	q.number(uid)
-	p.describeLimits(q, spec)
+	q.File(network)
+	q.Number(uid)
+	s.describeLimits(q, spec)
 	if spec.WritableRoot && p.container == nil {
-		q.number(writableRoot)
-		q.text(p.slot.cgroups.slotName())
-		q.keptView(p, false)
-		if err := q.upper(p.upper); err != nil {
+		q.Number(writableRoot)
+		q.Text(p.slot.Cgroups.SlotName())
+		writeKeptView(q, p, false)
+		if err := container.WriteUpper(q, p.upper); err != nil {
 			return err
 		}
-		q.recipe(root.writable)
-		q.texts(slices.Sorted(maps.Keys(root.writable.overlays())))
+		rootfs.WriteRecipe(q, root.Writable)
+		q.Texts(slices.Sorted(maps.Keys(root.Writable.Overlays())))
 	} else {
-		q.number(int64(root.number))
-		q.text(p.slot.cgroups.slotName())
-		q.keptView(p, p.container == nil && root.view != nil)
-		q.base(p, spec)
+		q.Number(int64(root.Number))
+		q.Text(p.slot.Cgroups.SlotName())
+		writeKeptView(q, p, p.container == nil && root.View != nil)
+		writeBase(q, p, spec)
 	}
-	return q.container(p.container)
+	return container.Write(q, p.container)
 }
 
-func (p *process) describeLimits(q *request, spec *sandbox.Spec) {
-	q.number(p.slot.processRlimit(p.maxProcesses))
-	q.number(int64(spec.MemoryMib) << 20 / scratchFraction)
-	q.number(int64(spec.CpuMillis))
-	q.number(int64(spec.MaxResultBytes))
+func (s *startup) describeLimits(q *wire.Request, spec *sandbox.Spec) {
+	q.Number(s.process.slot.ProcessRlimit(s.process.maxProcesses))
+	q.Number(int64(spec.MemoryMib) << 20 / container.ScratchFraction)
+	q.Number(int64(spec.CpuMillis))
+	q.Number(int64(spec.MaxResultBytes))
 }
 
 // describeSandbox writes what run_sandbox reads.
-func (p *process) describeSandbox(q *request, spec *sandbox.Spec, savedPython *os.File) error {
-	q.text(p.container.userFor(""))
-	q.number(int64(len(spec.OutputFiles)))
+func (s *startup) describeSandbox(q *wire.Request, spec *sandbox.Spec, library runtime.Library) error {
+	p := s.process
+	q.Text(p.container.UserFor(""))
+	q.Number(int64(len(spec.OutputFiles)))
 	for _, path := range spec.OutputFiles {
-		q.text(p.container.locate(path))
+		q.Text(p.container.Locate(path))
 	}
-	q.flag(!isQuickToStart(spec))
-	q.flag(spec.Idle)
-	if err := q.stdin(spec.Stdin); err != nil {
+	q.Flag(!isQuickToStart(spec) || !p.backend.isOnHostKernel())
+	q.Flag(spec.Idle)
+	if err := writeStdin(q, spec.Stdin, p.container.HasOpenStdin()); err != nil {
 		return err
 	}
-	q.lend(savedPython)
-	command := &apiv1.ExecRequest{Command: spec.Command, TimeoutS: spec.TimeoutS}
-	toJoin := p.slot.cgroups
-	if toJoin.initThreads() > 0 && len(spec.Command) <= maxThreadArguments {
+	p.imports = newColdImports(library)
+	q.Lend(library.File)
+	q.Flag(library.IsTemplate)
+	command := &apiv1.ExecRequest{Command: spec.Command, TimeoutS: spec.TimeoutS, OutputIsVerdict: spec.OutputIsVerdict}
+	toJoin := p.backend.cgroupsToJoin(p.slot)
+	if toJoin.InitThreads() > 0 && len(spec.Command) <= maxThreadArguments {
 		toJoin = nil
 	}
 	return p.describe(q, command, spec.Files, toJoin)
 }
 
-// stdin passes the input of a sandbox's own program as a file, so that no helper need feed it.
-func (q *request) stdin(content []byte) (err error) {
+// writeStdin passes the input of a sandbox's own program as a file, so that no helper need feed it.
+func writeStdin(q *wire.Request, content []byte, isOpen bool) (err error) {
 	var file *os.File
 	if len(content) > 0 {
-		file, err = sealedFile("stdin", content)
+		file, err = kernel.SealedFile("stdin", content)
+	} else if isOpen {
+		file, err = endlessInput()
 	}
-	q.file(file)
+	q.File(file)
 	return err
 }
 
 // describe writes what start_program reads, in helper/src/program.c.
-func (p *process) describe(q *request, command *apiv1.ExecRequest, files []*apiv1.File, toJoin *cgroups) error {
+func (p *process) describe(q *wire.Request, command *apiv1.ExecRequest, files []*apiv1.File, toJoin *cgroup.Group) error {
 	timeout := sandbox.Seconds(command.TimeoutS)
 	if timeout == 0 {
 		timeout = sandbox.MaxTimeout
 	}
-	q.number(timeout.Microseconds())
-	q.texts(command.Command)
+	q.Number(timeout.Microseconds())
+	q.Flag(command.OutputIsVerdict)
+	q.Texts(command.Command)
 
-	env := maps.Clone(p.container.defaultEnv())
+	env := maps.Clone(p.container.DefaultEnv())
 	maps.Copy(env, p.env)
 	maps.Copy(env, command.Env)
 	env["SWARMBOX_ID"] = p.id.String()
-	q.number(int64(1 + len(env)))
-	q.text("") // see set_environment
+	q.Number(int64(1 + len(env)))
+	q.Text("") // see set_environment
 	for name, value := range env {
-		q.text(name + "=" + value)
+		q.Text(name + "=" + value)
 	}
 
-	if err := q.cgroups(toJoin); err != nil {
+	if err := writeCgroups(q, toJoin); err != nil {
 		return err
 	}
-	q.flag(command.Terminal != nil)
-	q.text(p.container.userFor(command.User))
-	q.number(int64(len(files)))
+	q.Flag(command.Terminal != nil)
+	q.Text(p.container.UserFor(command.User))
+	q.Number(int64(len(files)))
 	for _, file := range files {
 		p.fileToWrite(q, file)
 	}
-	q.text(p.container.directory(command.Cwd))
+	q.Text(p.container.Directory(command.Cwd))
 	return nil
 }
 
-// cgroups writes what spawn reads, in helper/src/confine.c. They are passed for each new process, so
+// writeCgroups writes what spawn reads, in helper/src/confine.c. They are passed for each new process, so
 // that no helper keeps a way into the host's files.
-func (q *request) cgroups(c *cgroups) error {
+func writeCgroups(q *wire.Request, c *cgroup.Group) error {
 	if c == nil {
-		c = &cgroups{}
+		c = &cgroup.Group{}
 	}
-	q.flag(c.v2)
-	q.number(int64(len(c.dirs)))
-	for _, dir := range c.dirs {
-		entrance, err := c.openEntrance(dir)
+	q.Flag(c.Version == cgroup.V2)
+	q.Number(int64(len(c.Dirs)))
+	for _, dir := range c.Dirs {
+		entrance, err := c.OpenEntrance(dir)
 		if err != nil {
 			return err
 		}
-		q.file(entrance)
+		q.File(entrance)
 	}
 	return nil
 }
 
-func (p *process) fileToWrite(q *request, file *apiv1.File) {
-	q.text(p.container.locate(file.GetPath()))
-	q.flag(file.GetExecutable())
-	q.content(file.GetContent())
+func (p *process) fileToWrite(q *wire.Request, file *apiv1.File) {
+	q.Text(p.container.Locate(file.GetPath()))
+	q.Flag(file.GetExecutable())
+	q.Content(file.GetContent())
+}
+
+// writeBase writes what take_base reads, after a flag that says whether to call it.
+func writeBase(q *wire.Request, p *process, spec *sandbox.Spec) {
+	c := p.container
+	q.Flag(c != nil)
+	if c == nil {
+		return
+	}
+	c.Base = p.enclosure.slots.TakeBase(p.slot, pool.BasePurpose{Fence: p.enclosure.Fence, Root: p.root.Root, Processes: p.slot.ProcessRlimit(p.maxProcesses)})
+	c.Base.Serve(spec.Run)
+	q.Flag(p.root.Root != p.enclosure.roots[""])
+	q.Number(c.Base.MadeNs)
+	for _, namespace := range c.Base.Namespaces {
+		q.File(kernel.Duplicate(namespace))
+	}
+}
+
+// writeKeptView writes what take_view reads, after a flag that says whether to call it.
+func writeKeptView(q *wire.Request, p *process, isWanted bool) {
+	q.Flag(isWanted)
+	if isWanted {
+		writeView(q, p.enclosure.slots.FindView(p.slot, p.root.Root))
+	}
+}
+
+func writeView(q *wire.Request, view pool.View) {
+	q.File(view.Namespace)
+	q.Number(view.MadeNs)
 }

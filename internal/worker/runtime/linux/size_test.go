@@ -2,9 +2,11 @@ package linux_test
 
 import (
 	"fmt"
+	goruntime "runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
@@ -34,4 +36,20 @@ func TestThreadPoolsAreSizedUnlessTheCreateDoesThat(t *testing.T) {
 		spec.CpuMillis, spec.Env = millis, map[string]string{"PYTEST_XDIST_AUTO_NUM_WORKERS": "7"}
 		require.Equal(t, fmt.Sprintln(want, 7), h.Output(spec))
 	}
+}
+
+func TestHelpersKeepToFewCPUsAndProgramsHaveAll(t *testing.T) {
+	t.Parallel()
+	cpusOf := func(pid int) int {
+		var cpus unix.CPUSet
+		require.NoError(t, unix.SchedGetaffinity(pid, &cpus))
+		return cpus.Count()
+	}
+	h, mark, all := enclose(t, linux.Config{}), marker(), goruntime.NumCPU()
+	sandbox := h.Begin(runtimetest.Command("sleep", mark))
+	program := awaitSleepers(t, mark, 1)[0]
+	require.Equal(t, all, cpusOf(program))
+	require.Equal(t, min(all, 8), cpusOf(parent(program)))
+	check := fmt.Sprintf("test $(env -u OMP_NUM_THREADS nproc) = %d", all)
+	runtimetest.RequireEnding(t, sandbox.Do(&apiv1.ExecRequest{Command: []string{"sh", "-c", check}}), apiv1.Reason_completed, 0)
 }

@@ -21,47 +21,45 @@ type busySpells struct {
 }
 
 // beginCommand and endCommand bracket each command.
-func (p *process) beginCommand(before delays) {
-	s := &p.hostFaults
+func (s *hostFaults) beginCommand(before delays) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p.countSpellLocked()
+	s.countSpellLocked()
 	if s.spells.commands++; s.spells.isEmpty {
 		s.spells.began, s.spells.isEmpty = &before, false
 	}
 }
 
-func (p *process) endCommand() {
-	p.hostFaults.mu.Lock()
-	defer p.hostFaults.mu.Unlock()
-	p.hostFaults.spells.commands--
-	p.countSpellLocked()
+func (s *hostFaults) endCommand() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spells.commands--
+	s.countSpellLocked()
 }
 
-func (p *process) hasPrograms() bool {
-	p.hostFaults.mu.Lock()
-	defer p.hostFaults.mu.Unlock()
-	p.countSpellLocked()
-	return !p.hostFaults.spells.isEmpty
+func (s *hostFaults) hasPrograms() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.countSpellLocked()
+	return !s.spells.isEmpty
 }
 
 // countSpellLocked notes the freezes of the latest spell, and ends it if no process is left.
-func (p *process) countSpellLocked() {
-	spells, began := &p.hostFaults.spells, p.hostFaults.delays
+func (s *hostFaults) countSpellLocked() {
+	p := s.process
+	spells, began := &s.spells, s.delays
 	if spells.began != nil {
 		began = *spells.began
 	} else if p.idle {
 		spells.isEmpty = true
 	}
-	if spells.isEmpty || p.hostFaults.settled {
+	if spells.isEmpty || s.isSettled() {
 		return
 	}
-	var sofar apiv1.Result
-	p.noteFreezesLocked(&sofar, began)
-	spells.longestStop = max(spells.longestStop, sandbox.Seconds(sofar.Usage.FrozenS))
-	spells.longestWorkerPause = max(spells.longestWorkerPause, p.enclosure.awake.longestPauseAfter(began.pauses))
-	if c := p.slot.cgroups; p.idle && spells.commands == 0 && c != nil {
-		members, err := c.members()
+	spells.longestStop = max(spells.longestStop, s.freezesLocked(began, 0).Longest(apiv1.Reason_completed))
+	spells.longestWorkerPause = max(spells.longestWorkerPause, p.enclosure.awake.LongestPauseAfter(began.pauses))
+	if c := p.slot.Cgroups; p.idle && spells.commands == 0 && c != nil {
+		members, err := c.Members()
 		spells.isEmpty = err == nil && len(members) == 0
 	}
 }
@@ -70,17 +68,20 @@ func (p *process) countSpellLocked() {
 func (p *process) SoFar(ctx context.Context) (*apiv1.Usage, uint32, error) {
 	s := &p.hostFaults
 	s.mu.Lock()
-	p.examineLocked()
-	p.countSpellLocked()
+	p.hostFaults.examineLocked()
+	p.hostFaults.countSpellLocked()
 	frozen, workerPause, kills, lost := s.spells.longestStop, s.spells.longestWorkerPause, s.memoryKills, s.lost
 	s.mu.Unlock()
+	if p.enclosure.lean && !p.idle { // the worker may not have been watching for pauses
+		workerPause = sandbox.MaxPause
+	}
 	if lost == nil && workerPause > frozen { // only a helper can tell whether the whole host stood still
-		if err := p.awaitInitUntil(ctx); err != nil {
+		if err := p.probe.awaitInitUntil(ctx); err != nil {
 			return nil, 0, err
 		}
 		frozen = max(frozen, min(workerPause, time.Duration(p.probe.hostFrozenMs.Load())*time.Millisecond))
 	}
 	return &apiv1.Usage{
-		FrozenS: frozen.Round(time.Millisecond).Seconds(), StalledS: p.stalls.since(nil).Seconds(), Starved: p.stalls.starved(p.timeout),
+		FrozenS: frozen.Round(time.Millisecond).Seconds(), StalledS: p.stalls.Since(nil).Seconds(), Starved: p.stalls.Starved(p.timeout),
 	}, uint32(kills), lost
 }

@@ -96,11 +96,19 @@ exit(ctypes.CDLL(None).recv(ours.fileno(), b" ", 1, 0))' `+mark)
 	require.NoError(t, linux.WhileFrozen(s.Process, func() {}))
 	require.Equal(t, sandbox.Frozen, exitOf(t, receiver).Unscorable)
 
-	wrong, began := execute(t, s, "until [ -e over ]; do sleep 0.05; done; exit 1"), time.Now()
-	require.NoError(t, linux.WhileFrozen(s.Process, func() {}))
-	time.Sleep(max(time.Second, 20*time.Since(began))) // so that the freeze is a small part of its time
-	require.NoError(t, s.WriteFile(t.Context(), &apiv1.File{Path: "over"}))
-	require.Empty(t, exitOf(t, wrong).Unscorable)
+	// A freeze that interrupts nothing is scored if it is brief. A try is excused only if the test's own clock leaves room for a longer one, or a starvation.
+	for giveUpAt := time.Now().Add(10 * runtimetest.Patience); ; {
+		began := time.Now()
+		wrong := execute(t, s, "until [ -e over ]; do sleep 0.05; done; rm over; exit 1")
+		frozenAt := time.Now()
+		require.NoError(t, linux.WhileFrozen(s.Process, func() {}))
+		wasBrief := time.Since(frozenAt) < 100*time.Millisecond
+		require.NoError(t, s.WriteFile(t.Context(), &apiv1.File{Path: "over"}))
+		if exit := exitOf(t, wrong); exit.Unscorable == "" || wasBrief && time.Since(began) < 200*time.Millisecond || time.Now().After(giveUpAt) {
+			require.Empty(t, exit.Unscorable, exit)
+			return
+		}
+	}
 }
 
 func TestAPauseEndsThoughAnotherWorkerTidiedUpMeanwhile(t *testing.T) {

@@ -6,17 +6,18 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
-	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/hostdir"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/pool"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/rootfs"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/wire"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
-
-// Making a slot's cgroups, its view of a root and a network namespace takes locks of the whole host, and ten times as
-// long as using old ones. So all are pooled, and some are made ahead.
 
 // What an init is for, as in helper/src/init.c.
 const (
@@ -24,31 +25,31 @@ const (
 	forNetwork
 	forSpare
 	forView
+	forAbandonedScratch
+	forGuest
 )
 
 // By default a worker of the usual size has all of its slots before it joins: on a host with thousands
 // they cannot be made as fast as a run is launched. Network namespaces cost no more there than anywhere.
 const defaultSpareSlots, defaultSpareNetworks = 128, 16
 
-// restockDelay keeps the making of spares out of the burst that has drawn on them.
-const restockDelay = 200 * time.Millisecond
-
 // DefaultSpareWait is the longest that a new worker makes spares before it joins.
 const DefaultSpareWait = 5 * time.Second
 
-func (e *enclosure) noteDrawn() { env.Wake(e.drawn) }
-
 // stockUp makes the first spares, in an enclosure of their own, since that may outlast a lease.
-// A worker that is returning has results to ship, and only checks that it can start a sandbox.
+// A worker that is returning has results to ship, and waits only for the cgroups that it can take over at once.
 func (r *linuxRuntime) stockUp(patience time.Duration) error {
 	r.releaseSuperblocks = func() {}
-	if !r.returning {
-		r.releaseSuperblocks = sync.OnceFunc(r.holdSuperblocks())
-	} else if err := r.announceMove(); err != nil {
-		return err
+	if r.returning {
+		if err := r.move.Announce(r.hostDir, r.dock); err != nil {
+			return err
+		}
+	} else if !r.lean { // whose sandboxes have none
+		r.releaseSuperblocks = sync.OnceFunc(r.HoldSuperblocks(r.slots.Kept.ViewsAhead))
 	}
 	r.undo = append(r.undo, func() error {
 		r.releaseSuperblocks()
+		r.move.Close()
 		return nil
 	})
 	e, err := r.enclose(time.Now().Add(time.Hour))
@@ -58,15 +59,17 @@ func (r *linuxRuntime) stockUp(patience time.Duration) error {
 	e.isForSpares = true
 	err = e.trySandbox()
 	if err == nil && !r.returning {
-		// The kernel's locks decide how long this takes, so a worker joins with what it has by then, and makes the rest in its turn.
-		ctx, cancel := context.WithTimeout(e.broken, patience)
+		// The kernel's locks decide how long this takes, so a worker joins with what it has by then, and offers no room until it has the rest.
+		ctx, cancel := context.WithTimeout(e.Broken, patience)
 		defer cancel()
-		e.restock(ctx)
-		e.makeViews(ctx)
-		for ctx.Err() == nil && e.addSpareInit() {
+		e.stocker.Fill(ctx)
+		if e.slots.WithoutInit() < e.slots.FreeCount() {
 			r.stocked = e
 		}
-		r.returning = ctx.Err() != nil
+	} else if err == nil && !r.move.IsGoingOn() {
+		ctx, cancel := context.WithTimeout(e.Broken, min(patience, hostdir.RestockDelay))
+		defer cancel()
+		e.stocker.RefillSlots(ctx)
 	}
 	if r.stocked == nil {
 		return errors.Join(err, e.Close())
@@ -105,98 +108,78 @@ func (e *enclosure) trySandbox() error {
 	}
 	started.Kill()
 	<-gone
-	e.slots.forget()
+	e.slots.Forget()
 	return nil
 }
 
-// keepSpares runs until the spawner dies.
-func (e *enclosure) keepSpares() {
-	e.catchUp()
-	for {
-		e.restock(e.broken)
-		select {
-		case <-e.drawn:
-			e.releaseSuperblocks()
-		case <-e.broken.Done():
-			return
-		}
-		if !ctxtime.Sleep(e.broken, restockDelay) {
-			return
+// newStocker decides what the enclosure is to have ready.
+func (e *enclosure) newStocker() *pool.Stocker {
+	s := &pool.Stocker{
+		Pool: e.slots, Fence: e.Fence, Maker: e, Wanted: e.spares, Lean: e.lean,
+		Host: &e.host, Gate: e.stockGate, HostLacksMemory: &e.HostLacksMemory, Drawn: make(chan struct{}, 1),
+	}
+	for _, name := range slices.Sorted(maps.Keys(e.roots)) {
+		if name != "" || len(e.roots) == 1 { // an operator who names roots means to use them
+			s.Roots = append(s.Roots, e.roots[name])
 		}
 	}
+	switch ahead, keepsInits := e.slots.Kept.ViewsAhead, e.keepsInits(e.roots[""]); {
+	case keepsInits && e.lean:
+		s.Wanted.Inits = s.Wanted.Slots
+	case keepsInits:
+		s.Wanted.Inits = ahead
+	case e.roots[""].View != nil && !e.lean:
+		s.Wanted.Views = ahead
+	}
+	if e.lean {
+		s.Wanted.Networks = 0
+	}
+	return s
 }
 
-func (e *enclosure) restock(ctx context.Context) {
-	for e.slots.lacksSpares(e.spareSlots) && e.inSpareTime(ctx, e.slots.addSpare) {
-	}
-	for !e.lean && e.networks.count() < min(e.spareNetworks, e.slots.withoutInit()) && e.inSpareTime(ctx, e.addNetwork) {
-	}
+// keepStocked runs until the spawner dies.
+func (e *enclosure) keepStocked() {
+	e.Users.Go(func() { e.stocker.FollowForecast(e.Containers.Forecast, &e.Containers.Scratch) })
+	e.Users.Go(func() {
+		for ctxtime.Beat(e.Broken, pool.SweepEvery) {
+			hostdir.SweepIfAsked(e.hostDir, &e.host, e.stockGate)
+			e.stocker.Sweep()
+		}
+	})
+	e.move.Finish(e.Broken)
+	e.stocker.KeepFilled(e.releaseSuperblocks)
 }
 
-// inSpareTime makes one spare, and reports whether it has. The kernel serves its locks in order, so a start would wait behind every
-// worker that is making spares, at each of its steps. So only a few do at once, and they give way to starts that are late.
-func (e *enclosure) inSpareTime(ctx context.Context, add func() bool) bool {
-	if e.host.Lagging(time.Now()) {
-		ctxtime.Sleep(ctx, restockDelay)
-	}
-	if ctx.Err() != nil || e.fenced() {
-		return false
-	}
-	defer e.stockGate.leave(e.stockGate.enterAmong(sparePasses, imagePassTime))
-	return add()
+// MakeView implements pool.Maker.
+func (e *enclosure) MakeView(b *pool.Slot, root *rootfs.Root) pool.View {
+	q := wire.NewRequest()
+	q.Number(forView)
+	q.Number(int64(root.Number))
+	q.Text(b.Cgroups.SlotName())
+	writeView(q, pool.View{})
+	answer := e.askInit(q)
+	return pool.View{Namespace: answer.File, MadeNs: answer.Value}
 }
 
-func (e *enclosure) addNetwork() bool {
-	network := e.makeNetwork()
-	e.networks.give(network, nil)
-	return network != nil
-}
-
-func (e *enclosure) makeNetwork() *os.File {
-	q := newRequest()
-	q.number(forNetwork)
-	q.file(nil)
-	return e.askInit(q).file
+// MakeNetwork implements pool.Maker.
+func (e *enclosure) MakeNetwork() *os.File {
+	q := wire.NewRequest()
+	q.Number(forNetwork)
+	q.File(nil)
+	return e.askInit(q).File
 }
 
 // askInit has an init make a spare. If that fails, the answer has no file, and a start will say why.
-func (e *enclosure) askInit(q *request) frame {
-	init, err := e.spawner.branch(orderBranch, 0)
+func (e *enclosure) askInit(q *wire.Request) wire.Frame {
+	init, err := e.Spawner.Branch(wire.OrderBranch, 0)
 	if err != nil {
-		return frame{}
+		return wire.Frame{}
 	}
 	defer init.Close()
-	answer, err := init.call(q)
-	e.forks.excuse(err)
+	answer, err := init.Call(q)
+	e.forks.Excuse(err)
 	return answer
 }
 
-// makeViews makes a view for each of --spare-slots. The named roots, if any, share them equally, each in the slots that are taken first.
-// It lets one host launch 3,000 a second and not 2,000. It is off by default, since thousands of idle views make any worker that
-// stops hold up its neighbours' starts. Set that flag on a host that launches thousands at once. See journal/cost-of-right-answers.md.
-func (e *enclosure) makeViews(ctx context.Context) {
-	if e.roots[""].view == nil || e.lean || e.keepsInits(e.roots[""]) { // a spare init makes its own
-		return
-	}
-	roots := maps.Clone(e.roots)
-	if len(roots) > 1 { // an operator who names roots means to use them
-		delete(roots, "")
-	}
-	for number := range min(e.views.ahead/len(roots), e.slots.freeCount()) {
-		if ctx.Err() != nil {
-			return
-		}
-		for _, root := range roots {
-			key, q := viewKey{root, e.slots.cgroups.child(number).slotName()}, newRequest()
-			q.number(forView)
-			q.number(int64(root.number))
-			q.text(key.slot)
-			q.view(keptView{})
-			answer := e.askInit(q)
-			if answer.file == nil {
-				return
-			}
-			e.views.keep(key, keptView{namespace: answer.file, madeNs: answer.value})
-		}
-	}
-}
+// Ready waits for the first spare slots too. A host that is still making thousands could not start a launch in time.
+func (r *linuxRuntime) Ready() bool { return !r.move.IsGoingOn() && r.slots.HasMade(r.spares.Slots) }

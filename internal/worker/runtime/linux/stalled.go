@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 )
 
@@ -53,7 +51,7 @@ func (w *startWatch) giveUp() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.late = true
-	return w.launched == nil || w.launched.abort()
+	return w.launched == nil || w.launched.hostFaults.abort()
 }
 
 // stop is called when the start is over, and reports whether that was in time.
@@ -67,28 +65,12 @@ func (w *startWatch) stop() bool {
 
 // abort loses a sandbox without its init's help, which needs a cgroup. A program looks for a hang-up between entering
 // its cgroup and exec. So one that has yet to enter never runs, and any other is found there.
-func (p *process) abort() (sure bool) {
-	p.hostFaults.mu.Lock()
-	defer p.hostFaults.mu.Unlock()
-	if p.hostFaults.settled { // and its slot may be another's
+func (s *hostFaults) abort() (sure bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isSettled() { // and its slot may be another's
 		return false
 	}
-	p.loseLocked(runtime.ErrStalled)
-	return p.slot.cgroups != nil && p.slot.cgroups.killAll() == nil
-}
-
-// killAll returns once every process of a slot has been sent SIGKILL, after which it can neither run nor fork.
-func (c *cgroups) killAll() error {
-	killed := map[int]bool{}
-	for {
-		pids, err := c.members()
-		before := len(killed)
-		for _, pid := range pids {
-			killed[pid] = true
-			_ = unix.Kill(pid, unix.SIGKILL) // it may have ended
-		}
-		if len(killed) == before {
-			return err
-		}
-	}
+	s.loseLocked(runtime.ErrStalled)
+	return s.process.slot.Cgroups != nil && s.process.slot.Cgroups.KillAll() == nil
 }

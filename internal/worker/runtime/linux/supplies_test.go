@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/supplies"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -61,15 +63,19 @@ func TestTheMemoryThatCanBePromisedIsWithinTheCgroupsLimit(t *testing.T) {
 		return
 	}
 	own := cgroupOf(os.Getpid(), "memory")
-	pod, err := os.MkdirTemp(own, "pod-")
+	parent, limit := own, "/memory.limit_in_bytes"
+	if _, err := os.Stat(own + "/memory.max"); err == nil { // under v2 a cgroup with processes has no limited children
+		parent, limit = filepath.Dir(own), "/memory.max"
+	}
+	pod, err := os.MkdirTemp(parent, "pod-")
 	require.NoError(t, err)
 	defer os.Remove(pod)
-	if os.WriteFile(pod+"/memory.limit_in_bytes", []byte("2G"), 0) != nil {
-		t.Skip("this needs the memory controller of cgroup v1")
+	if os.WriteFile(pod+limit, []byte("2G"), 0) != nil {
+		t.Skip("this needs the memory controller")
 	}
 	require.NoError(t, os.WriteFile(pod+"/cgroup.procs", []byte("0"), 0))
 	defer os.WriteFile(own+"/cgroup.procs", []byte("0"), 0)
-	require.EqualValues(t, 2048-256, linux.MemoryMiB())
+	require.EqualValues(t, 2048-256, supplies.MemoryMiB())
 }
 
 func TestNoSandboxesCanTakeAllDescriptorsForConnections(t *testing.T) {
@@ -105,10 +111,10 @@ while True: kept.append(listener.accept()[0]), kept[-1].send(b"hi")`)
 		borrowed := min((left+1)/2, 126)
 		left -= borrowed
 		served := fmt.Sprint(2 + borrowed)
-		converse(t, last, &apiv1.ExecRequest{Command: []string{"python3", "-c", fmt.Sprintf(`
+		last.Converse(&apiv1.ExecRequest{Command: []string{"python3", "-c", fmt.Sprintf(`
 import socket, time
 kept = [socket.create_connection(("127.0.0.1", %d)) for _ in range(128)]
-print(sum(c.recv(2) == b"hi" for c in kept[:%s]), flush=True), time.sleep(1000)`, listener.Addr().(*net.TCPAddr).Port, served)}}).hear(served)
+print(sum(c.recv(2) == b"hi" for c in kept[:%s]), flush=True), time.sleep(1000)`, listener.Addr().(*net.TCPAddr).Port, served)}}).Hear(served)
 	}
 	require.False(t, sandbox.Scorable(usageOf(t, execute(t, last, "sleep 2"))), "its other connections have waited for the platform")
 	h.Output(runtimetest.Command("true"))
@@ -160,7 +166,7 @@ func TestCommandsAreRefusedOnceTheHostHasNoProcessesForTheirHelpers(t *testing.T
 	s := runtimetest.Enclose(t, r, runtimetest.Patience*10).Begin(&sandbox.Spec{Idle: true, MaxProcesses: 16})
 	sleep := &apiv1.ExecRequest{Command: []string{"sleep", "1000"}}
 	for range 5 {
-		converse(t, s, sleep)
+		s.Converse(sleep)
 	}
 	_, err := s.Process.Exec(t.Context(), sleep)
 	require.Equal(t, apiv1.Error_refused, apiv1.ErrorOf(err).GetCode())

@@ -4,21 +4,26 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/cgroup"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/meter"
 )
 
 // suspension is what a sandbox has for being frozen, by a snapshot or a pause.
 type suspension struct {
+	process *process
+
 	// gate is held while it is being frozen or thawed, and throughout a snapshot. Whatever adds a process or a timeout holds it for reading.
 	gate    sync.RWMutex
-	freezer freezer
+	freezer cgroup.Freezer
 	pause   atomic.Pointer[pause] // changed with the gate held
 	pastNs  atomic.Int64          // the length of all the stops that are over
+	// haltedUntil ends with the sandbox. It is nil unless its pause is to be for good.
+	haltedUntil atomic.Pointer[context.Context]
 	// keepsFiles says that its scratch disk outlives it, until ReadLastFiles.
 	keepsFiles bool
 }
@@ -31,6 +36,10 @@ func (s *suspension) admit() error {
 		}
 		s.gate.RUnlock()
 	}
+	if live := s.haltedUntil.Load(); live != nil {
+		<-(*live).Done()
+		return context.Cause(*live)
+	}
 	return sandbox.ErrPaused
 }
 
@@ -39,89 +48,75 @@ func (s *suspension) leave() { s.gate.RUnlock() }
 // pausedFor is the length of the pause that is going on, or 0.
 func (s *suspension) pausedFor() time.Duration {
 	if pause := s.pause.Load(); pause != nil {
-		return time.Since(pause.began)
+		return time.Since(pause.Began)
 	}
 	return 0
 }
 
 // runningTime is a clock that stands still while the worker is stopped, or has the sandbox frozen.
-func (p *process) runningTime() time.Duration {
-	return p.enclosure.awake.now() - p.suspension.pausedFor() - time.Duration(p.suspension.pastNs.Load())
-}
-
-// A stop is one spell in which a sandbox's timeouts stand still, so that it can be frozen. It counts in frozen_s.
-type stop struct {
-	began    time.Time
-	timeouts []*timeout
-}
-
-func (s stop) extend(by time.Duration) {
-	for _, t := range s.timeouts {
-		_ = t.helper.order(orderExtend, by.Microseconds()) // its program may have ended
-	}
+func (s *suspension) runningTime() time.Duration {
+	return s.process.enclosure.awake.Now() - s.pausedFor() - time.Duration(s.pastNs.Load())
 }
 
 // beginStop puts every timeout out of reach, however long the worker may be stopped itself. It needs the gate.
-func (p *process) beginStop(isPause bool) stop {
-	p.suspension.freezer.cgroups = p.slot.cgroups
-	p.stalls.mu.Lock()
-	s := stop{time.Now(), slices.Clone(p.stalls.timeouts)}
-	p.stalls.mu.Unlock()
-	s.extend(sandbox.MaxPause)
-	p.beginOwnFreeze(isPause)
-	return s
+func (s *suspension) beginStop(isPause bool) meter.Stop {
+	p := s.process
+	s.freezer.Group = p.slot.Cgroups
+	begun := p.stalls.StopClocks()
+	p.hostFaults.beginOwnFreeze(isPause)
+	return begun
 }
 
 // endStop thaws the sandbox, and leaves each timeout later by the length of the stop. It needs the gate.
-func (p *process) endStop(s stop, stoppedAny bool) {
-	p.noteInterruptedCalls()
-	if err := p.suspension.freezer.thaw(); err != nil {
+func (s *suspension) endStop(begun meter.Stop, stoppedAny bool) {
+	p := s.process
+	p.hostFaults.noteInterruptedCalls()
+	if err := s.freezer.Thaw(); err != nil {
 		p.lose(fmt.Errorf("it could not be thawed: %w", err))
 	}
-	p.endOwnFreeze(stoppedAny)
-	length := time.Since(s.began)
-	p.stalls.mu.Lock()
-	for _, t := range s.timeouts {
-		t.began = t.began.Add(length)
-	}
-	p.stalls.mu.Unlock()
-	s.extend(length - sandbox.MaxPause)
+	p.hostFaults.endOwnFreeze(stoppedAny)
+	length := p.stalls.StartClocks(begun)
 
 	p.timing.Lock()
 	defer p.timing.Unlock()
 	p.deadlineUs += length.Microseconds()
-	p.suspension.pastNs.Add(int64(length))
-	p.suspension.pause.Store(nil)
+	s.pastNs.Add(int64(length))
+	s.pause.Store(nil)
 }
 
-// whileFrozen calls do while none of the sandbox's processes can run. ctx must end with the sandbox.
-func (p *process) whileFrozen(ctx context.Context, do func() error) error {
-	p.suspension.gate.Lock()
-	defer p.suspension.gate.Unlock()
-	if p.live.Err() != nil { // and its slot may be another's
-		return context.Cause(p.live)
+// whileFrozen calls do while none of the sandbox's processes can run, and then, if that has succeeded and none has run, beforeThaw.
+// ctx must end with the sandbox.
+func (s *suspension) whileFrozen(ctx context.Context, do func() error, beforeThaw func()) error {
+	s.gate.Lock()
+	defer s.gate.Unlock()
+	if s.process.live.Err() != nil { // and its slot may be another's
+		return context.Cause(s.process.live)
 	}
-	f, stoppedAny := &p.suspension.freezer, true
-	if p.suspension.pause.Load() == nil {
-		stop := p.beginStop(false)
-		defer func() { p.endStop(stop, stoppedAny) }()
+	f, stoppedAny := &s.freezer, true
+	if s.pause.Load() == nil {
+		stop := s.beginStop(false)
+		defer func() { s.endStop(stop, stoppedAny) }()
 	}
-	still, err := f.freeze(ctx, freezeWithin)
+	still, err := f.Freeze(ctx, cgroup.FreezeWithin)
 	if err != nil {
 		return err
 	}
-	stoppedAny = len(still.pids) > 0
+	stoppedAny = len(still.PIDs) > 0
 	err = do()
-	return cmp.Or(f.check(still), err)
+	if err = cmp.Or(f.Check(still), err); err == nil {
+		beforeThaw()
+	}
+	return err
 }
 
 // leaveSlot is called once the sandbox has no processes. It waits for a thaw, since the slot's next sandbox must not be frozen.
-func (p *process) leaveSlot() {
+func (t *teardown) leaveSlot() {
+	p := t.process
 	p.suspension.gate.Lock()
-	p.endPauseLocked()
-	p.suspension.freezer.close()
+	p.suspension.endPauseLocked()
+	p.suspension.freezer.Close()
 	p.suspension.gate.Unlock()
 	if !p.suspension.keepsFiles {
-		p.storage().close(p.hostFaults.loss() == nil)
+		p.storage().Close(p.hostFaults.loss() == nil)
 	}
 }

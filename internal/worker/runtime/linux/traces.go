@@ -7,30 +7,36 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/cgroup"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/container"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/hostdir"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/hostlimits"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/pool"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/rootfs"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/tracing"
 )
-
-// helperName is the name that helper/src/holder.c takes.
-const helperName = "swarmbox-helper"
 
 // openTraces refuses a host whose failures could not be seen, and so would be blamed on programs.
 func (r *linuxRuntime) openTraces(config Config) error {
 	const devicesPerSandbox = 2
-	sandboxes := tracing.Sandboxes{FirstUID: firstUID, FirstRangeUID: firstContainerID, UIDsPerRange: idsPerRange, HelperName: helperName}
+	sandboxes := tracing.Sandboxes{FirstUID: hostdir.FirstUID, FirstRangeUID: hostdir.FirstContainerID, UIDsPerRange: hostdir.IDsPerRange, HelperName: rootfs.HelperName}
 	var tracerErr, logErr error
 	if r.rootless {
 		tracerErr = errors.New("it is not root")
 	} else {
-		r.tracer, tracerErr = tracing.Open(sandboxes, devicesPerSandbox*slotsFor(config.Slots), r.hostDir)
+		r.tracer, tracerErr = tracing.Open(sandboxes, devicesPerSandbox*pool.SlotsFor(config.Slots), r.hostDir)
+	}
+	if tracerErr == nil {
+		r.wakeups, tracerErr = r.tracer.ListenForWakeups(r.dock.Number, pool.SlotsFor(config.Slots))
 	}
 	if tracerErr != nil {
 		tracerErr = fmt.Errorf("it cannot trace the kernel: %w", tracerErr)
 	}
-	r.oomLog, logErr = openOOMLog()
-	r.rootDirs = findRootDirs(config.Roots)
+	r.oomLog, logErr = hostlimits.OpenOOMLog()
+	r.rootDirs = rootfs.FindDirs(config.Roots)
 	r.rootDevices = r.openRootDevices()
-	r.undo = append(r.undo, r.tracer.Close, r.oomLog.close)
-	switch blind := errors.Join(tracerErr, logErr, checkPidsAreVisible(), r.rootDirs.checkTraceable()); {
+	r.undo = append(r.undo, r.tracer.Close, r.wakeups.Close, r.oomLog.Close)
+	switch blind := errors.Join(tracerErr, logErr, checkPidsAreVisible(), r.rootDirs.CheckTraceable()); {
 	case blind == nil:
 	case config.AllowUntraced:
 		r.logger.Warn("a failure of this host may be blamed on a program, and a sandbox may take the host's memory", "because", blind)
@@ -49,7 +55,7 @@ func checkPidsAreVisible() error {
 	}
 	own, err := os.ReadFile("/proc/self/cgroup")
 	if err == nil {
-		_, err = cgroupDir(string(own), "pids")
+		_, err = cgroup.DirOf(string(own), "pids")
 	}
 	if err != nil {
 		return fmt.Errorf("it cannot see its pids limit: %w", err)
@@ -70,6 +76,7 @@ func (e *enclosure) findNamespace(spawner int) {
 type traces struct {
 	account     *tracing.Account
 	disk, image *tracing.Watch // nil unless it has an image
+	volumes     *tracing.Watch // nil unless its group has any
 	rootDir     string         // empty if it has only an image
 	// anyLoop says that its root may be on a loop device. Otherwise it reads only its container's, which are watched one by one.
 	anyLoop bool
@@ -77,20 +84,24 @@ type traces struct {
 	last tracing.HostFaults
 }
 
-func (t *traces) begin(e *enclosure, uid, memoryBytes int64, c *container, root string) (err error) {
-	if c == nil || c.image == nil || root != "" {
+func (t *traces) begin(e *enclosure, key tracing.Key, memoryBytes int64, c *container.Container, root string) (err error) {
+	if c == nil || c.Image == nil || root != "" {
 		t.rootDir = e.rootDirs[root]
-		t.anyLoop = c == nil || isOnLoopDevice(t.rootDir)
+		t.anyLoop = c == nil || rootfs.IsOnLoopDevice(t.rootDir)
 	}
-	t.account, err = e.tracer.OpenAccount(tracing.Key{Number: uint32(uid), Namespace: e.namespace}, memoryBytes)
+	t.anyLoop = t.anyLoop || c.HasLayers()
+	t.account, err = e.tracer.OpenAccount(key, memoryBytes)
 	if err != nil || c == nil {
 		return err
 	}
-	t.disk, err = e.tracer.Watch(tracing.Key{Number: unix.Minor(c.disk.number)})
-	if err != nil || c.image == nil {
+	t.disk, err = e.tracer.Watch(tracing.Key{Number: unix.Minor(c.Disk.Number)})
+	if err != nil || c.Image == nil {
 		return err
 	}
-	t.image, err = e.tracer.Watch(tracing.Key{Number: unix.Minor(c.image.number)})
+	t.image, err = e.tracer.Watch(tracing.Key{Number: unix.Minor(c.Image.Number)})
+	if err == nil && c.Member.MountsVolumes() {
+		t.volumes, err = e.tracer.Watch(tracing.Key{Number: unix.Minor(c.Member.Disk.Number)})
+	}
 	return err
 }
 
@@ -100,9 +111,9 @@ func (t *traces) check() error {
 		return errors.New("a program of its host signalled one of its processes")
 	case faults.BadDisk || faults.BadLoopDevice && t.anyLoop:
 		return errors.New("a disk that it has read from has failed a read")
-	case t.rootDir != "" && hasShutDown(t.rootDir):
+	case t.rootDir != "" && rootfs.HasShutDown(t.rootDir):
 		return errors.New("the filesystem of its root has shut down")
-	case t.disk.Failed() || t.image.Failed():
+	case t.disk.Failed() || t.image.Failed() || t.volumes.Failed():
 		return errors.New("its host's disk failed a read or a write")
 	}
 	return nil
@@ -120,5 +131,6 @@ func (t *traces) end() {
 	t.account.End()
 	t.disk.End()
 	t.image.End()
+	t.volumes.End()
 	*t = traces{last: t.last}
 }

@@ -1,94 +1,64 @@
 package linux
 
 import (
-	"os"
+	"cmp"
+	"context"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// A helper's ending has what the kernel counted for the processes that were waited for: their CPU time, and the memory of the
-// largest. That is a command's usage. A sandbox's comes from its cgroups, if it has any, which miss nothing.
-
-// usageBefore is how a slot's counters stood when its sandbox began.
-type usageBefore struct {
-	cpu           time.Duration
-	leftoverBytes int64 // which earlier sandboxes had left
-	peakBytes     int64 // 0 if the peak has been reset
-}
-
-func (b *slot) beginUsage() (before usageBefore) {
-	c := b.cgroups
-	if c == nil {
-		return before
-	}
-	before.cpu, _ = c.cpuUsed() // if this fails, so will the last reading
-	before.leftoverBytes = b.leftoverBytes
-	if b.resetPeak() != nil {
-		before.peakBytes, _ = b.peakBytes()
-	}
-	return before
-}
-
-// resetPeak needs Linux 6.12 under v2, where it holds only for reads through the same descriptor.
-func (b *slot) resetPeak() (err error) {
-	if !b.cgroups.v2 {
-		return b.cgroups.resetCounter(b.cgroups.memoryDir() + "/memory.max_usage_in_bytes")
-	}
-	if b.peak == nil {
-		fd, err := openRaw(b.cgroups.memoryDir()+"/memory.peak", unix.O_RDWR)
-		if err != nil {
-			return err
-		}
-		b.peak = os.NewFile(uintptr(fd), "memory.peak")
-	}
-	_, err = b.peak.WriteAt([]byte("reset"), 0)
-	return err
-}
-
-// closeFiles is called before the slot's cgroups are replaced or forgotten.
-func (b *slot) closeFiles() {
-	b.alarms.stop()
-	b.peak.Close()
-	b.peak = nil
-}
-
 // completeUsage is called when the sandbox has ended, and before its slot is given back.
-func (p *process) completeUsage(usage *apiv1.Usage) {
-	p.stalls.end()
-	usage.StalledS, usage.Starved = max(p.stalls.since(nil), p.stalls.since(p.timeout)).Seconds(), p.stalls.starved(p.timeout)
-	c, before := p.slot.cgroups, p.usageBefore
-	if c == nil {
-		return
+func (t *teardown) completeUsage(usage *apiv1.Usage) {
+	p := t.process
+	p.stalls.End()
+	usage.StalledS, usage.Starved = max(p.stalls.Since(nil), p.stalls.Since(p.timeout)).Seconds(), p.stalls.Starved(p.timeout)
+	if p.slot.Cgroups != nil {
+		_ = readUsage(p, usage) // the helper's own figures then stand
 	}
-	if used, err := c.cpuUsed(); err == nil {
-		usage.CpuS = (used - before.cpu).Seconds()
+}
+
+// readUsage sets the CPU time and the peak of memory from a sandbox's cgroups.
+func readUsage(p *process, usage *apiv1.Usage) error {
+	c, before := p.slot.Cgroups, p.usageBefore
+	used, cpuErr := c.CPUUsed()
+	if cpuErr == nil {
+		usage.CpuS = (used - before.CPU).Seconds()
 	}
-	if peak, err := p.slot.peakBytes(); err == nil && peak > before.peakBytes {
-		usage.PeakMemoryMib = max(usage.PeakMemoryMib, mib(peak-before.leftoverBytes)) // the leftovers may have been freed since
+	if peak, err := c.Memory().PeakBytes(); err == nil && peak > before.PeakBytes {
+		usage.PeakMemoryMib = max(usage.PeakMemoryMib, mib(peak-before.LeftoverBytes)) // the leftovers may have been freed since
 	}
+	return cpuErr
+}
+
+// Stats implements runtime.Process.
+func (r *inspector) Stats(context.Context, string) (*apiv1.Stats, error) {
+	p := r.process
+	p.hostFaults.mu.Lock() // so that its slot and its disk stay its own
+	defer p.hostFaults.mu.Unlock()
+	if p.live.Err() != nil {
+		return nil, context.Cause(p.live)
+	}
+	if p.slot.Cgroups == nil {
+		return nil, sandbox.BadRequest("the sandbox's worker has no cgroups, so it cannot tell what the sandbox uses")
+	}
+	var usage apiv1.Usage
+	memory := p.slot.Cgroups.Memory()
+	charged, err := memory.UsedBytes()
+	readAt := time.Now() // beside the reading of CPU, whose rate it gives
+	if err := cmp.Or(err, readUsage(p, &usage)); err != nil {
+		return nil, sandbox.Unavailable("the sandbox's cgroups cannot be read: %v", err)
+	}
+	used := memory.WorkingSetBytes()
+	stats := &apiv1.Stats{
+		ReadUs: readAt.UnixMicro(), CpuS: usage.CpuS, CpuMillis: p.cpuMillis, MemoryMib: uint32(p.memoryBytes >> 20),
+		MemoryUsedMib: mib(used), CachedMib: mib(max(charged-used, 0)), PeakMemoryMib: max(usage.PeakMemoryMib, mib(used)),
+	}
+	if c := cmp.Or(p.container, p.upper); c != nil {
+		stats.DiskUsedMib, stats.DiskMib = mib(c.Disk.HeldBytes()), c.Disk.SizeMiB
+	}
+	return stats, nil
 }
 
 func mib(bytes int64) float64 { return float64(bytes) / (1 << 20) }
-
-func (c *cgroups) cpuUsed() (time.Duration, error) {
-	if c.v2 {
-		us, err := c.counter(c.cpuDir()+"/cpu.stat", "usage_usec ")
-		return time.Duration(us) * time.Microsecond, err
-	}
-	ns, err := c.counter(c.dirs[c.usageAt]+"/cpuacct.usage", "")
-	return time.Duration(ns), err
-}
-
-func (b *slot) peakBytes() (bytes int64, err error) {
-	c := b.cgroups
-	if b.peak != nil && scanAfter(b.peak, "", &bytes) {
-		return bytes, nil
-	}
-	if c.v2 {
-		return c.counter(c.memoryDir()+"/memory.peak", "") // since Linux 5.19
-	}
-	return c.counter(c.memoryDir()+"/memory.max_usage_in_bytes", "")
-}

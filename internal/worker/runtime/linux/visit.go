@@ -10,6 +10,8 @@ import (
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/kernel"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/wire"
 )
 
 // This is the worker's side of helper/src/visitor.c. command.go, files.go and network.go have the visits.
@@ -31,9 +33,15 @@ const processesPerVisit, includedVisits = 2, 3
 
 var errTooManyCalls = sandbox.Refused("the worker has all the calls in progress that its ulimit -n allows")
 
+// visitors makes those of one sandbox.
+type visitors struct {
+	process *process
+	kept    keptVisitor
+}
+
 // A visit is the worker's end of one visitor.
 type visit struct {
-	channel
+	wire.Channel
 	process *process
 	ctx     context.Context
 	undo    [2]func() bool
@@ -41,38 +49,44 @@ type visit struct {
 }
 
 // visit makes a visitor, which ends with ctx or the sandbox. The caller must call end.
-func (p *process) visit(ctx context.Context) (*visit, error) { return p.visitBy(ctx, channel{}) }
+func (vs *visitors) visit(ctx context.Context) (*visit, error) {
+	return vs.visitBy(ctx, wire.Channel{})
+}
 
 // visitBy takes a visitor that has stayed, or none.
-func (p *process) visitBy(ctx context.Context, visitor channel) (_ *visit, err error) {
+func (vs *visitors) visitBy(ctx context.Context, visitor wire.Channel) (_ *visit, err error) {
+	p := vs.process
 	defer func() {
 		if err != nil {
 			visitor.Close()
 		}
 	}()
-	if p.enclosure.fenced() {
+	if p.enclosure.Fenced() {
 		return nil, p.explain(runtime.ErrFenced)
 	}
-	release, err := p.reserveVisit()
+	release, err := vs.reserveVisit()
 	if err != nil {
 		return nil, err
 	}
+	p.watchForPauses(time.Now())
+	p.stalls.Parking.ExpectVisit()
 	if visitor.File == nil {
-		visitor, err = p.branch(orderBranch, 0)
+		visitor, err = p.branch(wire.OrderBranch, 0)
 	}
 	if err != nil {
 		release()
 		return nil, err
 	}
 	p.visitsEver.Add(1)
-	return &visit{channel: visitor, process: p, ctx: ctx, release: release, undo: [2]func() bool{
+	return &visit{Channel: visitor, process: p, ctx: ctx, release: release, undo: [2]func() bool{
 		context.AfterFunc(ctx, func() { visitor.Close() }),
-		context.AfterFunc(p.live, visitor.stopListening),
+		context.AfterFunc(p.live, visitor.StopListening),
 	}}, nil
 }
 
 // reserveVisit takes what one more visitor needs of the worker and its host.
-func (p *process) reserveVisit() (release func(), err error) {
+func (vs *visitors) reserveVisit() (release func(), err error) {
+	p := vs.process
 	e, visits := p.enclosure, int64(p.visits.Add(1))
 	var loan admission.Supplies
 	leave := func() {
@@ -86,7 +100,7 @@ func (p *process) reserveVisit() (release func(), err error) {
 	case visits <= includedVisits || e.lender == nil:
 	case e.lender.Borrow(wanted):
 		loan = wanted
-	case p.slot.cgroups.isFull(p.maxProcesses/2 - visits*processesPerVisit): // or else it takes some that the sandbox is far from using
+	case p.slot.Cgroups.IsFull(p.maxProcesses/2 - visits*processesPerVisit): // or else it takes some that the sandbox is far from using
 		err = sandbox.Refused("the worker's host has no room for more than the sandbox's %d calls in progress", visits-1)
 	}
 	if err == nil && !e.calls.TryAcquire(1) {
@@ -103,11 +117,11 @@ func (p *process) reserveVisit() (release func(), err error) {
 }
 
 // branch sends the init an order with a new channel.
-func (p *process) branch(kind orderKind, value int64) (channel, error) {
+func (p *process) branch(kind wire.OrderKind, value int64) (wire.Channel, error) {
 	if p.live.Err() != nil {
-		return channel{}, context.Cause(p.live)
+		return wire.Channel{}, context.Cause(p.live)
 	}
-	c, err := p.init.branch(kind, value)
+	c, err := p.init.Branch(kind, value)
 	return c, p.explain(err)
 }
 
@@ -120,19 +134,19 @@ func (v *visit) end() {
 }
 
 // ask sends the request, and closes it.
-func (v *visit) ask(q *request) {
-	defer q.close()
-	if v.send(q) != nil {
-		v.hangUp() // the reason why is waiting to be read
+func (v *visit) ask(q *wire.Request) {
+	defer q.Close()
+	if v.Send(q) != nil {
+		v.HangUp() // the reason why is waiting to be read
 	}
 }
 
 // next returns the visitor's next frame, its *failure, or why there is neither.
-func (v *visit) next() (frame, error) {
-	f, err := v.receive()
+func (v *visit) next() (wire.Frame, error) {
+	f, err := v.Receive()
 	v.process.blameOwnLimit(err)
-	v.process.enclosure.forks.excuse(err)
-	if _, failed := errors.AsType[*failure](err); failed || err == nil {
+	v.process.enclosure.forks.Excuse(err)
+	if _, failed := errors.AsType[*wire.Failure](err); failed || err == nil {
 		return f, err
 	} else if v.ctx.Err() != nil {
 		return f, context.Cause(v.ctx)
@@ -150,8 +164,8 @@ func (p *process) explain(err error) error {
 		return sandbox.Refused("the worker has no descriptor to spare")
 	}
 	patience := hearingTime
-	if p.enclosure.fenced() { // the end is certain, but a fence kills programs well before their helpers
-		patience = dyingTime
+	if p.enclosure.Fenced() { // the end is certain, but a fence kills programs well before their helpers
+		patience = kernel.DyingTime
 	}
 	select {
 	case <-p.live.Done():
@@ -175,16 +189,16 @@ func (p *process) SetTimeout(timeout time.Duration) error {
 	defer p.suspension.leave()
 	p.timing.Lock()
 	defer p.timing.Unlock()
-	p.stalls.restart(p.timeout, timeout)
-	reply, err := p.branch(orderTimeout, timeout.Microseconds())
+	p.stalls.Restart(p.timeout, timeout)
+	reply, err := p.branch(wire.OrderTimeout, timeout.Microseconds())
 	if err != nil {
 		return err
 	}
 	defer reply.Close()
-	defer context.AfterFunc(p.live, reply.stopListening)()
-	answer, err := reply.receive()
+	defer context.AfterFunc(p.live, reply.StopListening)()
+	answer, err := reply.Receive()
 	if err == nil {
-		p.deadlineUs = answer.value
+		p.deadlineUs = answer.Value
 	}
 	return p.explain(err)
 }

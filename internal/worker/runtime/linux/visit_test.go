@@ -76,13 +76,15 @@ func TestExecTakesItsChildrenWithItOnlyIfKilled(t *testing.T) {
 	t.Parallel()
 	s, mark := liveSandbox(t), marker()
 	req := shell(hideDescendants(mark) + "sleep 1000")
-	req.TimeoutS = 2
+	req.TimeoutS, req.KillScope = 2, apiv1.ExecRequest_descendants
 	runtimetest.RequireEnding(t, s.Do(req), apiv1.Reason_timeout, runtime.KilledExitCode)
 	require.Empty(t, sleepers(mark))
 
 	// Output arrives while the command runs, and a client that goes away kills it.
 	ctx, cancel := context.WithCancel(t.Context())
-	require.ErrorIs(t, s.Exec(ctx, shell(hideDescendants(mark)+"echo; sleep 1000"), func(*apiv1.ExecEvent) error {
+	req = shell(hideDescendants(mark) + "echo; sleep 1000")
+	req.KillScope = apiv1.ExecRequest_descendants
+	require.ErrorIs(t, s.Exec(ctx, req, func(*apiv1.ExecEvent) error {
 		awaitSleepers(t, mark, hiddenDescendants)
 		cancel()
 		return nil

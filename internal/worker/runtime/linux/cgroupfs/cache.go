@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 )
 
-// A file is closed once it has been unused for between one and two of these.
+// A file is closed once it has been unused from one beat of this length to the next.
 const idleFor = 2 * time.Second
 
 // A Cache holds a bounded number of descriptors.
@@ -79,7 +81,7 @@ func (c *Cache) keep(key name, fd int) bool {
 	kept.used.Store(true)
 	c.files[key] = kept
 	if c.timer == nil {
-		c.timer = time.AfterFunc(idleFor, func() { c.closeIf(func(f *file) bool { return !f.used.Swap(false) }) })
+		c.timer = time.AfterFunc(ctxtime.UntilBeat(idleFor), func() { c.closeIf(func(f *file) bool { return !f.used.Swap(false) }) })
 	}
 	return true
 }
@@ -104,7 +106,7 @@ func (c *Cache) closeIf(isDue func(*file) bool) {
 		}
 	}
 	if len(c.files) > 0 {
-		c.timer.Reset(idleFor)
+		c.timer.Reset(ctxtime.UntilBeat(idleFor))
 	} else if c.timer != nil {
 		c.timer.Stop()
 		c.timer = nil

@@ -4,12 +4,14 @@
 //
 //	worker
 //	└─ holder         the fence: it ends them all at the deadline             holder.c
-//	   └─ spawner     pid 1 of the enclosure; forks an init for each start    spawner.c
-//	      └─ init     pid 1 of one sandbox; keeps its output and timeout      init.c
-//	         ├─ the sandbox's program, with its own uid and cgroups           program.c
-//	         └─ visitor: one command, file or connection                      visitor.c
-//	            └─ broker: the calls that no filter can judge                 broker.h
+//	   └─ anchor      pid 1 of the enclosure, which ends with it              holder.c
+//	      └─ spawner  forks an init for each start                            spawner.c
+//	         └─ init  pid 1 of one sandbox; keeps its output and timeout      init.c
+//	            ├─ the sandbox's program, with its own uid and cgroups        program.c
+//	            └─ visitor: one command, file or connection                   visitor.c
+//	               └─ broker: the calls that no filter can judge              broker.h
 //
+// A sandbox may have a kernel of its own, in which the helper is pid 1 too (guest.h).
 // An init may stay for the next sandbox of its run (stay.c), and a visitor for its sandbox's next command.
 //
 // Once a program is running, helpers keep three rules:
@@ -40,5 +42,5 @@ var (
 // Program is the helper.
 var Program = cprogram.Program{
 	Name: "helper", Sources: sources, Built: built,
-	Flags: []string{"-static", "-pthread", "-O2", "-s", "-Wall", "-Wextra", "-fstack-protector-strong", "-Wl,--gc-sections"},
+	Flags: []string{"-static", "-pthread", "-O2", "-s", "-Wall", "-Wextra", "-fstack-protector-strong", "-fdata-sections", "-Wl,--gc-sections,--sort-section=alignment"},
 }

@@ -63,6 +63,18 @@ if (child := os.fork()) == 0:
     os._exit(0)
 assert os.WTERMSIG(os.waitpid(child, 0)[1]) == signal.SIGXFSZ and os.path.getsize("limited") == 1000 and os.read(out, 9) == b"c"
 
+# A broker keeps what it has opened of a caller. That is not the memory of the program that the caller then becomes, at the same addresses.
+again = """import os, sys
+left, socket = map(int, sys.argv[1:])
+for _ in range(9):
+    os.sendfile(socket, os.open("own", os.O_RDONLY), left, 1)
+if left:
+    os.execv(sys.executable, [*sys.orig_argv[:3], str(left - 1), str(socket)])"""
+if (child := os.fork()) == 0:
+    libc.personality(0x40000)  # ADDR_NO_RANDOMIZE
+    os.execv(sys.executable, [sys.executable, "-c", again, "2", str(os.dup2(ours.fileno(), 99))])
+assert os.waitpid(child, 0)[1] == 0 and take(theirs, 27) == b"".join(9 * own[at : at + 1] for at in (2, 1, 0))
+
 # A caller that was killed while it waited takes nothing that comes later.
 for source, feed, sink in 3 * [(out, into, ours.fileno()), (theirs.fileno(), ours.fileno(), into)]:
     if (child := os.fork()) == 0:

@@ -36,6 +36,10 @@ type account struct {
 	signals int64 // from the host, but for SIGSTOP and SIGCONT
 	// How many of its processes the host has stopped, since when it has had any such, and the spells of that which are over.
 	stopped, stoppedSinceNs, longestStopNs, allStopsNs int64
+	// How often the host has begun a hold whose end cannot be traced, and when it first did.
+	holds, firstHoldNs int64
+
+	lockWaitsNs, lastLockWaitEndNs, lockSpinsNs int64
 
 	disksRead uint64 // a bit for each class
 
@@ -49,13 +53,15 @@ type failedReads [diskClasses]uint64
 
 type hostTracer struct {
 	accounts, failedReads int // maps; the second has one entry, under the zero Key
+	sleepers, rings       int // maps: see wakeups.go
+	tallies               int // a map: see runnable.go
 	links                 links
 }
 
 // sharedIDs are the kernel's names for the parts of a hostTracer. It does not use one twice in a boot.
 type sharedIDs struct {
-	Accounts, FailedReads uint32
-	Links                 []uint32
+	Accounts, FailedReads, Sleepers, Rings, Tallies uint32
+	Links                                           []uint32
 }
 
 func openHostTracer(kernel layout, sandboxes Sandboxes, hostDir string) (*hostTracer, error) {
@@ -64,7 +70,7 @@ func openHostTracer(kernel layout, sandboxes Sandboxes, hostDir string) (*hostTr
 		return nil, err
 	}
 	// The number changes with the programs, so that a worker never takes another version's.
-	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-13-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-46-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +86,7 @@ func openHostTracer(kernel layout, sandboxes Sandboxes, hostDir string) (*hostTr
 	if err != nil {
 		return nil, err
 	}
-	ids = sharedIDs{Accounts: idOf(m.accounts), FailedReads: idOf(m.failedReads)}
+	ids = sharedIDs{Accounts: idOf(m.accounts), FailedReads: idOf(m.failedReads), Sleepers: idOf(m.sleepers), Rings: idOf(m.rings), Tallies: idOf(m.tallies)}
 	for _, link := range m.links {
 		ids.Links = append(ids.Links, idOf(link))
 	}
@@ -109,8 +115,12 @@ func newHostTracer(kernel layout, sandboxes Sandboxes) (*hostTracer, error) {
 	defer unix.Close(stopped)
 	failures, failuresErr := newMap(unix.BPF_MAP_TYPE_HASH, int(unsafe.Sizeof(failedReads{})), 1, 0)
 	accounts, err := newMap(unix.BPF_MAP_TYPE_HASH, int(unsafe.Sizeof(account{})), maxAccounts, unix.BPF_F_NO_PREALLOC)
-	m := &hostTracer{accounts: accounts, failedReads: failures}
-	if err = errors.Join(samplesErr, callersErr, stoppedErr, failuresErr, err); err == nil {
+	sleepers, sleepersErr := newMap(unix.BPF_MAP_TYPE_HASH, keyBytes, maxAccounts, unix.BPF_F_NO_PREALLOC)
+	rings, ringsErr := newMapOfRings()
+	m := &hostTracer{accounts: accounts, failedReads: failures, sleepers: sleepers, rings: rings}
+	var stallsErr error
+	m.tallies, stallsErr = m.links.attachForStalls(kernel)
+	if err = errors.Join(stallsErr, samplesErr, callersErr, stoppedErr, failuresErr, sleepersErr, ringsErr, err); err == nil {
 		err = errors.Join(
 			element(failures, unix.BPF_MAP_UPDATE_ELEM, Key{}, &failedReads{}),
 			allocations{kernel: kernel, sandboxes: sandboxes, samples: samples, untracedCallers: callers, accounts: accounts}.attach(&m.links),
@@ -122,6 +132,9 @@ func newHostTracer(kernel layout, sandboxes Sandboxes) (*hostTracer, error) {
 			m.links.attach("sched_process_exit", noteFailures(kernel, sandboxes, accounts)),
 			m.links.attach("sched_process_exit", countEndedTimes(kernel, sandboxes, accounts)),
 			m.links.attachForHolds(kernel, sandboxes, accounts, stopped),
+			m.links.attachForLocks(kernel, sandboxes, accounts),
+			m.links.attach("sched_wakeup", reportWakeup(kernel, sandboxes, sleepers, rings)),
+			m.links.attach("sched_process_exec", reportWakeup(kernel, sandboxes, sleepers, rings)),
 			m.links.attach("block_bio_queue", noteDisksRead(kernel, sandboxes, accounts)),
 			m.links.attach("block_rq_error", countFailedReadRequests(kernel, failures)),
 			m.links.attach("block_bio_complete", countFailedReadBios(kernel, failures)))
@@ -134,12 +147,14 @@ func newHostTracer(kernel layout, sandboxes Sandboxes) (*hostTracer, error) {
 }
 
 func joinHostTracer(ids sharedIDs) (*hostTracer, error) {
-	accounts, err := bpf(unix.BPF_MAP_GET_FD_BY_ID, &ids.Accounts)
-	if err != nil {
-		return nil, err
+	var err error
+	join := func(id uint32) int {
+		fd, joinErr := bpf(unix.BPF_MAP_GET_FD_BY_ID, &id)
+		err = errors.Join(err, joinErr)
+		return fd
 	}
-	m := &hostTracer{accounts: accounts}
-	if m.failedReads, err = bpf(unix.BPF_MAP_GET_FD_BY_ID, &ids.FailedReads); err != nil {
+	m := &hostTracer{accounts: join(ids.Accounts), failedReads: join(ids.FailedReads), sleepers: join(ids.Sleepers), rings: join(ids.Rings), tallies: join(ids.Tallies)}
+	if err != nil {
 		m.close()
 		return nil, err
 	}
@@ -170,6 +185,9 @@ func (m *hostTracer) close() {
 		m.links.close()
 		unix.Close(m.accounts)
 		unix.Close(m.failedReads)
+		unix.Close(m.sleepers)
+		unix.Close(m.rings)
+		unix.Close(m.tallies)
 	}
 }
 
@@ -178,6 +196,7 @@ type Account struct {
 	host         *hostTracer
 	key          Key
 	failedBefore failedReads
+	holds        holdSpells
 }
 
 // OpenAccount begins a new account for a sandbox that has so much memory. The caller must call End.
@@ -218,17 +237,25 @@ type HostFaults struct {
 	Alarms int64
 	// LateFailures grows whenever one of its processes exits with a code other than 0, or aborts, after a life in which a timer of its own may have fired.
 	LateFailures int64
+	// LockSpins is the CPU time that it has spent waiting for mutexes that other sandboxes had.
+	LockSpins time.Duration
 }
 
-// HostFaults includes a stop that is still going on.
+// HostFaults includes a stop that is still going on. It and EndHolds are called one at a time.
 func (a *Account) HostFaults() HostFaults {
+	if a == nil {
+		return HostFaults{}
+	}
+	readNs := nowNs()
 	now := a.read()
 	faults := HostFaults{Signalled: now.signals > 0, LongestStop: time.Duration(now.longestStopNs), AllStops: time.Duration(now.allStopsNs)}
-	faults.Alarms, faults.LateFailures = now.alarms, now.lateFailures
+	faults.Alarms, faults.LateFailures, faults.LockSpins = now.alarms, now.lateFailures, time.Duration(now.lockSpinsNs)
 	if now.stoppedSinceNs != 0 {
 		spell := sinceNs(now.stoppedSinceNs)
 		faults.LongestStop, faults.AllStops = max(faults.LongestStop, spell), faults.AllStops+spell
 	}
+	spell := a.holds.note(now, readNs)
+	faults.LongestStop, faults.AllStops = max(faults.LongestStop, a.holds.longest, spell), faults.AllStops+a.holds.all+spell
 	if now.disksRead != 0 {
 		var failed failedReads
 		_ = element(a.host.failedReads, unix.BPF_MAP_LOOKUP_ELEM, Key{}, &failed) // it is always there
@@ -243,10 +270,12 @@ func (a *Account) HostFaults() HostFaults {
 }
 
 // sinceNs takes a time that a program has noted.
-func sinceNs(then int64) time.Duration {
+func sinceNs(then int64) time.Duration { return time.Duration(nowNs() - then) }
+
+func nowNs() int64 {
 	var clock unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &clock) // it fails only for a clock that does not exist
-	return time.Duration(clock.Nano() - then)
+	return clock.Nano()
 }
 
 // End is called once.

@@ -9,8 +9,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// A program is for one tracepoint. Its methods, beside the assembler's, are the steps that several programs share.
+type program struct{ assembler }
+
 // A program works on one value, in register 0. Comparisons are of its low 32 bits.
-type program struct {
+type assembler struct {
 	kernel layout
 	code   []instruction
 	toEnd  []jump
@@ -38,7 +41,7 @@ const (
 	keyNumber, keyNamespace = -24, -20
 
 	helperLookup, helperUpdate, helperDelete, helperRandom = 1, 2, 3, 7
-	helperMonotonicNs                                      = 5
+	helperMonotonicNs, helperCurrentIDs, helperRingOutput  = 5, 14, 130
 	helperCurrentUID, helperCurrentName, helperCurrentTask = 15, 16, 35
 	helperSendSignal, helperReadKernel                     = 109, 113
 
@@ -51,51 +54,51 @@ const (
 )
 
 func newProgram(kernel layout) *program {
-	p := &program{kernel: kernel}
+	p := &program{assembler{kernel: kernel}}
 	p.emit(move, arguments, first, 0, 0)
 	return p
 }
 
-func (p *program) emit(operation, to, from uint8, offset int16, immediate int64) jump {
+func (p *assembler) emit(operation, to, from uint8, offset int16, immediate int64) jump {
 	p.code = append(p.code, instruction{operation, from<<4 | to, offset, uint32(immediate)})
 	return jump(len(p.code) - 1)
 }
 
-func (p *program) argument(index int16) { p.emit(load|unix.BPF_DW, value, arguments, 8*index, 0) }
+func (p *assembler) argument(index int16) { p.emit(load|unix.BPF_DW, value, arguments, 8*index, 0) }
 
-func (p *program) call(helper int64) { p.emit(unix.BPF_JMP|unix.BPF_CALL, 0, 0, 0, helper) }
+func (p *assembler) call(helper int64) { p.emit(unix.BPF_JMP|unix.BPF_CALL, 0, 0, 0, helper) }
 
-func (p *program) and(mask uint32) { p.compute(unix.BPF_AND, mask) }
+func (p *assembler) and(mask uint32) { p.compute(unix.BPF_AND, mask) }
 
 // compute leaves 32 bits of the value.
-func (p *program) compute(operation uint8, number uint32) {
+func (p *assembler) compute(operation uint8, number uint32) {
 	p.emit(unix.BPF_ALU|operation, value, 0, 0, int64(number))
 }
 
-func (p *program) jumpIf(comparison uint8, number uint32) jump {
+func (p *assembler) jumpIf(comparison uint8, number uint32) jump {
 	return p.emit(unix.BPF_JMP32|comparison, value, 0, 0, int64(number))
 }
 
-func (p *program) jumpIfNull() jump { return p.emit(unix.BPF_JMP|unix.BPF_JEQ, value, 0, 0, 0) }
+func (p *assembler) jumpIfNull() jump { return p.emit(unix.BPF_JMP|unix.BPF_JEQ, value, 0, 0, 0) }
 
-func (p *program) endIf(comparison uint8, number uint32) {
+func (p *assembler) endIf(comparison uint8, number uint32) {
 	p.toEnd = append(p.toEnd, p.jumpIf(comparison, number))
 }
 
 // land makes the next instruction the target of the jumps.
-func (p *program) land(jumps ...jump) {
+func (p *assembler) land(jumps ...jump) {
 	for _, j := range jumps {
 		p.code[j].offset = int16(len(p.code) - int(j) - 1)
 	}
 }
 
-func (p *program) pointAt(register uint8, place int64) {
+func (p *assembler) pointAt(register uint8, place int64) {
 	p.emit(move, register, stack, 0, 0)
 	p.emit(add, register, 0, 0, place)
 }
 
 // read takes the value for an address, and replaces it with the 4 or 8 bytes at an offset from there. If it cannot, the program ends.
-func (p *program) read(offset, bytes int64) {
+func (p *assembler) read(offset, bytes int64) {
 	p.emit(move, third, value, 0, 0)
 	p.emit(add, third, 0, 0, offset)
 	p.emit(set, second, 0, 0, bytes)
@@ -109,9 +112,9 @@ func (p *program) read(offset, bytes int64) {
 	}
 }
 
-func (p *program) readField(name string, bytes int64) { p.read(p.offsetOf(name), bytes) }
+func (p *assembler) readField(name string, bytes int64) { p.read(p.offsetOf(name), bytes) }
 
-func (p *program) offsetOf(name string) int64 {
+func (p *assembler) offsetOf(name string) int64 {
 	offset, found := p.kernel[name]
 	if !found {
 		p.err = fmt.Errorf("this kernel has no %s", name)
@@ -120,7 +123,7 @@ func (p *program) offsetOf(name string) int64 {
 }
 
 // endIfNamed ends the program if the current process has that name.
-func (p *program) endIfNamed(name string) {
+func (p *assembler) endIfNamed(name string) {
 	p.pointAt(first, buffer)
 	p.emit(set, second, 0, 0, bufferBytes)
 	p.call(helperCurrentName)
@@ -135,27 +138,27 @@ func (p *program) endIfNamed(name string) {
 	p.land(differs...)
 }
 
-func (p *program) keepAsNamespace() { p.emit(store|unix.BPF_W, stack, value, keyNamespace, 0) }
+func (p *assembler) keepAsNamespace() { p.emit(store|unix.BPF_W, stack, value, keyNamespace, 0) }
 
-func (p *program) keepAsNumber() { p.emit(store|unix.BPF_W, stack, value, keyNumber, 0) }
+func (p *assembler) keepAsNumber() { p.emit(store|unix.BPF_W, stack, value, keyNumber, 0) }
 
 // find makes the value point to a key's entry in a map. If there is none, the program ends.
-func (p *program) find(table int, key int64) {
+func (p *assembler) find(table int, key int64) {
 	p.callOnMap(helperLookup, table, key)
 	p.toEnd = append(p.toEnd, p.jumpIfNull())
 }
 
 // addTo adds to a field of the map's entry that a register points to.
-func (p *program) addTo(register uint8, field int16, number int64) {
+func (p *assembler) addTo(register uint8, field int16, number int64) {
 	p.emit(set, first, 0, 0, number)
 	p.emit(atomicAdd, register, first, field, 0)
 }
 
 // leave ends the program here.
-func (p *program) leave() { p.toEnd = append(p.toEnd, p.emit(unix.BPF_JMP|unix.BPF_JA, 0, 0, 0, 0)) }
+func (p *assembler) leave() { p.toEnd = append(p.toEnd, p.emit(unix.BPF_JMP|unix.BPF_JA, 0, 0, 0, 0)) }
 
 // callOnMap calls a helper with a map, and a key that is on the stack.
-func (p *program) callOnMap(helper int64, table int, key int64) {
+func (p *assembler) callOnMap(helper int64, table int, key int64) {
 	p.emit(unix.BPF_LD|unix.BPF_IMM|unix.BPF_DW, first, unix.BPF_PSEUDO_MAP_FD, 0, int64(table))
 	p.emit(0, 0, 0, 0, 0) // the upper half of that number
 	p.pointAt(second, key)

@@ -8,12 +8,62 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // A host can stop a process without a signal: with a freezer, or a debugger. Each counts as a stop in the sandbox's account.
-// Only the freezer of cgroup v2 tells when it lets go. The other stops are never taken to end, so they are never too short.
+// Only the freezer of cgroup v2 tells when it lets go. The other holds last until EndHolds finds them over, so they are never too short.
+
+const (
+	holdsField     = int16(unsafe.Offsetof(account{}.holds))
+	firstHoldField = int16(unsafe.Offsetof(account{}.firstHoldNs))
+)
+
+// holdSpells times the holds whose end cannot be traced.
+type holdSpells struct {
+	ended        int64 // the account's count of holds when the last spell ended
+	sinceNs      int64 // when the present spell began; between spells, a time before the next
+	longest, all time.Duration
+}
+
+// note takes an account that was read no sooner than readNs, and returns the length of the present spell, or 0.
+func (h *holdSpells) note(now account, readNs int64) time.Duration {
+	if now.holds == h.ended {
+		h.sinceNs = readNs
+		return 0
+	}
+	if h.ended == 0 {
+		h.sinceNs = now.firstHoldNs
+	}
+	return max(sinceNs(h.sinceNs), 1)
+}
+
+// EndHolds ends the spell of a debugger or of cgroup v1's freezer, unless isHeld finds a thread that one of those may still stop.
+// It calls isHeld only during a spell.
+func (a *Account) EndHolds(isHeld func() bool) {
+	readNs := nowNs()
+	now := a.read()
+	if a == nil || a.holds.note(now, readNs) == 0 || isHeld() {
+		return
+	}
+	h := &a.holds
+	spell := sinceNs(h.sinceNs)
+	h.longest, h.all = max(h.longest, spell), h.all+spell
+	h.ended, h.sinceNs = now.holds, readNs // a hold that began during the look begins the next spell
+}
+
+// beginHold counts one in the account in entry. Its time is written first, so that no reader finds a hold without one.
+func (p *program) beginHold() {
+	p.emit(load|unix.BPF_DW, value, entry, firstHoldField, 0)
+	isNotFirst := p.emit(unix.BPF_JMP|unix.BPF_JNE, value, 0, 0, 0)
+	p.call(helperMonotonicNs)
+	p.emit(store|unix.BPF_DW, entry, value, firstHoldField, 0)
+	p.land(isNotFirst)
+	p.addTo(entry, holdsField, 1)
+}
 
 func (l *links) attachForHolds(kernel layout, sandboxes Sandboxes, accounts, stopped int) error {
 	err := errors.Join(
@@ -122,7 +172,7 @@ func noteDebuggers(kernel layout, sandboxes Sandboxes, accounts int) *program {
 	p.toEnd = append(p.toEnd, p.emit(unix.BPF_JMP|unix.BPF_JEQ|unix.BPF_X, value, tracer, 0, 0))
 	p.keepKeyOf(sandboxes, func() { p.call(helperCurrentTask) })
 	p.findAccount(accounts)
-	p.beginStop()
+	p.beginHold()
 	return p.end()
 }
 
@@ -136,6 +186,6 @@ func noteOldFreezers(kernel layout, sandboxes Sandboxes, accounts int, hierarchy
 	p.endIf(unix.BPF_JNE, hierarchy)
 	p.keepKeyOf(sandboxes, func() { p.argument(task) })
 	p.findAccount(accounts)
-	p.beginStop()
+	p.beginHold()
 	return p.end()
 }

@@ -6,16 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // A layout has the offsets of fields of the kernel's structures, in bytes, by names such as "cred.uid".
+// Under the name of a tracepoint's typedef it has that type's ID.
 type layout map[string]int64
 
 // endOfStructure is the name of a field whose offset is its structure's size.
 const endOfStructure = ".(end)"
 
 // In BTF, which Documentation/bpf/btf.rst of Linux describes, each type is three words, and then some more by its kind.
-const typeBytes, memberBytes, kindStruct = 12, 12, 4
+const typeBytes, memberBytes, kindStruct, kindTypedef = 12, 12, 4, 8
 
 var bytesAfterType = [...]struct{ fixed, perMember int }{
 	1: {fixed: 4}, 3: {fixed: 12}, kindStruct: {perMember: memberBytes}, 5: {perMember: memberBytes}, 6: {perMember: 8},
@@ -37,10 +39,14 @@ func readLayout(btf []byte, structures ...string) (layout, error) {
 	}
 
 	found := layout{}
-	for len(types) > 0 && len(structures) > 0 {
+	for id := int64(1); len(types) > 0 && len(structures) > 0; id++ {
 		kind, members := word(types, 1)>>24&0x1f, word(types, 1)&0xffff
 		if kind >= len(bytesAfterType) {
 			return nil, fmt.Errorf("the kernel describes a type of the unknown kind %d", kind)
+		}
+		if kind == kindTypedef && strings.HasPrefix(nameOf(types), typeOfTracepoint) && slices.Contains(structures, nameOf(types)) {
+			found[nameOf(types)] = id
+			structures = slices.DeleteFunc(structures, func(s string) bool { return s == nameOf(types) })
 		}
 		if kind == kindStruct && slices.Contains(structures, nameOf(types)) {
 			name := nameOf(types)

@@ -72,10 +72,13 @@ func countAlarms(kernel layout, sandboxes Sandboxes, accounts int) *program {
 	p.argument(signal)
 	fromAnybody := p.jumpIf(unix.BPF_JEQ, uint32(unix.SIGALRM)) // a timer fires in whatever is running
 	var ends []jump
-	for _, ending := range []unix.Signal{unix.SIGKILL, unix.SIGTERM, unix.SIGINT, unix.SIGQUIT} {
+	for _, ending := range []unix.Signal{unix.SIGTERM, unix.SIGINT, unix.SIGQUIT} {
 		ends = append(ends, p.jumpIf(unix.BPF_JEQ, uint32(ending)))
 	}
-	p.leave()
+	p.endIf(unix.BPF_JNE, uint32(unix.SIGKILL))
+	const details, fromKernel = 1, 1 // the kernel kills at a limit, in whatever has reached that
+	p.argument(details)
+	p.toEnd = append(p.toEnd, p.skipIf(value, unix.BPF_JEQ, fromKernel))
 	p.land(ends...)
 	p.call(helperCurrentTask)
 	p.readUID()

@@ -1,11 +1,13 @@
 // Package tracing hears from the kernel of the failures of a host that leave no other trace: a program of the host has
 // signalled a sandbox's process, or a disk has failed a request. Small BPF programs on tracepoints count them (programs.go),
 // and others limit the kernel's memory that each sandbox holds (allocations.go). accounts.go reads what they have counted.
+// Others time its waits for its neighbours' locks (locks.go) and for CPUs (stallcount.go), and report when it wakes (wakeups.go).
 package tracing
 
 import (
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -37,6 +39,8 @@ type Tracer struct {
 	links  links
 	host   *hostTracer
 
+	showsSteal bool // its kernel does
+
 	mu       sync.Mutex
 	watchers map[Key]int
 }
@@ -47,13 +51,13 @@ func Open(sandboxes Sandboxes, maxDevices int, hostDir string) (*Tracer, error) 
 	if err != nil {
 		return nil, fmt.Errorf("the kernel does not describe its types: %w", err)
 	}
-	kernel, err := readLayout(description, "task_struct", "cred", "nsproxy", "pid_namespace", "ns_common", "request", "request_queue",
+	kernel, err := readLayout(description, append(slices.Clone(runnableTypes), "task_struct", "cred", "nsproxy", "pid_namespace", "ns_common", "request", "request_queue",
 		"gendisk", "bio", "block_device", "kmem_cache", "file_lock", "cgroup", "cgroup_root", "cgrp_cset_link", "css_set",
-		"sched_entity", "pid", "upid", slabEventSinceLinux61)
+		"pid", "upid", "mutex", slabEventSinceLinux61)...)
 	if err != nil {
 		return nil, err
 	}
-	t := &Tracer{watchers: map[Key]int{}}
+	t := &Tracer{watchers: map[Key]int{}, showsSteal: kernel.showsSteal()}
 	t.counts, err = newMap(unix.BPF_MAP_TYPE_HASH, countBytes, maxDevices, 0)
 	if err == nil {
 		err = t.links.attach("block_rq_error", countFailedRequests(kernel, t.counts))
@@ -70,8 +74,10 @@ func Open(sandboxes Sandboxes, maxDevices int, hostDir string) (*Tracer, error) 
 
 const keyBytes, countBytes = 8, 8
 
+type mapAttributes struct{ kind, keyBytes, valueBytes, entries, flags, innerMap uint32 }
+
 func newMap(kind uint32, valueBytes, entries int, flags uint32) (int, error) {
-	return bpf(unix.BPF_MAP_CREATE, &struct{ kind, keyBytes, valueBytes, entries, flags uint32 }{kind, keyBytes, uint32(valueBytes), uint32(entries), flags})
+	return bpf(unix.BPF_MAP_CREATE, &mapAttributes{kind, keyBytes, uint32(valueBytes), uint32(entries), flags, 0})
 }
 
 // The kernel lets a program read its memory only under such a licence. It covers the files that have an SPDX line.
@@ -98,11 +104,16 @@ func (l *links) attach(tracepoint string, p *program) error {
 	if err != nil {
 		return fmt.Errorf("load the program for %s: %w", tracepoint, err)
 	}
+	return l.open(tracepoint, cString(tracepoint), loaded)
+}
+
+// open closes the loaded program, which its link keeps. A typed program has named its tracepoint already, and name is nil.
+func (l *links) open(tracepoint string, name *byte, loaded int) error {
 	defer unix.Close(loaded)
 	link, err := bpf(unix.BPF_RAW_TRACEPOINT_OPEN, &struct {
 		name    *byte
 		program uint64
-	}{cString(tracepoint), uint64(loaded)})
+	}{name, uint64(loaded)})
 	if err != nil {
 		return fmt.Errorf("trace %s: %w", tracepoint, err)
 	}

@@ -93,7 +93,11 @@ func TestAHostsWorkersShareTheProgramsThatKeepAccounts(t *testing.T) {
 	require.NoError(t, first.Close())
 	third := join()
 	require.Equal(t, shared, idOf(third.host.accounts))
-	require.Len(t, third.host.links, 18+int(min(oldFreezerHierarchy(), 1)), "one is only for cgroup v1")
+	links := 25 + int(min(oldFreezerHierarchy(), 1)) // one is only for cgroup v1
+	if third.showsSteal {
+		links++
+	}
+	require.Len(t, third.host.links, links)
 	require.NoError(t, second.Close())
 	require.NoError(t, third.Close())
 	require.NoError(t, join().Close(), "once the last has gone")

@@ -5,7 +5,7 @@
 #include <limits.h>
 
 // The converter refuses an image with a larger table. One is read in pieces, since this is the sandbox's memory.
-enum { MAX_TABLE_BYTES = 4 << 20, PIECE_BYTES = 1 << 20, NOBODY = 65534 };
+enum { MAX_TABLE_BYTES = 4 << 20, PIECE_BYTES = 1 << 20 };
 // The fields of a line of either file.
 enum { NAME = 0, ID = 2, PRIMARY_GROUP = 3, MEMBERS = 3, HOME = 5, FIELDS = 7 };
 
@@ -17,7 +17,7 @@ struct table {
 
 // Reads whole lines, which last until the next call. A file that the sandbox has made unreadable is empty.
 static void read_piece(struct table *table) {
-    static char text[PIECE_BYTES + 1];
+    static char text[PIECE_BYTES + 1] SELDOM_USED;
     int fd = open_regular_file(table->path, O_RDONLY, 0, &(struct stat){0});
     size_t wanted = MIN(PIECE_BYTES, MAX_TABLE_BYTES - table->next_piece);
     ssize_t size = fd < 0 || lseek(fd, table->next_piece, SEEK_SET) < 0 ? -1 : read_file(fd, text, wanted);
@@ -42,15 +42,15 @@ static bool next_line(struct table *table, char *fields[FIELDS]) {
     return true;
 }
 
-// Returns -1 unless the text is a number that a container has.
-static int id_of(const char *text) {
+// Returns -1 unless the text is a number that Linux takes for an ID. A container may lack it.
+static int64_t id_of(const char *text) {
     char *end;
     unsigned long id = strtoul(text, &end, 10);
-    return end > text && !*end && id < IDS_PER_CONTAINER ? (int)id : -1;
+    return end > text && !*end && id < UINT32_MAX ? (int64_t)id : -1;
 }
 
 static bool matches(char *fields[FIELDS], const char *name_or_id) {
-    int id = id_of(fields[ID]);
+    int64_t id = id_of(fields[ID]);
     return id >= 0 && (id == id_of(name_or_id) || !strcmp(fields[NAME], name_or_id));
 }
 
@@ -71,12 +71,12 @@ static void unknown(const char *kind, const char *name, enum if_unknown what, st
 
 // As in Docker, a number need not be listed, and naming a group leaves out the user's others.
 void find_account(char *user, enum if_unknown what, struct account *account) {
-    static gid_t groups[NGROUPS_MAX];
+    static gid_t groups[NGROUPS_MAX] SELDOM_USED;
     char *group = user, *fields[FIELDS], name[256] = "";
     user = strsep(&group, ":");
     if (!*user) user = "0";
     if (group && !*group) group = NULL;
-    int uid = id_of(user), gid = 0;
+    int64_t uid = id_of(user), gid = 0;
     *account = (struct account){.groups = groups, .home = "/"};
     for (struct table table = {.path = "/etc/passwd"}; next_line(&table, fields);) {
         if (!matches(fields, user) || id_of(fields[PRIMARY_GROUP]) < 0) continue;
@@ -92,13 +92,13 @@ void find_account(char *user, enum if_unknown what, struct account *account) {
     if (group) gid = id_of(group);
     account->group_count = 1;
     for (struct table table = {.path = "/etc/group"}; next_line(&table, fields);) {
-        int id = id_of(fields[ID]);
+        int64_t id = id_of(fields[ID]);
         if (group && gid < 0 && matches(fields, group)) gid = id;
         if (!group && id >= 0 && id != gid && account->group_count < COUNT(groups) &&
             lists(fields[MEMBERS], name))
-            account->groups[account->group_count++] = id;
+            account->groups[account->group_count++] = own_id(id);
     }
     if (gid < 0) return unknown("group", group, what, account);
-    account->uid = uid;
-    account->gid = account->groups[0] = gid;
+    account->uid = own_id(uid);
+    account->gid = account->groups[0] = own_id(gid);
 }

@@ -3,11 +3,12 @@
 #include "broker.h"
 #include <sys/ioctl.h>
 
-enum { LOOK_MS = 10, IDLE_US = 2000 * 1000, MORE_THREADS = 4 };
+enum { LOOK_MS = 10, IDLE_US = 2000 * 1000, MORE_THREADS = 4, CHILD_STACK_BYTES = 16 << 10 };
 // A signal for a whole process may be about to go to another of its threads, but not for this many looks.
 enum { LOOKS_FOR_ANY_THREAD = 10 };
 // The kernel turns this errno into EINTR or a restart, as the signal's handler asks.
 enum { ERESTARTSYS = 512 };
+enum { STOPS = 1 << (SIGSTOP - 1) | 1 << (SIGTSTP - 1) | 1 << (SIGTTIN - 1) | 1 << (SIGTTOU - 1) };
 #define INTERRUPT SIGUSR1
 // Since Linux 6.6, this has a caller and its broker hand each other the CPU.
 #define SET_LISTENER_FLAGS SECCOMP_IOW(4, __u64)
@@ -28,15 +29,18 @@ static int64_t busy_at_us;
 
 static bool is_idle(void) { return now_us(CLOCK_MONOTONIC) - busy_at_us > IDLE_US; }
 
+// It replaces the thread's last call, which is to be closed after the last of all.
 static bool take_call(struct call *call) {
     struct seccomp_notif notice = {0};
     if (ioctl(LISTENER_FD, SECCOMP_IOCTL_NOTIF_RECV, &notice) < 0) return false;
     const struct abi *abi = abi_of(notice.data.arch);
+    struct call last = *call;
     *call = (struct call){.id = notice.id, .thread = notice.pid, .abi = abi, .kind = abi->name_call(notice.data.nr)};
+    call->from_address = notice.data.instruction_pointer;
     for (size_t i = 0; i < COUNT(call->args); i++)
         call->args[i] = abi == &native_abi ? notice.data.args[i] : (uint32_t)notice.data.args[i];
     use_capabilities(OVER_CALLERS);
-    call->error = open_caller(call) ? 0 : errno;
+    call->error = open_caller(call, &last) ? 0 : errno;
     return true;
 }
 
@@ -54,6 +58,11 @@ static long carry_out(struct call *call) {
         return serve_flock(call);
     case TRACE_EXITS:
         return serve_trace_exits(call);
+    case CHOWN:
+    case LCHOWN:
+    case FCHOWN:
+    case FCHOWNAT:
+        return serve_chown(call);
     default:
         return serve_transfer(call);
     }
@@ -96,9 +105,29 @@ static void add_server(void) {
     waiting_servers++;
 }
 
+// Only the sandbox's own processes count against its limit, so the child has the room of a thread.
+bool run_brokers_child(int (*run)(void *), void *argument) {
+    char stack[CHILD_STACK_BYTES] __attribute__((aligned(16)));
+    for (;;) {
+        pthread_mutex_lock(&lock);
+        if (spare_threads <= 0) ask_for_threads(MORE_THREADS);
+        bool has_room = spare_threads > 0;
+        spare_threads -= has_room;
+        pthread_mutex_unlock(&lock);
+        pid_t child = clone(run, stack + sizeof stack, CLONE_VM | CLONE_VFORK, argument);
+        if (child < 0 && errno == EAGAIN && has_room) continue; // the program has taken it
+        if (child >= 0) (void)TEMP_FAILURE_RETRY(waitpid(child, NULL, __WALL));
+        pthread_mutex_lock(&lock);
+        spare_threads += has_room;
+        pthread_mutex_unlock(&lock);
+        return child >= 0;
+    }
+}
+
 static void *serve(void *argument) {
     struct server *self = argument, **link = &servers;
-    for (struct call call;; pthread_mutex_unlock(&lock)) {
+    struct call call = NO_CALL;
+    for (;; pthread_mutex_unlock(&lock)) {
         bool has_call = take_call(&call);
         pthread_mutex_lock(&lock);
         if (!has_call && is_idle()) break;
@@ -109,7 +138,6 @@ static void *serve(void *argument) {
         pthread_mutex_unlock(&lock);
         answer(&call);
         pthread_mutex_lock(&lock);
-        close_caller(&call);
         self->call = NULL;
         waiting_servers++;
         busy_at_us = now_us(CLOCK_MONOTONIC);
@@ -119,6 +147,7 @@ static void *serve(void *argument) {
     waiting_servers--;
     spare_threads++;
     pthread_mutex_unlock(&lock);
+    close_caller(&call);
     free(self);
     return NULL;
 }
@@ -129,9 +158,11 @@ static int interruption_of(struct server *server) {
     if (!caller_waits(call)) return EINTR;
     uint64_t heard = ~status_field(call->status, "\nSigBlk:", 16);
     if (status_field(call->status, "\nSigPnd:", 16) & heard) return ERESTARTSYS;
-    bool is_pending = status_field(call->status, "\nShdPnd:", 16) & heard;
-    if (is_pending && status_field(call->status, "\nThreads:", 10) == 1) return ERESTARTSYS;
-    server->looks_with_signal = is_pending ? server->looks_with_signal + 1 : 0;
+    uint64_t pending = status_field(call->status, "\nShdPnd:", 16) & heard;
+    if (pending && status_field(call->status, "\nThreads:", 10) == 1) return ERESTARTSYS;
+    // The kernel chooses the first thread for a signal that names the process, as a stop does.
+    if (pending & STOPS && status_field(call->status, "\nTgid:", 10) == status_field(call->status, "\nPid:", 10)) return ERESTARTSYS;
+    server->looks_with_signal = pending ? server->looks_with_signal + 1 : 0;
     return server->looks_with_signal > LOOKS_FOR_ANY_THREAD ? EINTR : 0;
 }
 
@@ -172,7 +203,7 @@ void run_broker(struct request *request) {
         struct pollfd listener = {LISTENER_FD, has_servers ? 0 : POLLIN, 0};
         poll(&listener, 1, LOOK_MS);
         if (listener.revents & POLLHUP || (!has_servers && !listener.revents)) return;
-        struct call call;
+        struct call call = NO_CALL;
         if (has_servers || !take_call(&call)) continue;
         answer(&call); // with no thread to spare, and so with nobody to interrupt it
         close_caller(&call);

@@ -1,5 +1,6 @@
 // Reaping a process frees its entries in /proc, of which it can have as many as its memory allows.
 // So whoever keeps a deadline only looks at its children, and a thread with no other duty reaps them.
+// Every look takes the host's one lock on its processes, even if it finds nothing, so test/budget counts them.
 #include "helper.h"
 #include <stdatomic.h>
 #include <sys/resource.h>
@@ -7,6 +8,11 @@
 
 // The kernel gives out lower pids only once, so they are in order of birth.
 enum { ORDERED_PIDS = 300 };
+
+static int64_t cpu_us(struct rusage *usage) {
+    struct timeval user = usage->ru_utime, system = usage->ru_stime;
+    return (user.tv_sec + system.tv_sec) * 1000000 + user.tv_usec + system.tv_usec;
+}
 
 // Returns the pid of a child that has exited, or 0, and leaves it to be reaped.
 static pid_t find_exited(struct children *children, idtype_t which, pid_t pid) {
@@ -18,6 +24,7 @@ static pid_t find_exited(struct children *children, idtype_t which, pid_t pid) {
     // A child that has asked to be traced reports its stops too.
     if (child.si_pid == children->first && child.si_code != CLD_TRAPPED && !children->first_has_exited) {
         children->exit_code = child.si_status + (child.si_code == CLD_EXITED ? 0 : 128);
+        children->first_cpu_us = cpu_us(&usage);
         children->first_has_exited = true;
     }
     return child.si_pid;
@@ -77,11 +84,6 @@ bool await_no_live_children(int64_t until_us, int stop) {
     return true;
 }
 
-static int64_t cpu_us(struct rusage *usage) {
-    struct timeval user = usage->ru_utime, system = usage->ru_stime;
-    return (user.tv_sec + system.tv_sec) * 1000000 + user.tv_usec + system.tv_usec;
-}
-
 static struct rusage earlier; // of an init's earlier sandboxes, or a visitor's earlier commands
 
 void forget_usage(void) { getrusage(RUSAGE_CHILDREN, &earlier); }
@@ -89,11 +91,13 @@ void forget_usage(void) { getrusage(RUSAGE_CHILDREN, &earlier); }
 struct usage children_usage(struct children *children) {
     struct rusage reaped, first = {0};
     getrusage(RUSAGE_CHILDREN, &reaped);
+    bool is_known = children->is_reaped_last && !children->has_reaper && children->first_has_exited;
     // If it is not there, it may have been reaped only just now.
-    if (syscall(SYS_waitid, P_PID, children->first, NULL, WEXITED | WNOHANG | WNOWAIT | __WALL, &first) < 0)
+    if (!is_known && syscall(SYS_waitid, P_PID, children->first, NULL, WEXITED | WNOHANG | WNOWAIT | __WALL, &first) < 0)
         getrusage(RUSAGE_CHILDREN, &reaped);
     long largest_kib = MAX(children->largest_kib, reaped.ru_maxrss > earlier.ru_maxrss ? reaped.ru_maxrss : 0);
-    return (struct usage){cpu_us(&reaped) - cpu_us(&earlier) + cpu_us(&first), MAX(largest_kib, first.ru_maxrss)};
+    int64_t first_us = is_known ? children->first_cpu_us : cpu_us(&first);
+    return (struct usage){cpu_us(&reaped) - cpu_us(&earlier) + first_us, MAX(largest_kib, first.ru_maxrss)};
 }
 
 // kill(-1) walks every process of the host, and holds up every fork and exit meanwhile. So a sandbox

@@ -1,5 +1,5 @@
 // Timeouts are kept on a clock that stands still while the host is paused, as by a migration or a freezer.
-// The holder looks at the time often, and whatever goes by beyond that counts as a pause.
+// The holder looks at the time often, and whatever goes by beyond that counts as a pause. It shows the lease's deadline here too.
 #include "helper.h"
 #include <sys/mman.h>
 
@@ -10,6 +10,7 @@ enum { LATE_TICK_US = (TICK_MS + 50) * 1000 };
 enum { FREEZE_STEP_US = 20 * 1000, FREEZE_STEPS = 500 };
 
 static struct {
+    _Atomic int64_t lease_ends_us; // on CLOCK_BOOTTIME
     _Atomic int64_t paused_us;
     _Atomic int64_t limit_us; // the clock stops here until the next tick
     _Atomic int64_t ticked_us;
@@ -23,7 +24,16 @@ void start_clock(void) {
     shared->limit_us = shared->ticked_us + LATE_TICK_US;
 }
 
+void start_endless_clock(void) {
+    start_clock();
+    shared->limit_us = shared->lease_ends_us = INT64_MAX;
+}
+
 void protect_clock(void) { must(mprotect(shared, sizeof *shared, PROT_READ), "protect the clock"); }
+
+void show_deadline(int64_t us) { shared->lease_ends_us = us; }
+
+bool lease_is_over(void) { return now_us(CLOCK_BOOTTIME) >= shared->lease_ends_us; }
 
 // A freeze is taken to have lasted for the whole gap between two ticks, so it is never too short.
 static int64_t freeze_us(int64_t gap_us) { return gap_us > LATE_TICK_US ? gap_us : 0; }

@@ -1,13 +1,13 @@
 // A helper comes under the sandbox's limits as it is born, and then becomes one of two things before
 // it follows any path of the sandbox's: a program, or a clerk who reads and writes its files.
 #include "helper.h"
-#include <linux/capability.h>
 #include <linux/sched.h>
 #include <linux/securebits.h>
 #include <malloc.h>
 #include <sys/resource.h>
+#include <sys/sysmacros.h>
 
-// Just below the sandboxes' own: see firstUID in ../../ids.go.
+// Just below the sandboxes' own: see FirstUID in ../../hostdir/ids.go.
 enum { CLERK_UID = (1 << 30) - 1 };
 
 struct cgroups {
@@ -31,7 +31,7 @@ static _Thread_local bool is_sealed; // this is the parked thread that forks a h
 // Closing on exec would be too late: a path such as /proc/self/fd/7/.. could lead out before that.
 // A container's user namespaces stay open too, until one has been entered, and so do a pipe and a socket.
 void close_all_but_channel(void) {
-    const unsigned kept[] = {channel, sandbox.program_users, sandbox.clerk_users, sandbox.starting[1], sandbox.listeners_out, sandbox.saved_python};
+    const unsigned kept[] = {channel, sandbox.program_users, sandbox.clerk_users, sandbox.starting[1], sandbox.listeners_out, sandbox.saved_python, sandbox.imports[1]};
     for (unsigned first = STDERR_FILENO + 1, next = 0; next != ~0U; first = next + 1) {
         next = ~0U;
         for (size_t i = 0; i < COUNT(kept); i++)
@@ -70,6 +70,7 @@ pid_t spawn(enum birth birth, const int stdio[3], void (*task)(struct request *)
         for (int i = 0; i < 3; i++)
             if (stdio[i] >= 0) must(dup2(stdio[i], i), "dup2");
         close_all_but_channel();
+        use_all_cpus();
         task(request);
         _exit(0);
     }
@@ -98,14 +99,13 @@ static void set_capabilities(uint32_t effective, uint32_t permitted) {
 
 // No program may trace a helper, which has the worker's socket until its exec. The kernel forbids that while a process has a
 // capability that the tracer lacks, or is not dumpable. A change of user may make it dumpable, so the last capabilities go after that.
-static void keep_only(uint32_t capabilities) {
+void keep_only(uint32_t capabilities) {
     must(prctl(PR_SET_DUMPABLE, 0), "hide a helper's memory");
     set_capabilities(capabilities, capabilities);
     umask(022);
 }
 
 // A container's root has Docker's capabilities. Some mean nothing in a user namespace, but a file that asks for one could not run without it.
-#define OVER_FILES (1u << CAP_CHOWN | 1u << CAP_DAC_OVERRIDE | 1u << CAP_FOWNER | 1u << CAP_FSETID)
 #define OVER_CONTAINER                                                                             \
     (OVER_FILES | 1u << CAP_KILL | 1u << CAP_SETGID | 1u << CAP_SETUID | 1u << CAP_SETPCAP |       \
      1u << CAP_SYS_CHROOT | 1u << CAP_SETFCAP | 1u << CAP_NET_BIND_SERVICE | 1u << CAP_NET_RAW |   \
@@ -125,6 +125,11 @@ static void enter_users(int users) {
     syscall(SYS_setfsuid, 0);
 }
 
+static bool is_null_device(int fd) {
+    struct stat status;
+    return fstat(fd, &status) == 0 && S_ISCHR(status.st_mode) && status.st_rdev == makedev(1, 3);
+}
+
 // There is no no_new_privs here, so sudo works. No set-user-ID program can give more than the bounding set.
 static const char *become_containers_user(char *user) {
     static struct account account;
@@ -140,7 +145,8 @@ static const char *become_containers_user(char *user) {
     enter_working_dir();
     find_account(user, FAIL, &account);
     // It must own its pipes or its terminal, to open /dev/stdout. This fails for what is the host's.
-    for (int fd = 0; account.uid != 0 && fd <= STDERR_FILENO; fd++) syscall(SYS_fchown, fd, account.uid, -1);
+    for (int fd = 0; account.uid != 0 && fd <= STDERR_FILENO; fd++)
+        if (!is_null_device(fd)) syscall(SYS_fchown, fd, account.uid, -1);
     must(syscall(SYS_setgroups, account.group_count, account.groups), "setgroups");
     must(syscall(SYS_setresgid, account.gid, account.gid, account.gid), "setresgid");
     must(syscall(SYS_setresuid, account.uid, account.uid, account.uid), "setresuid");
@@ -184,6 +190,10 @@ const char *become_program(char *user) {
     // Where a cgroup limits them, other processes with the same uid must not count. A worker that may not lift its own limit passes that on.
     rlim_t processes = sandbox.max_processes ?: RLIM_INFINITY;
     if (setrlimit(RLIMIT_NPROC, &(struct rlimit){processes, processes}) < 0 && errno != EPERM) fail("limit processes");
+    return become_user(user);
+}
+
+const char *become_user(char *user) {
     if (in_container()) return become_containers_user(user);
     must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "set no_new_privs");
     must(prctl(PR_SET_KEEPCAPS, 1), "keep capabilities");
@@ -193,6 +203,12 @@ const char *become_program(char *user) {
     return NULL;
 }
 
+static void take_account(const struct account *account) {
+    must(syscall(SYS_setgroups, account->group_count, account->groups), "setgroups");
+    syscall(SYS_setfsgid, account->gid);
+    syscall(SYS_setfsuid, account->uid);
+}
+
 // Returns the capabilities that the clerk is to have.
 static uint32_t become_containers_clerk(char *user, enum if_unknown what) {
     struct account account;
@@ -200,9 +216,7 @@ static uint32_t become_containers_clerk(char *user, enum if_unknown what) {
     sandbox_decides = true;
     enter_working_dir();
     find_account(user, what, &account);
-    must(syscall(SYS_setgroups, account.group_count, account.groups), "setgroups");
-    syscall(SYS_setfsgid, account.gid);
-    syscall(SYS_setfsuid, account.uid);
+    take_account(&account);
     return account.uid == 0 ? OVER_FILES : 0;
 }
 
@@ -223,12 +237,28 @@ void become_clerk(char *user, enum if_unknown what) {
     sandbox_decides = true;
 }
 
-// A broker follows no path of the sandbox's, and stays outside a container's user namespace.
-#define BROKERS (1u << CAP_SYS_PTRACE | 1u << CAP_DAC_OVERRIDE | 1u << CAP_KILL | 1u << CAP_NET_RAW)
+// A broker follows no path of the sandbox's, and stays outside a container's user namespace. Only its clerks use CAP_SYS_ADMIN, to enter that.
+static uint32_t brokers_capabilities(void) {
+    return 1u << CAP_SYS_PTRACE | 1u << CAP_DAC_OVERRIDE | 1u << CAP_KILL | 1u << CAP_NET_RAW | (in_container() ? 1u << CAP_SYS_ADMIN : 0);
+}
+
+void become_bystander(void) {
+    take_clerks_uid();
+    keep_only(0);
+}
 
 void become_broker(void) {
     if (!rootless) take_clerks_uid();
-    keep_only(BROKERS);
+    keep_only(brokers_capabilities());
 }
 
-void use_capabilities(uint32_t effective) { set_capabilities(effective, BROKERS); }
+void use_capabilities(uint32_t effective) { set_capabilities(effective, brokers_capabilities()); }
+
+bool become_callers_clerk(int root, const struct account *caller, uint32_t capabilities) {
+    use_capabilities(1u << CAP_SYS_ADMIN);
+    enter_users(sandbox.clerk_users);
+    if (fchdir(root) < 0 || chroot(".") < 0) return false;
+    take_account(caller);
+    keep_only(capabilities & OVER_FILES);
+    return true;
+}

@@ -1,6 +1,6 @@
 // The root of a sandbox that has an image: an overlay of its scratch disk on the image, owned by a user
-// namespace of its own. It covers a copy of its slot's base: see ../../bases.go.
-// ../../container.go is the other side.
+// namespace of its own. It covers a copy of its slot's base: see ../../pool/bases.go.
+// ../../container/container.go is the other side.
 #include "helper.h"
 #include <limits.h>
 #include <linux/mount.h>
@@ -21,7 +21,7 @@ static int end_at_once(void *unused) { return unused != NULL; }
 // for these to run. The kernel charges what a namespace's users have (processes, inotify watches, queued
 // signals) to whoever made it, up to the maker's limits. So for a moment we are the container's root.
 static void make_user_namespaces(pid_t makers[NAMESPACES]) {
-    static char stacks[NAMESPACES][MAKER_STACK_BYTES] __attribute__((aligned(16)));
+    static char stacks[NAMESPACES][MAKER_STACK_BYTES] SELDOM_USED;
     struct rlimit ours;
     must(getrlimit(RLIMIT_NPROC, &ours), "getrlimit");
     must(setrlimit(RLIMIT_NPROC, &(struct rlimit){sandbox.max_processes ?: ours.rlim_max, ours.rlim_max}), "limit processes");
@@ -97,13 +97,55 @@ static void make_mount_point(const char *path) {
 
 static bool attaches_layers; // first, as they must be before Linux 6.15
 
-// Returns a mount that is attached nowhere. It is volatile: nothing in it outlives the sandbox, so fsync has nothing to do.
-static int make_overlay(int image, int scratch, const char *directory) {
+static void map_owners(int layer) {
     struct mount_attr owners = {.attr_set = MOUNT_ATTR_IDMAP, .userns_fd = sandbox.program_users};
-    must(syscall(SYS_mount_setattr, image, "", AT_EMPTY_PATH, &owners, sizeof owners),
-         "map the image's owners");
+    must(syscall(SYS_mount_setattr, layer, "", AT_EMPTY_PATH, &owners, sizeof owners), "map the image's owners");
+}
+
+static void add_layer(int context, const char *kind, int layer) {
+    must(syscall(SYS_fsconfig, context, FSCONFIG_SET_FD, kind, NULL, layer), "add the image's layer");
+}
+
+// What snapshots have above their image, the highest first: see ../../container/layer.go, and snapshots/delta.go.
+enum { MAX_LAYERS = 2 * 4 };
+struct layers {
+    int count, roots[MAX_LAYERS], deltas[MAX_LAYERS];
+};
+
+static void take_layer(struct request *request, struct layers *above) {
+    const char *what = "mount a snapshot";
+    int shared = take_fd(request), disk = take_fd(request);
+    int delta = must(syscall(SYS_open_tree, shared, "", OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH), what);
+    close(shared);
+    map_owners(delta);
+    if (disk >= 0) { // stubs get an overlay of their own, since one that follows them also makes them, in place of copies
+        int context = must(syscall(SYS_fsopen, "overlay", FSOPEN_CLOEXEC), what);
+        int stubs = must(openat(delta, "files", O_PATH | O_CLOEXEC), what);
+        add_layer(context, "lowerdir+", stubs);
+        add_layer(context, "datadir+", disk);
+        set_mount_option(context, "metacopy", "on");
+        set_mount_option(context, "redirect_dir", "on");
+        above->deltas[above->count] = -1;
+        above->roots[above->count++] = make_mount(context, MOUNT_ATTR_NODEV, what);
+        close(stubs);
+        close(disk);
+    }
+    above->deltas[above->count] = delta;
+    above->roots[above->count++] = must(openat(delta, disk >= 0 ? "orders" : ".", O_PATH | O_CLOEXEC), what);
+}
+
+static void close_layers(const struct layers *above) {
+    for (int i = 0; i < above->count; i++) {
+        close(above->roots[i]);
+        close(above->deltas[i]);
+    }
+}
+
+// Returns a mount that is attached nowhere. It is volatile: nothing in it outlives the sandbox, so fsync has nothing to do.
+static int make_overlay(int image, int scratch, const char *directory, const struct layers *above) {
+    map_owners(image);
     struct stat lower;
-    must(fstat(image, &lower), "look at the image");
+    must(fstat(above->count ? above->roots[0] : image, &lower), "look at the image");
     int context = must(syscall(SYS_fsopen, "overlay", FSOPEN_CLOEXEC), "mount an overlay");
     must(fchdir(scratch), "enter the scratch disk");
     if (attaches_layers) {
@@ -112,7 +154,8 @@ static int make_overlay(int image, int scratch, const char *directory) {
         set_mount_option(context, "lowerdir", IMAGE);
     } else {
         close(scratch);
-        must(syscall(SYS_fsconfig, context, FSCONFIG_SET_FD, "lowerdir+", NULL, image), "add the image's layer");
+        for (int i = 0; i < above->count; i++) add_layer(context, "lowerdir+", above->roots[i]);
+        add_layer(context, "lowerdir+", image);
     }
     must(chdir(directory), directory);
     // An overlay's root is its upper directory. Only a snapshot's is not root's, or has another mode.
@@ -125,8 +168,17 @@ static int make_overlay(int image, int scratch, const char *directory) {
     return make_mount(context, MOUNT_ATTR_NODEV, "mount an overlay");
 }
 
-// Returns /dev, attached nowhere, and leaves us in it. It is in memory.
-// The container's root may add to it, as syslog does, but the devices belong to the host's root.
+static bool has_kcore;
+
+void look_at_hosts_proc(void) { has_kcore = access("/proc/kcore", F_OK) == 0; }
+
+static void give_to_root(int made, const char *path) {
+    must(made, path);
+    must(lchown(path, sandbox.uid, sandbox.uid), path);
+}
+
+// Returns /dev, attached nowhere, and leaves us in it. It is in memory, and has what runc puts there. Its shm and mqueue are
+// plain directories, which saves each start two mounts.
 static int make_devices(void) {
     static const struct {
         const char *name;
@@ -139,11 +191,12 @@ static int make_devices(void) {
     int dev = make_scratch();
     must(fchdir(dev), "/dev");
     for (size_t i = 0; i < COUNT(devices); i++)
-        must(mknod(devices[i].name, S_IFCHR | 0666, makedev(devices[i].major, devices[i].minor)),
-             "make a device");
-    for (size_t i = 0; i < COUNT(links); i++) must(symlink(links[i][1], links[i][0]), links[i][0]);
+        give_to_root(mknod(devices[i].name, S_IFCHR | 0666, makedev(devices[i].major, devices[i].minor)), devices[i].name);
+    for (size_t i = 0; i < COUNT(links); i++) give_to_root(symlink(links[i][1], links[i][0]), links[i][0]);
+    if (has_kcore) give_to_root(symlink("/proc/kcore", "core"), "core");
     must(chown(".", sandbox.uid, sandbox.uid), "/dev");
-    must(mkdir("shm", 01777), "/dev/shm");
+    give_to_root(mkdir("shm", 01777), "shm");
+    give_to_root(mkdir("mqueue", 01777), "mqueue");
     must(mkdir("pts", 0755), "/dev/pts");
     return dev;
 }
@@ -185,12 +238,15 @@ static void enter_image(struct request *request) {
     attaches_layers = take_number(request);
     const char *scratch_directory = take_string(request);
     sandbox.working_dir = take_string(request);
+    struct layers above = {0};
+    for (int left = take_number(request); left > 0; left--) take_layer(request, &above);
 
     int dev = make_devices();
     make_working_dir_in_memory();
-    int root = make_overlay(image, scratch, scratch_directory);
+    int root = make_overlay(image, scratch, scratch_directory, &above);
+    close_layers(&above);
     must(fchdir(root), "enter the overlay");
-    // The converter has made /dev and /proc plain directories: see package convert.
+    // The converter has made /dev and /proc plain directories, and no layer above hides them: see package convert, and snapshots/delta.go.
     make_mount_point("sys");
     if (sandbox.shows_template) make_mount_point("mnt");
 
@@ -230,10 +286,12 @@ void enter_container(struct request *request, int root) {
         make_users();
     }
     if (sandbox.shows_template) begin_view(root);
-    if (sandbox.may_stay)
+    if (sandbox.may_stay) {
         hold_superblocks();
-    else
+    } else {
         enter_image(request);
+        if (take_number(request)) join_group(request);
+    }
     sandbox.proc = must(open("/proc", O_PATH | O_CLOEXEC), "/proc");
 }
 
@@ -244,9 +302,7 @@ void enter_next_container(struct request *request) {
         for (size_t i = 0; i < carried_count(); i++)
             carried[i].mount = must(open(carried[i].in_base, O_PATH | O_CLOEXEC), carried[i].in_base);
     }
-    // These times are all that a devpts keeps once its terminals are closed.
-    must(utimensat(AT_FDCWD, "/dev/pts", NULL, 0), "/dev/pts");
-    must(utimensat(AT_FDCWD, "/dev/pts/ptmx", NULL, 0), "/dev/pts/ptmx");
+    renew_terminals();
     enter_image(request);
     open_empty_stdin();
 }

@@ -16,7 +16,9 @@ struct filter_options {
 };
 
 // The calls that the seal sends to a broker.
-enum brokered { SENDFILE, SENDFILE_32, SPLICE, VMSPLICE, ICMP_SOCKET, SOCKETCALL, TRACE_EXITS, FLOCK, LEAVES_TRACE };
+enum brokered { SENDFILE, SENDFILE_32, SPLICE, VMSPLICE, ICMP_SOCKET, SOCKETCALL, TRACE_EXITS, FLOCK, LEAVES_TRACE, CHOWN, LCHOWN, FCHOWN, FCHOWNAT };
+
+enum { IDS_PER_CONTAINER = 1 << 16, NOBODY = 65534 };
 
 struct abi {
     unsigned architecture, pointer_bytes;
@@ -25,6 +27,9 @@ struct abi {
     enum brokered (*name_call)(int number);
 };
 extern const struct abi native_abi, i386_abi;
+
+// Takes rules that each test the call's number and end with a verdict, and then ALLOW. Returns their new length, or 0 if they have another form.
+size_t index_rules(struct sock_filter *program, size_t length);
 
 // An init's two parked threads have pids that few programs reach, and that the lowest usual kernel.pid_max allows.
 enum { FIRST_PARKED_PID = 32001 };

@@ -16,11 +16,11 @@ struct look {
     int reads_left; // of processes and descriptors
 };
 
-// Returns 0 for anything but a pipe. Opening it could block: see output.c.
+// Returns 0 for anything but a pipe, or what a guest has of its host's. Opening it could block: see output.c.
 static ino_t pipe_at(int process, const char *descriptor) {
     char link[32] = {0};
     unsigned long inode = 0;
-    if (readlinkat(process, descriptor, link, sizeof link - 1) > 0) sscanf(link, "pipe:[%lu]", &inode);
+    if (readlinkat(process, descriptor, link, sizeof link - 1) > 0 && !sscanf(link, "pipe:[%lu]", &inode)) sscanf(link, "host:[%lu]", &inode);
     return inode;
 }
 
@@ -44,6 +44,14 @@ static char *read_text(int directory, const char *name, char *text, size_t room)
     return text;
 }
 
+// This is for gVisor, whose links in /proc all have the same mode.
+static bool is_open_only_for_writing(int process, int descriptor) {
+    char name[32], text[256];
+    snprintf(name, sizeof name, "fdinfo/%d", descriptor);
+    const char *flags = strstr(read_text(process, name, text, sizeof text), "flags:");
+    return flags && (strtol(flags + strlen("flags:"), NULL, 8) & O_ACCMODE) == O_WRONLY;
+}
+
 static bool is_newborn(int process) {
     char text[256];
     read_text(process, "status", text, sizeof text);
@@ -65,7 +73,7 @@ static bool may_be_filter(int process, struct look *look) {
         snprintf(name, sizeof name, "fd/%d", number);
         struct stat link;
         if (fstatat(process, name, &link, AT_SYMLINK_NOFOLLOW) < 0) continue;
-        bool only_writes = !(link.st_mode & S_IRUSR);
+        bool only_writes = link.st_mode & S_IROTH ? is_open_only_for_writing(process, number) : !(link.st_mode & S_IRUSR);
         ino_t pipe = pipe_at(process, name);
         if (is_output(pipe, look)) has_output = true;
         else if (!pipe) reads_pipe |= !only_writes && is_named_pipe(process, name);

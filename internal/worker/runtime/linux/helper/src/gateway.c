@@ -62,7 +62,9 @@ void make_gateway(void) {
     add_default_route();
     // By default a closed socket drops its data after five minutes with a shut window. Above tcp_retries2, it waits for as long as
     // the gateway does. This fails only where /proc cannot be mounted for writing.
-    try_setting(mount_private_proc(), "sys/net/ipv4/tcp_orphan_retries", "16");
+    int proc = mount_private_proc();
+    try_setting(proc, "sys/net/ipv4/tcp_orphan_retries", "16");
+    try_setting(proc, "sys/net/ipv6/conf/eth0/disable_ipv6", "1"); // a group's service has that device, and its firewall is for IPv4
     for (size_t i = 0; i < COUNT(sockets); i++) send_parts(FRAME_LISTENER, 0, NULL, 0, sockets[i]);
     _exit(0);
 }

@@ -5,6 +5,7 @@
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sched.h>
@@ -28,6 +29,8 @@
 
 #define COUNT(array) (sizeof(array) / sizeof *(array))
 #define WORK_DIR "/work"
+// The linker sorts variables by alignment. This keeps a large one from spreading the others over pages, which each init would copy.
+#define SELDOM_USED __attribute__((aligned(4096)))
 
 // Output, input and files move in pieces of this size, which is what a pipe holds.
 enum { PIPE_BYTES = 64 << 10 };
@@ -35,13 +38,13 @@ enum { PIPE_BYTES = 64 << 10 };
 // What the worker passes: two sockets, and two lock files that stay open while a program can start.
 enum { LEASE_FD = 3, SPAWN_FD, FIRST_LOCK_FD, LAST_LOCK_FD, EXECUTABLE_FD };
 
-// ---- wire.c: talking to the worker. ../../wire.go is the other side. ----
+// ---- wire.c: talking to the worker. ../../wire/wire.go is the other side. ----
 
 // The socket of this process: each of the spawner, an init and a visitor has its own.
 extern int channel;
 
 enum { UMOUNT_DETACH = 2 };
-enum { MAX_PASSED_FDS = 16 };
+enum { MAX_PASSED_FDS = 24 };
 
 // A request is a sequence of numbers and strings, and the descriptors that came with it.
 struct request {
@@ -69,7 +72,8 @@ struct order {
         ORDER_PING, // to the spawner or an init, which answers with FRAME_OK
         ORDER_NEXT, // to a helper that has stayed; a request of value bytes follows
         ORDER_FINAL, // the deadline needs no more extensions if value is 1, and may again if it is 0
-        ORDER_TOO_LATE // to a visitor whose command has ended in its grace, and has timed out all the same
+        ORDER_TOO_LATE, // to a visitor whose command has ended in its grace, and has timed out all the same
+        ORDER_LOGS      // send the output so far on fd; value has the offset of stdout above the 32 bits of stderr's
     } kind;
     int64_t value;
     int fd;
@@ -98,11 +102,14 @@ enum frame_kind {
     FRAME_WATCHED_MOUNTS,
     FRAME_VIEW,
     FRAME_STAYS,
-    FRAME_AWAITS_FILTER
+    FRAME_AWAITS_FILTER,
+    FRAME_IMPORTED,
+    FRAME_PRINTED
 };
-// Sends a frame whose body is the parts joined, with fd unless that is -1.
+// Sends a frame whose body is the parts joined, with fd unless that is -1. The caller sends next those at the end that have no address.
 void send_parts(enum frame_kind, int64_t value, const struct iovec *parts, int count, int fd);
 void send_frame(enum frame_kind, int64_t value, const void *body, size_t size);
+void send_bare_frame(int to, enum frame_kind); // for a thread beside the one that changes channel
 
 // Tells the worker errno and what was being done, and exits. A failure is the platform's unless
 // sandbox_decides is set, as it is once each step depends on the request and on the sandbox's files.
@@ -127,6 +134,9 @@ enum { TICK_MS = 200 };
 void start_clock(void); // in the holder, which must then tick at least every TICK_MS
 void tick(void);
 void protect_clock(void);
+void start_endless_clock(void); // in a guest, which keeps no deadline
+void show_deadline(int64_t us); // in the holder, on CLOCK_BOOTTIME
+bool lease_is_over(void);       // whether or not the holder has run since
 int64_t longest_freeze_us(int64_t since_us); // of the host, since a time on CLOCK_MONOTONIC
 int64_t running_us(void);      // it leaves out pauses of the host
 int64_t program_time_us(void); // it also leaves out this process's waits for the worker
@@ -160,10 +170,13 @@ extern struct sandbox {
     int starting[2];
     bool may_stay; // its init may, for another sandbox
     int listeners_out; // a socket, by which a new program hands its init the listener of its seal
-    int saved_python;  // the template of a warm job that is starting, or 0
+    int saved_python;  // the template of a warm job that is starting, the importer of a cold one, or 0
+    bool is_warm;
+    int imports[2];    // a cold job's socket: the init's end, and the importer's
 } sandbox;
 static inline bool in_container(void) { return sandbox.program_users; }
-enum { IDS_PER_CONTAINER = 1 << 16 };
+// A container's user or group for any number. See MaxID in package sandbox.
+static inline uid_t own_id(uint64_t id) { return id < IDS_PER_CONTAINER ? id : NOBODY; }
 
 // ---- parked.c: the threads of an init or a visitor that stays. The launcher forks its programs. ----
 
@@ -181,6 +194,11 @@ void end_parked(enum parked_thread); // once it has returned from what it was gi
 void install_filter(bool may_dump_core);
 int install_seal(void); // returns its listener
 const struct abi *abi_of(unsigned architecture);
+
+// ---- cpus.c ----
+
+void keep_to_few_cpus(void);
+void use_all_cpus(void);
 
 // ---- limits.c ----
 
@@ -230,7 +248,12 @@ void *settle_thread(void *request); // in the cgroups that come next in it, for 
 // Only a container heeds user. A program's returns that user's home, or NULL elsewhere.
 const char *become_program(char *user);
 void become_clerk(char *user, enum if_unknown);
+const char *become_user(char *user); // the last step of become_program
+void become_bystander(void);         // who has no right over any file or process of the sandbox's
+#define OVER_FILES (1u << CAP_CHOWN | 1u << CAP_DAC_OVERRIDE | 1u << CAP_FOWNER | 1u << CAP_FSETID)
+void keep_only(uint32_t capabilities);
 void become_broker(void);
+bool become_callers_clerk(int root, const struct account *, uint32_t capabilities); // in a child of a broker
 void use_capabilities(uint32_t effective); // in one thread of a broker
 
 // ---- rootfs.c ----
@@ -251,6 +274,16 @@ int mount_on(const char *target, const char *source, const char *type, long flag
 void set_mount_option(int context, const char *name, const char *value); // a flag has no value
 int make_mount(int context, int attributes, const char *what);     // which is attached nowhere; it closes the context
 int make_scratch(void);                                            // likewise, and it may hold devices
+
+// ---- sharedscratch.c ----
+
+void prepare_shared_scratch(void);
+void bind_shared_scratch(void);
+bool has_shared_scratch(void);
+bool empty_shared_scratch(void); // for the next sandbox; false if the last has left more than files
+void renew_shared_scratch(void); // as that one begins
+void remove_shared_scratch(void);
+void remove_abandoned_scratch(struct request *); // of an init that has died
 
 // ---- sysfs.c ----
 
@@ -274,13 +307,16 @@ void take_view(int root, const char *slot, struct request *);
 void begin_view(int root);
 bool refresh_view(void); // for an init's next sandbox; false if it no longer shows the host's root
 void watch_writable_root(struct request *);
+void watch_copy_of_root(int root); // in another mount namespace, before any program has run
 void close_views(void);
 void cover_root(const char *new_root);
 
 // ---- container.c ----
 
+void look_at_hosts_proc(void); // once, in the spawner
 void take_base(int root, const char *slot, struct request *); // whose mount namespace the caller must then copy
 void enter_container(struct request *, int root); // an init that may stay only prepares to
+void join_group(struct request *);
 void enter_next_container(struct request *);
 bool leave_container(void); // once it has no processes
 
@@ -290,6 +326,7 @@ bool leave_container(void); // once it has no processes
 int mount_private_proc(void); // one that can be written, and that no path leads to; or -1
 bool try_setting(int proc, const char *path, const char *value);
 int enter_network(int pooled, bool is_spare);
+void permit_everyone(int own_proc); // a container's, or -1
 // The C library takes a machine whose only address is 127.0.0.1 to have no IPv4, and AI_ADDRCONFIG then finds no name.
 #define SECOND_LOOPBACK_ADDRESS (INADDR_LOOPBACK + 1)
 int own_network(void);
@@ -341,6 +378,7 @@ void start_feeder(struct input *);
 
 // ---- terminal.c ----
 
+void renew_terminals(void); // a container's, before it runs
 void mount_terminals(void);
 // A size is its rows times 65,536, plus its columns. Opening returns the command's stdin.
 int open_terminal(struct input *, struct output *, int64_t size);
@@ -374,6 +412,8 @@ struct children {
     _Atomic bool first_has_exited;
     _Atomic int exit_code;
     _Atomic long largest_kib; // of those that have been seen to exit
+    _Atomic int64_t first_cpu_us;
+    bool is_reaped_last; // only a reaper takes any of them before they are measured
     bool has_reaper;
     _Atomic bool reaper_must_end;
     sem_t news;
@@ -411,9 +451,11 @@ struct thread_times { int64_t ran_ns, waited_ns, runnable, waiting_for_io; } rea
 
 // ---- warm.c ----
 
-char **name_saved_python(char **variables); // returns them, with one more if there is one
+char **name_saved_python(char **variables); // returns them, with those that name it if there is one
 void pass_saved_python(void);               // in a program
 void close_saved_python(void);
+void close_imports(void);
+enum import_news { NO_NEWS, IMPORTS_BEGAN, IMPORTS_OVER } hear_importer(pid_t importer); // when sandbox.imports[0] is readable
 
 // ---- program.c: running something as the sandbox's user, and watching it ----
 
@@ -423,11 +465,13 @@ enum reason { COMPLETED = 1, TIMEOUT = 2, KILLED = 4 };
 struct program {
     struct children children;
     bool idle; // it only writes the sandbox's files, and its success ends nothing
+    bool output_is_verdict; // so it may have failed though it exits with 0
     int stop;  // the program is to be killed once this is readable; -1 for none
     int64_t timeout_us, deadline_us, ended_us; // the deadline is in program_time_us
     int64_t began_us, frozen_us;               // on CLOCK_MONOTONIC; and the longest freeze from then until its end
     int64_t executed_us;                       // on CLOCK_MONOTONIC too
     bool is_slow_to_start;                     // so its worker heard of it before its exec
+    bool is_importing;                         // its preload, which counts as part of its start
     bool deadline_is_final;                    // by the worker's word
     int64_t overdue_since_us;                  // in running_us; 0 unless it runs on past its deadline, for want of that word
     int64_t grace_us;                          // how long it may
@@ -438,11 +482,14 @@ struct program {
         int64_t lived_us, overdue_us;
     } times; // likewise
     bool is_undrained; // likewise: its sandbox's visitors were killed at their work
+    bool is_unreported; // likewise: its guest has not said how it ended
+    enum { KILL_SESSION, KILL_PROCESS, KILL_DESCENDANTS } kill_scope; // a command's, as ExecRequest.KillScope in api.proto
     struct output *output; // NULL if it has none
     void (*obey)(struct program *, struct order);
 };
 // With an input of -1 the program has our stdin, which is empty.
 void start_program(struct program *, enum birth, int input, struct request *);
+pid_t start_child(struct program *, enum birth, int input, struct request *);
 void forget_program(void); // once it has been reaped
 enum reason watch_program(struct program *);
 void signal_program(struct program *, int signal); // and its process group, unless it has ended
@@ -462,11 +509,41 @@ void keep_broker(struct request *); // in a visitor
 void prepare_to_stay(struct request *); // before its first
 bool clear_for_next(void);              // false if something may be left
 // Waits for the next sandbox, and replaces the request with that one's. Returns false if there is to be none.
-bool stay(struct request *, int locks[2]);
+bool stay(struct request *, size_t output_bytes, int locks[2]); // the bytes are what the last one's output took of the heap
+
+// ---- backend.c: the kernel that a sandbox's programs call ----
+
+// A backend starts a program, signals it and waits for it. It keeps no deadline and reads no output, and nothing that it does waits
+// for long on the sandbox. Whoever has started a program has a child, children.first, which exits when and as the program does.
+extern const struct backend {
+    pid_t (*start)(struct program *, enum birth, int input, struct request *); // returns its pid in the sandbox, or 0
+    void (*signal)(struct program *, int signal);
+    void (*kill)(struct program *command);
+    bool (*kill_rest)(struct program *command, int wait_ms); // of its scope; returns whether any may still live
+    void (*measure)(struct program *);                       // completes it for its ending
+    void (*forget)(void);                                    // the last program, before another
+    int (*open_terminal)(struct input *, struct output *, int64_t size);
+    void (*resize_terminal)(struct output *, int64_t size);
+    void (*write_file)(struct request *);
+    // These are for the processes that start_child and serve_write make.
+    const char *(*become_program)(char *user);
+    void (*become_clerk)(char *user, enum if_unknown);
+} *backend, native_backend;
+
+// ---- guest.c, guestboot.c and agent.c: a sandbox that has a kernel of its own. guest.h has the rest. ----
+
+void boot_guest(struct request *); // in an init, whose backend it changes
+_Noreturn void run_agent(void);
 
 // ---- visitor.c, init.c, spawner.c and hurry.c. holder.c has main. ----
 
+void serve_write(struct request *);
+void kill_command(struct program *);
+bool kill_children(struct program *command, int wait_ms);
+void obey_for_command(struct program *, struct order);
+bool was_too_late(void);
 void start_visitor(int fd);
 _Noreturn void run_init(void);
+void block_signals(void);
 _Noreturn void run_spawner(void);
 bool hurry_deaths(struct request *cgroups, int64_t until_us);

@@ -1,5 +1,5 @@
 // A read of an image waits for as long as the store is down. A start waits with it, but a kill and a timeout do not.
-// Only the worker knows of such waits: see ../../imagewait.go.
+// Only the worker knows of such waits: see ../../container/imagewait.go.
 #include "helper.h"
 #include <sys/eventfd.h>
 #include <sys/mman.h>

@@ -6,10 +6,13 @@
 #include <sys/mman.h>
 #include <linux/openat2.h>
 #include <sys/eventfd.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
 
 enum { WRITABLE_ROOT = -1 };
+static const uid_t FIRST_CONTAINER_ID = 1u << 31; // see ../../hostdir/ids.go
 // The worker may only want a spare for one of its pools: see ../../spares.go.
-enum purpose { FOR_SANDBOX, FOR_NETWORK, FOR_SPARE, FOR_VIEW };
+enum purpose { FOR_SANDBOX, FOR_NETWORK, FOR_SPARE, FOR_VIEW, FOR_ABANDONED_SCRATCH, FOR_GUEST };
 // Most sandboxes die with their program's process group within this time, which saves looking for
 // other processes.
 enum { PROMPT_DEATH_MS = 25 };
@@ -18,6 +21,7 @@ enum { PROMPT_DEATH_MS = 25 };
 enum { FIRST_LOOK_MS = 200, LONGEST_LOOK_MS = 3200 };
 
 static struct iovec kept[2]; // stdout and stderr
+static const int *kept_in_pipes; // NULL unless they have been left there
 static size_t budget_bytes; // what is left of the result's limit
 static bool truncated;
 // Those two as a watched clerk's last whole file has left them, for the init and the next clerk.
@@ -35,13 +39,42 @@ static size_t spend(size_t bytes) {
     return bytes;
 }
 
+// For kept, truncated and the next, while there is a reader. It is never held during a read, which the sandbox can make wait.
+static pthread_mutex_t keeping = PTHREAD_MUTEX_INITIALIZER;
+static int awaits_output; // our channel, if the worker has read the logs since the last output
+
 static ssize_t keep_output(int stream, int pipe) {
     if (truncated) return discard_output(stream, pipe);
     struct iovec *text = &kept[stream];
+    pthread_mutex_lock(&keeping);
     text->iov_base = grow(text->iov_base, text->iov_len + PIPE_BYTES);
+    pthread_mutex_unlock(&keeping);
     ssize_t size = read(pipe, (char *)text->iov_base + text->iov_len, PIPE_BYTES);
-    if (size > 0) text->iov_len += spend(size);
+    if (size <= 0) return size;
+    pthread_mutex_lock(&keeping);
+    text->iov_len += spend(size);
+    int to_tell = awaits_output;
+    awaits_output = 0;
+    pthread_mutex_unlock(&keeping);
+    if (to_tell) send_bare_frame(to_tell, FRAME_PRINTED);
     return size;
+}
+
+static struct iovec kept_from(int stream, size_t offset) {
+    offset = MIN(offset, kept[stream].iov_len);
+    return (struct iovec){(char *)kept[stream].iov_base + offset, kept[stream].iov_len - offset};
+}
+
+// We keep the deadline, so this sends only what the socket takes at once. ../../wire/logs.go is the other side.
+static void send_logs(struct order order) {
+    pthread_mutex_lock(&keeping);
+    struct iovec errors = kept_from(1, (uint32_t)order.value), output = kept_from(0, order.value >> 32);
+    uint32_t header[] = {errors.iov_len, output.iov_len, truncated};
+    struct iovec parts[] = {{header, sizeof header}, errors, output};
+    sendmsg(order.fd, &(struct msghdr){.msg_iov = parts, .msg_iovlen = COUNT(parts)}, MSG_DONTWAIT | MSG_NOSIGNAL);
+    awaits_output = channel;
+    pthread_mutex_unlock(&keeping);
+    close(order.fd);
 }
 
 static void enter_root(struct request *request) {
@@ -70,9 +103,8 @@ static void enter_root(struct request *request) {
     } else {
         if (has_view) begin_view(root);
         sandbox.proc = mount_proc();
-        if (!sandbox.may_stay) mount_private_directories();
+        if (!sandbox.may_stay || lean) mount_private_directories();
     }
-    close_views();
     // Later the sandbox could have moved /dev, or no helper could mount anything.
     if (!sandbox.shares_root || rootless) mount_terminals();
     if (rootless) enter_user_namespace(self);
@@ -85,6 +117,7 @@ static void obey_for_sandbox(struct program *program, struct order order) {
         if (!fence_has_begun()) send_frame(FRAME_OK, 0, &frozen_ms, sizeof frozen_ms);
         return;
     }
+    if (order.kind == ORDER_LOGS) return send_logs(order);
     if (order.kind == ORDER_BRANCH) {
         reap_in_background(&program->children); // or the visitor would keep its pid after its end
         if (program->children.has_reaper) return start_visitor(order.fd);
@@ -112,17 +145,39 @@ static void await_deaths(void) {
     close(stop_waiting);
 }
 
-static void kill_sandbox(struct program *program) {
+// Returns whether it had to kill more than the program's group, and so may have left some that are still dying.
+static bool kill_sandbox(struct program *program) {
     signal_program(program, SIGKILL);
     program->is_undrained = !drain_visitors();
     if (!first_child_has_exited(&program->children)) await_child(PROMPT_DEATH_MS);
-    if (!has_live_children()) return;
+    if (!has_live_children()) return false;
     kill_every_process();
     await_deaths();
+    return true;
+}
+
+// Output that was read would stay in the heap of a lean init that stays, and a host has tens of thousands.
+static void leave_in_pipes(const struct output *output) {
+    kept_in_pipes = output->pipes;
+    for (int stream = 1; stream >= 0; stream--) {
+        int bytes = 0;
+        ioctl(output->pipes[stream], FIONREAD, &bytes);
+        kept[stream].iov_len = spend(bytes);
+    }
+}
+
+// Half a frame cannot be mended, so if this fails the sandbox is lost.
+static void send_from_pipes(void) {
+    for (int stream = 0; stream < 2; stream++)
+        for (ssize_t left = kept[stream].iov_len, sent; left > 0; left -= sent)
+            if ((sent = splice(kept_in_pipes[stream], NULL, channel, NULL, left, 0)) <= 0) _exit(1);
 }
 
 // Whatever held a pipe's lock lets go when it is killed.
-static void finish_reading(struct output *output) {
+static void finish_reading(struct output *output, bool has_clerk, bool may_be_dying) {
+    kept_in_pipes = NULL;
+    // A clerk could be killed between its frame's header and the pipes, and our next frame would then pass for output.
+    if (!output->has_reader && lean && !has_clerk && !(may_be_dying && has_live_children())) return leave_in_pipes(output);
     if (!output->has_reader) return read_remaining_output(output);
     stop_reader(output);
     if (!await_parked(READER)) pthread_join(output->reader, NULL);
@@ -172,6 +227,7 @@ static void send_result(struct program *program, enum reason reason, struct requ
     send_output_files(&files, first);
     begin_sending();
     send_ending(program, reason, truncated, kept);
+    if (kept_in_pipes) send_from_pipes();
 }
 
 // Gives up each file at which a clerk waits for the store, and has a new clerk send those after it. Returns the last clerk.
@@ -220,11 +276,12 @@ static bool run_sandbox(struct request *request, const int locks[2]) {
     if (birth == FORKED) must(pipe2(sandbox.starting, O_CLOEXEC), "make a pipe");
     struct output output = {.read = keep_output};
     static struct program program; // a reaper uses it until the process ends
-    program = (struct program){.output = &output, .obey = obey_for_sandbox, .idle = take_number(request)};
+    program = (struct program){.output = &output, .obey = obey_for_sandbox, .children.is_reaped_last = true, .idle = take_number(request)};
     program.stop = program.idle ? lifeline : -1; // others hear of the fence when it kills their program
     int input = take_fd(request);
     int saved_python = take_fd(request);
     sandbox.saved_python = MAX(saved_python, 0);
+    sandbox.is_warm = take_number(request);
     open_output(&output);
     start_program(&program, birth, input, request);
     if (input >= 0) close(input);
@@ -232,12 +289,13 @@ static bool run_sandbox(struct request *request, const int locks[2]) {
     for (int i = 0; i < 2; i++) close(locks[i]);
 
     enum reason reason = watch_program(&program);
-    kill_sandbox(&program);
-    finish_reading(&output);
-    program.usage = children_usage(&program.children);
-    // A container's clerk has to enter a user namespace, which a process with threads cannot. And no clerk can stay.
+    bool may_be_dying = kill_sandbox(&program);
+    close_imports();
+    finish_reading(&output, has_output_files, may_be_dying);
+    backend->measure(&program);
+    // A container's clerk has to enter a user namespace, which a process with threads cannot. And no clerk can stay, or clear up.
     bool is_watched = in_container() && has_output_files;
-    bool needs_child = is_watched || (in_container() && program.children.has_reaper) || (sandbox.may_stay && has_output_files);
+    bool needs_child = is_watched || (in_container() && program.children.has_reaper) || ((sandbox.may_stay || has_shared_scratch()) && has_output_files);
     pid_t clerk = is_watched ? send_watched_result(&program, reason, output_files) : needs_child ? must(fork(), "fork") : 0;
     if (clerk == 0) {
         send_result(&program, reason, output_files, 0);
@@ -251,7 +309,7 @@ static bool run_sandbox(struct request *request, const int locks[2]) {
     if (!sandbox.may_stay || clerks_status || program.children.has_reaper || worker_has_hung_up()) return false;
     close_output(&output);
     if (sandbox.starting[0]) close(sandbox.starting[0]);
-    sandbox.starting[0] = truncated = 0;
+    sandbox.starting[0] = awaits_output = truncated = 0;
     for (int stream = 0; stream < 2; stream++) {
         free(kept[stream].iov_base);
         kept[stream] = (struct iovec){0};
@@ -272,10 +330,16 @@ void run_init(void) {
         take_view(root, slot, &request);
         _exit(0);
     }
+    if (purpose == FOR_ABANDONED_SCRATCH) {
+        remove_abandoned_scratch(&request);
+        _exit(0);
+    }
     int network = take_fd(&request);
     prepare_for_brokers(); // whose sockets would keep the sandbox's network from being used again
-    if (!lean) network = enter_network(network, purpose != FOR_SANDBOX);
+    bool has_new_network = !lean && network < 0;
+    if (!lean) network = enter_network(network, purpose == FOR_NETWORK || purpose == FOR_SPARE);
     if (purpose == FOR_NETWORK) {
+        permit_everyone(-1);
         send_parts(FRAME_OK, 0, NULL, 0, network);
         _exit(0);
     }
@@ -285,12 +349,22 @@ void run_init(void) {
     sandbox.cpu_millis = take_number(&request);
     budget_bytes = take_number(&request);
     sandbox.may_stay = purpose == FOR_SPARE;
+    bool gets_writable_proc = sandbox.uid >= FIRST_CONTAINER_ID;
+    if (has_new_network && !gets_writable_proc) permit_everyone(-1);
     enter_root(&request);
+    if (has_new_network && gets_writable_proc) permit_everyone(sandbox.proc);
+    if (purpose == FOR_GUEST) {
+        boot_guest(&request);
+        request = receive_request();
+    }
+    close_views();
 
     int locks[] = {FIRST_LOCK_FD, LAST_LOCK_FD};
+    bool has_slot = true; // the worker waits for us after a sandbox, but a slot whose idle init is dismissed may soon have another
     if (sandbox.may_stay) {
-        for (prepare_to_stay(&request); stay(&request, locks);) {
-            budget_bytes = take_number(&request);
+        prepare_to_stay(&request);
+        for (size_t allowed_bytes = budget_bytes; (has_slot = stay(&request, kept_in_pipes ? 0 : allowed_bytes - budget_bytes, locks));) {
+            budget_bytes = allowed_bytes = take_number(&request);
             if (in_container()) enter_next_container(&request);
             if (!run_sandbox(&request, locks) || !clear_for_next()) break;
         }
@@ -298,6 +372,7 @@ void run_init(void) {
         run_sandbox(&request, locks);
     }
     forget_leftovers();
+    if (has_slot) remove_shared_scratch();
     bool network_is_clean = !lean && network_is_unused();
     end_parked(LAUNCHER); // which is in the sandbox's cgroups, and so must not be the one to take our mounts apart
     send_parts(FRAME_GONE, 0, NULL, 0, network_is_clean ? network : -1);

@@ -49,7 +49,8 @@ bool tend_listeners(void) {
     } else if (event.events & EPOLLIN) {
         prepare_for_tracers();
         if (icmp_sockets < 0) icmp_sockets = must(epoll_create1(EPOLL_CLOEXEC), "make an epoll");
-        send_frame(FRAME_WANTS_BROKER, event.data.fd, NULL, 0);
+        int64_t asked_us = now_us(CLOCK_MONOTONIC);
+        send_frame(FRAME_WANTS_BROKER, event.data.fd, &asked_us, sizeof asked_us);
     } else { // every process that had this seal has gone
         epoll_ctl(events, EPOLL_CTL_DEL, event.data.fd, NULL);
         close(event.data.fd);

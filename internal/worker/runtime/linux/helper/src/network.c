@@ -31,13 +31,13 @@ bool try_setting(int proc, const char *path, const char *value) {
 // Every user may listen on low ports, and ping. This needs a /proc of its own: in the host's, each namespace
 // would cache one more entry of the same name, and every look-up walks them all under one lock of the host's.
 // It fails only where /proc cannot be mounted for writing.
-static void permit_everyone(void) {
-    int proc = mount_private_proc();
+void permit_everyone(int own_proc) {
+    int proc = own_proc >= 0 ? own_proc : mount_private_proc();
     try_setting(proc, LOWEST_PORT_SETTING, "0");
     // Containers' groups start at 2^31, which is beyond this setting before Linux 6.4.
     const char *pingers = "sys/net/ipv4/ping_group_range";
     if (!try_setting(proc, pingers, rootless ? "0 0" : "0 4294967294")) try_setting(proc, pingers, "0 2147483647");
-    close(proc);
+    if (proc != own_proc) close(proc); // which waits for every CPU
 }
 
 static void add_loopback_address(int fd, in_addr_t address) {
@@ -52,7 +52,7 @@ static int open_own_network(void *fd) { return (*(int *)fd = open("/proc/self/ns
 // under one lock. So where the host allows it, a spare belongs to a user namespace that has no process.
 // Its maker takes a pid, which an init that serves only one sandbox cannot spare. See journal/starts-in-images.md.
 static int make_network(bool is_spare) {
-    static char stack[4096] __attribute__((aligned(16)));
+    static char stack[4096] SELDOM_USED;
     int flags = CLONE_NEWUSER | CLONE_NEWNET | CLONE_VM | CLONE_FILES | CLONE_VFORK, network = -1;
     pid_t maker = rootless || !is_spare ? -1 : clone(open_own_network, stack + sizeof stack, flags, &network);
     if (maker < 0) {
@@ -65,7 +65,7 @@ static int make_network(bool is_spare) {
     return network;
 }
 
-// Enters the pooled namespace, or a new one if that is -1, and returns its descriptor.
+// Enters the pooled namespace, or a new one if that is -1, and returns its descriptor. A new one then needs permit_everyone.
 int enter_network(int pooled, bool is_spare) {
     if (pooled >= 0) {
         must(setns(pooled, 0), "enter a network namespace");
@@ -77,7 +77,6 @@ int enter_network(int pooled, bool is_spare) {
          "start loopback");
     add_loopback_address(fd, htonl(SECOND_LOOPBACK_ADDRESS));
     close(fd);
-    permit_everyone();
     return network;
 }
 

@@ -1,5 +1,5 @@
 // A private view of a read-only root. Locks and watches belong to an inode, so each sandbox gets inodes of its own,
-// from overlays that have no upper layer. ../../private.go writes the steps, and ../../changes.go reads the events.
+// from overlays that have no upper layer. ../../rootfs/view.go writes the steps, and ../../rootfs/changes.go reads the events.
 #include "helper.h"
 #include <linux/mount.h>
 #include <linux/securebits.h>
@@ -18,7 +18,12 @@ static struct view {
 
 enum { LONGEST_TICK_NS = 10 * 1000 * 1000 };
 
-static struct { const struct view *view; int64_t made_ns; } own; // an init's
+// An init's.
+static struct {
+    const struct view *view;
+    int64_t made_ns;
+    bool is_new; // we have just made all of it, so it has cached no names
+} own;
 static char *overlay_options;
 static int opens = -1; // a fanotify group
 
@@ -49,11 +54,11 @@ static bool follow(const struct view_step *step) {
 }
 
 // Returns the mount's ID.
-static int32_t watch(const char *path) {
+static int32_t watch(int directory, const char *path) {
     struct statx status;
     uint64_t events = FAN_OPEN | FAN_CLOSE_NOWRITE | FAN_ONDIR;
-    must(fanotify_mark(opens, FAN_MARK_ADD | FAN_MARK_MOUNT, events, AT_FDCWD, path), "watch the root");
-    must(statx(AT_FDCWD, path, 0, STATX_MNT_ID, &status), path);
+    must(fanotify_mark(opens, FAN_MARK_ADD | FAN_MARK_MOUNT, events, directory, path), "watch the root");
+    must(statx(directory, path, 0, STATX_MNT_ID, &status), path);
     return status.stx_mnt_id;
 }
 
@@ -85,12 +90,15 @@ int prepare_views(struct request *setup) {
     return opens;
 }
 
+static struct request writable_overlays; // their count and paths, if the root is writable
+
 void watch_writable_root(struct request *request) {
+    writable_overlays = *request;
     int count = take_number(request);
     int32_t watched[count];
     for (int i = 0; i < count; i++) {
         const char *path = take_string(request);
-        if (views) watched[i] = watch(path);
+        if (views) watched[i] = watch(AT_FDCWD, path);
     }
     if (views) send_frame(FRAME_WATCHED_MOUNTS, 0, watched, sizeof watched);
 }
@@ -99,7 +107,7 @@ static const char *view_at = ""; // unless it is a container's
 
 // Where a step's mount is once the view is in place. The next call overwrites it.
 static const char *path_of(const struct view *view, const struct view_step *step) {
-    static char path[PATH_MAX];
+    static char path[PATH_MAX] SELDOM_USED;
     snprintf(path, sizeof path, "%s%s", view_at, step->target + strlen(view->steps[0].target));
     return path;
 }
@@ -159,6 +167,7 @@ void take_view(int root, const char *slot, struct request *request) {
         must(syscall(SYS_umount2, ".", UMOUNT_DETACH), "detach the view's parts");
         close(staging);
         must(chdir("/"), "enter the root");
+        own.is_new = is_whole;
         if (is_whole) send_parts(FRAME_VIEW, made_ns, NULL, 0, kept);
     }
     own.view = view;
@@ -167,7 +176,7 @@ void take_view(int root, const char *slot, struct request *request) {
     close(proc);
 }
 
-// A remount drops the names that an overlay has cached, so the sandbox sees the root as it is now. It takes no lock of the whole host for long.
+// A remount drops the names that an overlay has cached, so the sandbox sees the root as it is now. It waits for every CPU.
 static int forget_names(const char *path) { return mount_on(path, NULL, NULL, MS_REMOUNT | MS_RDONLY | MS_NOSUID | MS_NODEV, NULL); }
 
 void begin_view(int root) {
@@ -177,12 +186,27 @@ void begin_view(int root) {
     for (const struct view_step *step = view->steps; step < view->steps + view->step_count; step++) {
         if (!step->is_watched) continue;
         const char *path = path_of(view, step);
-        int result = lean ? access(path, F_OK) : forget_names(path);
+        int result = lean || own.is_new ? access(path, F_OK) : forget_names(path);
         if (result < 0 && (errno == EINVAL || errno == ENOENT)) continue; // it has left the host, and is no mount
         must(result, path);
-        watched[count++] = watch(path);
+        watched[count++] = watch(AT_FDCWD, path);
     }
     send_frame(FRAME_WATCHED_MOUNTS, 0, watched, count * sizeof *watched);
+}
+
+static void watch_copy(int root, const char *above, const char *path) {
+    char whole[PATH_MAX];
+    snprintf(whole, sizeof whole, ".%s%s", above, path);
+    if (faccessat(root, whole, F_OK, 0) == 0) send_frame(FRAME_WATCHED_MOUNTS, 0, &(int32_t){watch(root, whole)}, sizeof(int32_t));
+}
+
+void watch_copy_of_root(int root) {
+    struct request overlays = writable_overlays;
+    for (int left = views && overlays.buffer ? take_number(&overlays) : 0; left > 0; left--) watch_copy(root, "", take_string(&overlays));
+    for (int i = 0; own.view && i < own.view->step_count; i++) {
+        const struct view_step *step = &own.view->steps[i];
+        if (step->is_watched) watch_copy(root, in_container() ? "/mnt" : "", path_of(own.view, step) + strlen(view_at));
+    }
 }
 
 bool refresh_view(void) {
@@ -208,7 +232,7 @@ bool mount_containers_view(int root) {
     must(mount_on(view_at = WORK_DIR, view->steps[0].target, NULL, MS_MOVE, NULL), "move the named root");
     must(syscall(SYS_umount2, ".", UMOUNT_DETACH), "detach the view's parts");
     must(chdir("/"), "leave the view's parts");
-    return is_whole;
+    return own.is_new = is_whole;
 }
 
 bool find_containers_view(int root, int64_t made_ns) {

@@ -55,7 +55,7 @@ static void execute(struct request *request) {
     must(has_terminal || in_container() ? setsid() : setpgid(0, 0), "make a process group");
     // Another process of the sandbox can take it first.
     if (has_terminal && ioctl(STDIN_FILENO, TIOCSCTTY, 0) < 0) reject("take the terminal");
-    const char *home = become_program(take_string(request));
+    const char *home = backend->become_program(take_string(request));
     for (int64_t files = take_number(request); files > 0; files--) write_file(request);
     const char *directory = take_string(request);
     if (!command[0]) return; // an idle sandbox has only files, and a fork may have no working directory
@@ -68,6 +68,12 @@ static void execute(struct request *request) {
     sigemptyset(&none);
     sigprocmask(SIG_SETMASK, &none, NULL);
     if (worker_has_hung_up()) _exit(KILLED_CODE); // it was killed while it waited to start
+    // We are in the sandbox's cgroups by now. So a fence that begins after this look finds us there.
+    if (lease_is_over()) {
+        sandbox_decides = false;
+        errno = 0;
+        fail("its worker's lease ran out before it could start");
+    }
     exec_or_set_errno(command);
     fail(command[0]);
 }
@@ -89,6 +95,24 @@ static int64_t start_limit_us(struct program *program) {
     return MAX(program->timeout_us, MIN_START_LIMIT_US);
 }
 
+static void begin_timeout(struct program *program) {
+    program->executed_us = now_us(CLOCK_MONOTONIC);
+    program->deadline_us = program_time_us() + program->timeout_us;
+    if (program->is_slow_to_start) send_frame(FRAME_EXECUTED, now_us(CLOCK_REALTIME), NULL, 0);
+}
+
+// A cold job's timeout begins again after its imports, which a warm one does not make.
+static void follow_imports(struct program *program) {
+    enum import_news news = hear_importer(program->children.first);
+    if (news == IMPORTS_BEGAN) {
+        program->is_importing = program->is_slow_to_start = true;
+        program->deadline_us = program_time_us() + start_limit_us(program);
+    } else if (news == IMPORTS_OVER && program->is_importing) {
+        program->is_importing = false;
+        begin_timeout(program);
+    }
+}
+
 // Returns whether the sandbox's own program has yet to reach exec, after waiting up to so long.
 // Its timeout counts from then.
 static bool is_starting(struct program *program, int wait_ms) {
@@ -96,9 +120,7 @@ static bool is_starting(struct program *program, int wait_ms) {
     if (poll(&(struct pollfd){sandbox.starting[0], POLLIN, 0}, 1, wait_ms) <= 0) return true;
     close(sandbox.starting[0]);
     sandbox.starting[0] = 0;
-    program->executed_us = now_us(CLOCK_MONOTONIC);
-    program->deadline_us = program_time_us() + program->timeout_us;
-    if (program->is_slow_to_start) send_frame(FRAME_EXECUTED, now_us(CLOCK_REALTIME), NULL, 0);
+    begin_timeout(program);
     return false;
 }
 
@@ -145,23 +167,28 @@ static void spawn_program(void) {
     launch.is_unawaited = !is_init || !await_launcher();
 }
 
-void start_program(struct program *program, enum birth birth, int input, struct request *request) {
-    program->timeout_us = take_number(request);
+pid_t start_child(struct program *program, enum birth birth, int input, struct request *request) {
     command = take_strings(request);
     variables = name_saved_python(take_strings(request));
     launch = (typeof(launch)){birth, {input, program->output->write_ends[0], program->output->write_ends[1]}, request, false};
-    int64_t started_us = now_us(CLOCK_REALTIME);
-    program->began_us = now_us(CLOCK_MONOTONIC);
     newest_child = 0;
     spawn_program();
     await_join(program->stop);
-    program->children.first = newest_child;
+    return program->children.first = newest_child;
+}
+
+void start_program(struct program *program, enum birth birth, int input, struct request *request) {
+    program->timeout_us = take_number(request);
+    program->output_is_verdict = take_number(request);
+    int64_t started_us = now_us(CLOCK_REALTIME);
+    program->began_us = now_us(CLOCK_MONOTONIC);
+    pid_t pid = backend->start(program, birth, input, request);
     program->executed_us = now_us(CLOCK_MONOTONIC);
     program->deadline_us = program_time_us() + (sandbox.starting[0] ? start_limit_us(program) : program->timeout_us);
     if (sandbox.starting[1]) close(sandbox.starting[1]);
     sandbox.starting[1] = 0;
     program->is_slow_to_start = is_starting(program, START_WAIT_MS);
-    int32_t start[] = {program->children.first, getpid(), (program->executed_us - program->began_us) / 1000};
+    int32_t start[] = {pid, getpid(), (program->executed_us - program->began_us) / 1000};
     send_frame(FRAME_OK, started_us, start, sizeof start);
 }
 
@@ -205,11 +232,11 @@ static int64_t grace_left_us(struct program *program) {
 static bool has_order(void) { return poll(&(struct pollfd){channel, POLLIN, 0}, 1, 0) > 0 && !worker_has_hung_up(); }
 
 static enum reason await_reason(struct program *program) {
-    enum { CHILDREN, STARTED, ORDERS, STOP, BROKERS, STDOUT, STDERR, EVENTS };
+    enum { CHILDREN, STARTED, IMPORTER, ORDERS, STOP, BROKERS, STDOUT, STDERR, EVENTS };
     struct output *output = program->output;
     // Most programs print and end, and so never need a reader or a reaper.
     for (int64_t reader_at_us = INT64_MAX, image_waited_us = 0;;) {
-        bool starting = is_starting(program, 0); // then orders wait, since a command must find the sandbox's files
+        bool starting = is_starting(program, 0) || program->is_importing; // then orders wait, since a command must find the sandbox's files
         int64_t now = now_us(CLOCK_MONOTONIC);
         int64_t left_us = program->deadline_us - program_time_us();
         int64_t excused_us = left_us <= 0 && starting ? image_wait_us(&image_waited_us) : 0;
@@ -227,7 +254,8 @@ static enum reason await_reason(struct program *program) {
         bool listening = output && !output->has_reader && reader_at_us == INT64_MAX;
         struct pollfd events[EVENTS] = {
             [CHILDREN] = {child_signals, POLLIN, 0},
-            [STARTED] = {starting ? sandbox.starting[0] : -1, POLLIN, 0},
+            [STARTED] = {sandbox.starting[0] ?: -1, POLLIN, 0},
+            [IMPORTER] = {sandbox.starting[0] ? -1 : sandbox.imports[0] ?: -1, POLLIN, 0},
             [ORDERS] = {channel, starting ? POLLRDHUP : POLLIN, 0},
             [STOP] = {program->stop, POLLIN, 0},
             [BROKERS] = {broker_events(), POLLIN, 0},
@@ -253,6 +281,7 @@ static enum reason await_reason(struct program *program) {
             else
                 program->obey(program, order);
         }
+        if (events[IMPORTER].revents) follow_imports(program);
         if (events[BROKERS].revents) tend_listeners();
         if (events[STDOUT].revents || events[STDERR].revents)
             reader_at_us = now_us(CLOCK_MONOTONIC) + OUTPUT_REST_US;
@@ -272,7 +301,8 @@ enum reason watch_program(struct program *program) {
         program->times.overdue_us = running_us() - program->overdue_since_us;
     else
         program->last_threads = (struct thread_times){0};
-    bool failed_late = reason == COMPLETED && program->children.exit_code != 0 && now_us(CLOCK_MONOTONIC) - program->began_us > BRIEF_US;
+    bool may_have_failed = program->children.exit_code != 0 || program->output_is_verdict;
+    bool failed_late = reason == COMPLETED && may_have_failed && now_us(CLOCK_MONOTONIC) - program->began_us > BRIEF_US;
     if (reason == TIMEOUT || (failed_late && !fence_has_begun())) program->last_threads = read_thread_times();
     if (!fence_has_begun()) return reason;
     // What the fence kills has not ended, and must not be reported.
@@ -284,8 +314,8 @@ enum reason watch_program(struct program *program) {
 void send_ending(struct program *program, enum reason reason, bool truncated,
                  const struct iovec output[2]) {
     int32_t exit_code = reason == COMPLETED ? program->children.exit_code : KILLED_CODE;
-    bool failed_with_network = exit_code != 0 && has_sent_packets();
-    int32_t flags = truncated | failed_with_network << 1 | program->is_undrained << 2;
+    bool failed_with_network = (exit_code != 0 || program->output_is_verdict) && has_sent_packets();
+    int32_t flags = truncated | failed_with_network << 1 | program->is_undrained << 2 | (reason == COMPLETED && program->is_unreported) << 3;
     int32_t ending[] = {exit_code, reason, flags, output[0].iov_len, program->frozen_us / 1000};
     struct iovec parts[] = {{ending, sizeof ending}, {&program->usage, sizeof program->usage},
                             {&program->last_threads, sizeof program->last_threads},

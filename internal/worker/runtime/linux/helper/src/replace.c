@@ -86,7 +86,7 @@ static bool has_room_for_both(int draft, size_t old_size, size_t size) {
 }
 
 static bool copy_attributes(int from, int to) {
-    static char names[XATTR_LIST_MAX], value[XATTR_SIZE_MAX];
+    static char names[XATTR_LIST_MAX] SELDOM_USED, value[XATTR_SIZE_MAX] SELDOM_USED;
     fremovexattr(to, "system.posix_acl_access"); // which it may have from its directory
     ssize_t size = flistxattr(from, names, sizeof names);
     if (size < 0) return errno == ENOTSUP;
@@ -187,9 +187,12 @@ void replace_file(struct request *request, int source) {
     size_t size = take_number(request);
     if ((wanted.are_given = take_number(request))) {
         wanted.mode = take_number(request) & ACCESSPERMS;
-        wanted.uid = take_number(request);
-        wanted.gid = take_number(request);
+        wanted.uid = own_id(take_number(request));
+        wanted.gid = own_id(take_number(request));
     }
+    // Only memory limits a lean sandbox's files, and the kernel would kill its programs before it refused this one.
+    errno = ENOSPC;
+    if (has_shared_scratch() && (int64_t)size > sandbox.scratch_bytes) fail(path);
     make_parents(from_working_dir(path));
     // Opening an image's file for writing would copy all of it to the sandbox's disk.
     int old = open_regular_file(path, O_RDONLY, 0, &(struct stat){0});

@@ -1,10 +1,12 @@
-// What a sandbox sees of the filesystem. The worker writes the recipes: see ../../roots.go.
+// What a sandbox sees of the filesystem. The worker writes the recipes: see ../../rootfs/roots.go.
 #include "helper.h"
 #include <linux/mount.h>
 #include <sys/sendfile.h>
 
 enum step { END, DIRECTORY, SYMLINK, TEXT, BIND, DEVICE, TMPFS, OVERLAY, COPY };
 enum { BYTES_PER_INODE = 4096 };
+// Lean sandboxes keep their files in their template's tmpfs, which none of them may be able to fill. With no limit it would show no free room.
+#define SHARED_OPTIONS "mode=755,huge=never,size=1024t,nr_inodes=1t"
 
 int mount_on(const char *target, const char *source, const char *type, long flags,
              const char *data) {
@@ -171,14 +173,14 @@ static void follow(enum step step, const char *path, const char *argument) {
 
 // Builds ./root on a new tmpfs, and makes it all that this mount namespace holds.
 void build_root(struct request *recipe, bool writable) {
-    int disk = writable ? take_fd(recipe) : -1; // see ../../upper.go
+    int disk = writable ? take_fd(recipe) : -1; // see ../../container/upper.go
     if (disk >= 0) snprintf(uppers, sizeof uppers, "disk/%s", take_string(recipe));
     const char *stage = take_string(recipe);
     must(mount_on("/", NULL, NULL, MS_PRIVATE | MS_REC, NULL), "make mounts private");
     if (writable)
         mount_scratch(stage);
     else
-        must(mount_on(stage, "root", "tmpfs", MS_NOSUID, "mode=755"), stage);
+        must(mount_on(stage, "root", "tmpfs", MS_NOSUID, lean ? SHARED_OPTIONS : "mode=755"), stage);
     must(chdir(stage), stage);
     if (disk >= 0) {
         make_directory("disk", 0700);
@@ -190,6 +192,7 @@ void build_root(struct request *recipe, bool writable) {
         if (writable && (step == DIRECTORY || step == TEXT)) give_to_sandbox(path);
     }
     if (owners >= 0) close(owners);
+    if (lean && !writable) prepare_shared_scratch();
     must(mount_on("root", "root", NULL, MS_BIND | MS_REC, NULL), "bind the root");
     must(chdir("root"), "enter the root");
     must(syscall(SYS_pivot_root, ".", "."), "pivot_root");
@@ -223,12 +226,14 @@ int build_template(struct request *recipe) {
 }
 
 void build_templates(struct request *setup) {
+    look_at_hosts_proc();
     build_sys(setup);
     template_count = take_number(setup);
     templates = grow(NULL, template_count * sizeof *templates);
     for (int i = 0; i < template_count; i++) {
         clone_sys("", true);
         templates[i] = build_template(setup);
+        if (lean) send_parts(FRAME_VIEW, 0, NULL, 0, templates[i]); // see ../../sharedscratch.go
     }
 }
 
@@ -248,6 +253,7 @@ void open_empty_stdin(void) {
 
 // One tmpfs holds all three writable directories, so they share one limit.
 void mount_private_directories(void) {
+    if (lean && sandbox.shares_root) return bind_shared_scratch();
     mount_scratch("/tmp");
     make_directory("/tmp/work", 0755);
     make_directory("/tmp/shm", 01777);

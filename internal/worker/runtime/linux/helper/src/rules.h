@@ -22,6 +22,7 @@
 enum { CACHESTAT = 451, FCHMODAT2, LAST_REVIEWED_CALL = FCHMODAT2 };
 enum { SOCKET_TYPE_MASK = 0xf, ICMP_TYPES = 1, OLD_SETOPTIONS = 21 };
 enum { MAX_ATTRIBUTE_BYTES = 4064 }; // a little more than ext4 has room for
+enum { MAX_LEAN_ATTRIBUTE_BYTES = 256 }; // only its memory limits a lean sandbox's files, and each is charged about 1 KiB
 #define ASK_PERSONALITY 0xffffffff
 #define MAP_EXTENTS 0xc020660b // FS_IOC_FIEMAP
 #define GET_NAMESPACE_ID _IOR(0xb7, 13, __u64)
@@ -41,7 +42,8 @@ enum { MAX_ATTRIBUTE_BYTES = 4064 }; // a little more than ext4 has room for
 #define ALLOWED(name) IF_EQUAL(__NR_##name, ALLOW)
 #define NEVER(name)   IF_EQUAL(__NR_##name, REFUSE(EPERM))
 #define IS(value)     IF_EQUAL(value, ALLOW)
-#define SMALL_ATTRIBUTES(name) IF_EQUAL(__NR_##name, LOAD(args[3]), IF_ABOVE(MAX_ATTRIBUTE_BYTES, REFUSE(ENOSPC)), ALLOW)
+#define SMALL_ATTRIBUTE(name, bytes) IF_EQUAL(__NR_##name, LOAD(args[3]), IF_ABOVE(bytes, REFUSE(ENOSPC)), ALLOW)
+#define SMALL_ATTRIBUTES(bytes) SMALL_ATTRIBUTE(setxattr, bytes), SMALL_ATTRIBUTE(lsetxattr, bytes), SMALL_ATTRIBUTE(fsetxattr, bytes)
 #define OPTIONS_OF(level, ...) IF_EQUAL(level, LOAD(args[2]), __VA_ARGS__, REFUSE(ENOPROTOOPT))
 #define LOAD_HIGH(field)  BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, field) + 4)
 #define LOAD_SOCKET_TYPE  LOAD(args[1]), BPF_STMT(BPF_ALU | BPF_AND | BPF_K, SOCKET_TYPE_MASK)
@@ -51,7 +53,7 @@ enum { MAX_ATTRIBUTE_BYTES = 4064 }; // a little more than ext4 has room for
 
 #define BUILDING_CALLS(verdict) \
     verdict(unshare), verdict(setns), verdict(mount), verdict(umount2), verdict(pivot_root), \
-    verdict(mount_setattr), verdict(open_tree), verdict(move_mount), \
+    verdict(mount_setattr), verdict(open_tree), verdict(move_mount), verdict(sethostname), \
     verdict(fsopen), verdict(fsconfig), verdict(fsmount), verdict(fanotify_mark), verdict(pidfd_getfd)
 
 #define NEW_NAMESPACES (CLONE_NEWNS | CLONE_NEWCGROUP | CLONE_NEWUTS | CLONE_NEWIPC | \
@@ -67,6 +69,7 @@ static size_t write_lean_rules(struct sock_filter *into) {
         IF_EQUAL(__NR_socketpair, // one of datagrams could send to a name
             LOAD_SOCKET_TYPE, IF_NOT(SOCK_STREAM, IF_NOT(SOCK_SEQPACKET, REFUSE(EPERM))), ALLOW),
         NEVER(shmget), NEVER(semget), NEVER(msgget), NEVER(mq_open),
+        SMALL_ATTRIBUTES(MAX_LEAN_ATTRIBUTE_BYTES),
 #ifdef FOR_I386
         NEVER(ipc),
         IF_EQUAL(__NR_socketcall, LOAD(args[0]), IF_NOT(SYS_BIND, IF_NOT(SYS_CONNECT, ALLOW)), REFUSE(EPERM)),
@@ -101,7 +104,7 @@ static size_t write_main_rules(struct filter_options options, struct sock_filter
 #endif
         NO_CLOCK_OF_INIT(clock_gettime), NO_CLOCK_OF_INIT(clock_nanosleep), NO_CLOCK_OF_INIT(timer_create),
         // A file in memory could keep an access list of 64 KiB, which is charged to no cgroup. A filter cannot read the name.
-        SMALL_ATTRIBUTES(setxattr), SMALL_ATTRIBUTES(lsetxattr), SMALL_ATTRIBUTES(fsetxattr),
+        SMALL_ATTRIBUTES(MAX_ATTRIBUTE_BYTES),
         // These would flush the host's disks. A sandbox has nothing to flush.
         IF_EQUAL(__NR_sync, REFUSE(0)), IF_EQUAL(__NR_syncfs, REFUSE(0)),
         // Where the host would get a sandbox's dumps, a new limit on them is accepted and ignored: see limits.c.
@@ -190,6 +193,26 @@ static size_t write_main_rules(struct filter_options options, struct sock_filter
 enum { UNIQUE_MOUNT_ID = 0x4000 };
 enum { IPC_CALL_MASK = 0xffff, IPC_SEMGET = 2, IPC_MSGGET = 13, IPC_SHMGET = 23 };
 
+// See chown.c. An ID of -1 changes nothing.
+#define IF_HIGH_ID(arg)       LOAD(args[arg]), IF_NOT(0xffffffff, IF_ABOVE(IDS_PER_CONTAINER - 1, ASK_BROKER))
+#define OWN_IDS(name, first)  IF_EQUAL(__NR_##name, IF_HIGH_ID(first), IF_HIGH_ID(first + 1), ALLOW)
+
+static size_t write_container_rules(struct sock_filter *into) {
+    struct sock_filter rules[] = {
+        LOAD(nr),
+        OWN_IDS(fchownat, 2),
+#ifdef FOR_I386 // whose older forms have 16 bits
+        OWN_IDS(chown32, 1), OWN_IDS(lchown32, 1), OWN_IDS(fchown32, 1),
+#else
+        OWN_IDS(fchown, 1),
+#ifdef __NR_chown
+        OWN_IDS(chown, 1), OWN_IDS(lchown, 1),
+#endif
+#endif
+    };
+    return WRITE(rules);
+}
+
 static size_t write_seal_rules(struct filter_options options, struct sock_filter *into) {
     struct sock_filter rules[] = {
         LOAD(nr),
@@ -238,7 +261,9 @@ static size_t write_seal_rules(struct filter_options options, struct sock_filter
 
 static size_t write_rules(enum filter filter, struct filter_options options, struct sock_filter *into) {
     if (filter == LEAN_FILTER) return write_lean_rules(into);
-    return filter == SEAL ? write_seal_rules(options, into) : write_main_rules(options, into);
+    if (filter == MAIN_FILTER) return write_main_rules(options, into);
+    size_t written = options.in_container ? write_container_rules(into) : 0;
+    return written + write_seal_rules(options, into + written);
 }
 
 static enum brokered name_call(int number) {
@@ -261,11 +286,28 @@ static enum brokered name_call(int number) {
         return FLOCK;
     case __NR_ptrace:
         return TRACE_EXITS;
+    case __NR_fchownat:
+        return FCHOWNAT;
 #ifdef FOR_I386
+    case __NR_chown32:
+        return CHOWN;
+    case __NR_lchown32:
+        return LCHOWN;
+    case __NR_fchown32:
+        return FCHOWN;
     case __NR_socketcall:
         return SOCKETCALL;
     case __NR_sendfile:
         return SENDFILE_32;
+#else
+    case __NR_fchown:
+        return FCHOWN;
+#ifdef __NR_chown
+    case __NR_chown:
+        return CHOWN;
+    case __NR_lchown:
+        return LCHOWN;
+#endif
 #endif
     default:
         return SENDFILE;

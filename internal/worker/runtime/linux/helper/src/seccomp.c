@@ -24,6 +24,10 @@ static int install(enum filter filter, struct filter_options options, unsigned f
     *end++ = (struct sock_filter)LOAD(arch);
     for (size_t i = 0; i < COUNT(abis); i++) {
         size_t length = abis[i]->write_rules(filter, options, end + 2);
+        if (filter == SEAL && !(length = index_rules(end + 2, length))) {
+            errno = EINVAL;
+            fail("index the seal's rules");
+        }
         *end++ = (struct sock_filter)BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, abis[i]->architecture, 1, 0);
         *end++ = (struct sock_filter)BPF_STMT(BPF_JMP | BPF_JA, length);
         end += length;

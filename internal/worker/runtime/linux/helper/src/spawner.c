@@ -21,7 +21,7 @@ static void set_what_sandboxes_inherit(void) {
 }
 
 // No helper handles a signal, and programs start with all of them at their defaults.
-static void block_signals(void) {
+void block_signals(void) {
     sigset_t set;
     // The C library will not reset its own two signals, which its posix_spawn leaves ignored.
     const uint64_t default_action[4] = {0};
@@ -36,7 +36,6 @@ static void block_signals(void) {
 }
 
 void run_spawner(void) {
-    channel = SPAWN_FD;
     umask(0);
     mallopt(M_ARENA_MAX, 1); // a reader of output needs no heap of its own
     struct request setup = receive_request();
@@ -46,13 +45,13 @@ void run_spawner(void) {
     build_templates(&setup);
     int opens = prepare_views(&setup);
     free(setup.buffer);
-    // A change of uid would undo this. Had the holder died before it, the worker's first renewal would fail.
-    must(prctl(PR_SET_PDEATHSIG, SIGKILL), "tie the spawner to the holder");
+    keep_to_few_cpus();
     set_what_sandboxes_inherit();
     block_signals();
     // One process cannot fork fast enough for a large host, so copies of it share the channel.
+    pid_t first = getpid();
     while (--spawners > 0 && fork() != 0) continue;
-    if (getpid() == 1) send_parts(FRAME_OK, 0, NULL, 0, opens);
+    if (getpid() == first) send_parts(FRAME_OK, 0, NULL, 0, opens);
 
     for (struct order order; receive_order(&order); close(order.fd)) {
         if (order.kind == ORDER_PING) {

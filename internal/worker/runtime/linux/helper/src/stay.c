@@ -1,5 +1,5 @@
-// An init may serve one sandbox of a run after another, with the same namespaces, so that a start copies no mounts and joins no cgroup.
-// It is made ready before its first, which therefore finds just what a later one does. It stays only if it can show that the last
+// An init may serve one sandbox of a run after another, or of a tenant if they are lean, with the same namespaces.
+// A start then copies no mounts and joins no cgroup. The init is made ready before its first, which therefore finds just what a later one does. It stays only if it can show that the last
 // sandbox has left nothing, and otherwise exits. ../../kept.go is the other side. See journal/default-kept-inits.md.
 #include "helper.h"
 #include <linux/mount.h>
@@ -9,7 +9,7 @@
 
 // Where a mount waits while we reach what lies under it.
 #define ASIDE "/dev/pts"
-enum { HEADROOM_BYTES = 768 << 10 };
+enum { HEADROOM_BYTES = 768 << 10, LEAN_KEPT_BYTES = 8 << 10 };
 
 static long peak_kib(void) {
     struct rusage usage;
@@ -49,7 +49,10 @@ void prepare_to_stay(struct request *request) {
     int last_pid = take_fd(request); // /proc/sys/kernel/ns_last_pid
     set_last_pid(last_pid, FIRST_PARKED_PID - 1);
     close(last_pid);
-    cover_init();
+    if (lean)
+        park_thread(LAUNCHER); // no /proc shows its threads, so the others come and go
+    else
+        cover_init();
     run_parked(LAUNCHER, settle_thread, request);
     await_parked(LAUNCHER);
     fix_peak();
@@ -69,7 +72,9 @@ static bool remove_scratch(void) {
 
 bool clear_for_next(void) {
     if (!in_container()) open_empty_stdin(); // the old one has the flags and locks that the sandbox gave it
-    return peak_kib() <= fixed_peak_kib && has_had_no_broker() && network_is_unused() && (in_container() ? leave_container() : remove_scratch());
+    if (peak_kib() > fixed_peak_kib || !has_had_no_broker()) return false;
+    if (lean) return empty_shared_scratch();
+    return network_is_unused() && (in_container() ? leave_container() : remove_scratch());
 }
 
 // A file of /proc has the time of its first look-up, for as long as its name is cached. A remount drops all but three names.
@@ -80,9 +85,11 @@ static void renew_proc(void) {
     if (!in_container()) must(mount_on("/proc", NULL, NULL, MS_REMOUNT | PROC_FLAGS, NULL), "renew /proc");
 }
 
-bool stay(struct request *request, int locks[2]) {
+bool stay(struct request *request, size_t output_bytes, int locks[2]) {
     send_frame(FRAME_STAYS, 0, NULL, 0);
     free(request->buffer);
+    // A host has tens of thousands of lean inits, so each may keep only a little. Giving it back interrupts every CPU that has run it.
+    if (lean && request->size + output_bytes > LEAN_KEPT_BYTES) malloc_trim(0);
     if (!receive_next_request(request, -1) || !refresh_view()) return false;
     for (int i = 0; i < 2; i++) locks[i] = take_fd(request);
     int last_pid = take_fd(request);
@@ -93,6 +100,10 @@ bool stay(struct request *request, int locks[2]) {
     sandbox.scratch_bytes = take_number(request);
     sandbox.cpu_millis = take_number(request);
     note_sandbox_began();
+    if (lean) {
+        renew_shared_scratch();
+        return true;
+    }
     renew_proc();
     if (!in_container()) mount_private_directories();
     return true;

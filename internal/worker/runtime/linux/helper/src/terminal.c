@@ -8,9 +8,30 @@
 
 #define TERMINALS_DIR "/dev/pts"
 
+enum { TTY_GROUP = 5 };
+
+// These owners, modes and times are all that a devpts keeps once its terminals are closed.
+void renew_terminals(void) {
+    static const struct {
+        const char *path;
+        mode_t mode;
+    } files[] = {{TERMINALS_DIR, 0755}, {TERMINALS_DIR "/ptmx", 0666}};
+    for (size_t i = 0; i < COUNT(files); i++) {
+        must(chown(files[i].path, sandbox.uid, sandbox.uid), files[i].path);
+        must(chmod(files[i].path, files[i].mode), files[i].path);
+        must(utimensat(AT_FDCWD, files[i].path, NULL, 0), files[i].path);
+    }
+}
+
 void mount_terminals(void) {
-    must(mount_on(TERMINALS_DIR, "devpts", "devpts", MS_NOSUID | MS_NOEXEC, "ptmxmode=666,max=32"),
-         "mount " TERMINALS_DIR);
+    const char *plain = "ptmxmode=666,max=32";
+    const long flags = MS_NOSUID | MS_NOEXEC;
+    char with_group[64];
+    snprintf(with_group, sizeof with_group, "%s,mode=620,gid=%u", plain, sandbox.uid + TTY_GROUP);
+    // Older kernels, such as 6.1, take no gid above INT_MAX. There a terminal gets the group of whoever opens it.
+    if (!in_container() || mount_on(TERMINALS_DIR, "devpts", "devpts", flags, with_group) < 0)
+        must(mount_on(TERMINALS_DIR, "devpts", "devpts", flags, plain), "mount " TERMINALS_DIR);
+    if (in_container() && !sandbox.may_stay) renew_terminals();
 }
 
 // A superblock for every start would slow them all, so on a read-only root it is mounted when it is first
@@ -53,7 +74,7 @@ int open_terminal(struct input *input, struct output *output, int64_t size) {
     close(dir);
     must(ioctl(ours, TIOCSPTLCK, &(int){0}), "unlock a terminal");
     int theirs = must(ioctl(ours, TIOCGPTPEER, O_RDWR | O_NOCTTY | O_CLOEXEC), "open a terminal");
-    must(fchown(theirs, sandbox.uid, sandbox.uid), "fchown");
+    must(fchown(theirs, sandbox.uid, sandbox.uid + (in_container() ? TTY_GROUP : 0)), "fchown");
     output->is_terminal = true;
     output->pipes[0] = ours;
     output->pipes[1] = -1;

@@ -2,12 +2,14 @@
 // that no cgroup is charged for, from a device or /proc. Or they are cached pages that a neighbour is charged for, which
 // then cannot be evicted. So only the sandbox's own pages go by reference, and all others are copied into its memory.
 #include "broker.h"
-#include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/statvfs.h>
 
 struct timespec sandbox_began;
+
+// To copy a file of this size takes less time than to open it again.
+enum { COPIED_FILE_BYTES = 16 << 10 };
 
 // One end of a transfer.
 struct end {
@@ -24,6 +26,7 @@ struct transfer {
     unsigned flags;
     int signal;   // which the kernel would send the caller with its error, or 0
     int stage[2]; // a pipe of ours, from which the kernel takes what the destination has room for
+    int reopened; // the source
     char *buffer; // of PIPE_BYTES
 };
 
@@ -52,20 +55,26 @@ static bool is_sandboxs_own(struct end *end) {
     return is(end, S_IFREG) && end->file.stx_mask & STATX_BTIME && is_new && fstatvfs(end->fd, &mount) == 0 && !(mount.f_flag & ST_RDONLY);
 }
 
-// A splice would not do: the caller could set O_DIRECT meanwhile, and the kernel would then make uncharged pages.
-static ssize_t stage_by_reference(struct transfer *t, off_t at, size_t size) {
-    if (at < 0 || (uint64_t)at >= t->from.file.stx_size) return -1;
-    size_t skipped = at % getpagesize(), length = skipped + MIN(size, t->from.file.stx_size - at);
-    char *pages = mmap(NULL, length, PROT_READ, MAP_SHARED, t->from.fd, at - skipped);
-    if (pages == MAP_FAILED) return -1;
-    ssize_t staged = vmsplice(t->stage[1], &(struct iovec){pages + skipped, length - skipped}, 1, SPLICE_F_NONBLOCK);
-    munmap(pages, length);
-    return staged;
+// Returns a descriptor from which the kernel may take pages, or -1 if they are to be copied. The caller's own would not do: it could
+// set O_DIRECT meanwhile, and the kernel would then make uncharged pages. An open would break the caller's lease.
+static int reopen_for_reference(struct end *end) {
+    if (end->file.stx_size <= COPIED_FILE_BYTES || !is_sandboxs_own(end)) return -1;
+    int mode = fcntl(end->fd, F_GETFL);
+    if (mode & O_PATH || (mode & O_ACCMODE) == O_WRONLY || (mode & O_ACCMODE) == O_ACCMODE || fcntl(end->fd, F_GETLEASE) == F_WRLCK) return -1;
+    char path[32];
+    snprintf(path, sizeof path, "self/fd/%d", end->fd);
+    use_capabilities(1u << CAP_DAC_OVERRIDE);
+    int fd = openat(PROC_FD, path, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+    use_capabilities(0);
+    return fd;
 }
 
-static ssize_t stage_buffer(struct transfer *t, ssize_t size) { return size <= 0 ? size : write(t->stage[1], t->buffer, size); }
-
-static ssize_t deliver(struct transfer *t, ssize_t staged) {
+// Returns how much of the buffer the destination has taken. Only a splice can be told not to wait for a pipe.
+static ssize_t deliver(struct transfer *t, ssize_t size) {
+    if (size <= 0) return size;
+    if (is(&t->to, S_IFSOCK)) return write(t->to.fd, t->buffer, size);
+    if (t->stage[0] < 0 && (pipe2(t->stage, O_CLOEXEC) < 0 || fcntl(t->stage[1], F_SETFL, O_NONBLOCK) < 0)) return -1;
+    ssize_t staged = write(t->stage[1], t->buffer, size);
     return staged <= 0 ? staged : splice(t->stage[0], NULL, t->to.fd, NULL, staged, t->flags);
 }
 
@@ -76,29 +85,34 @@ static ssize_t unless_killed(struct transfer *t, ssize_t peeked) { return peeked
 static long copy_from_socket(struct transfer *t) {
     if (t->from.offset_address || !is(&t->to, S_IFIFO)) return refuse(EINVAL);
     ssize_t peeked = unless_killed(t, recv(t->from.fd, t->buffer, MIN(t->size, PIPE_BYTES), MSG_PEEK));
-    ssize_t moved = deliver(t, stage_buffer(t, peeked));
+    ssize_t moved = deliver(t, peeked);
     if (moved > 0) recv(t->from.fd, t->buffer, moved, MSG_DONTWAIT);
     return moved;
 }
 
-static long copy_from_file(struct transfer *t) {
-    off_t start = position_of(&t->from);
-    if (start < 0 || !(is(&t->from, S_IFREG) || is(&t->from, S_IFCHR))) return refuse(EINVAL); // such as a terminal
-    bool is_own = is_sandboxs_own(&t->from);
+static long copy_pages(struct transfer *t, off_t start) {
     size_t done = 0;
-    ssize_t staged, moved;
+    ssize_t got, moved;
     do {
-        size_t size = MIN(t->size - done, PIPE_BYTES);
-        staged = is_own ? stage_by_reference(t, start + done, size) : -1;
-        if (staged <= 0) staged = stage_buffer(t, pread(t->from.fd, t->buffer, size, start + done));
-        moved = deliver(t, staged);
+        got = pread(t->from.fd, t->buffer, MIN(t->size - done, PIPE_BYTES), start + done);
+        moved = deliver(t, got);
         done += MAX(moved, 0);
         if (is(&t->to, S_IFIFO)) t->flags |= SPLICE_F_NONBLOCK; // a pipe is waited for only until it takes something
-    } while (moved > 0 && moved == staged && done < t->size && !t->call->interruption);
-    if (done == 0) return moved;
-    t->from.offset = start + done;
+    } while (moved > 0 && moved == got && done < t->size && !t->call->interruption);
+    return done > 0 ? (long)done : moved;
+}
+
+static long copy_from_file(struct transfer *t) {
+    off_t start = position_of(&t->from), at = start;
+    if (start < 0 || !(is(&t->from, S_IFREG) || is(&t->from, S_IFCHR))) return refuse(EINVAL); // such as a terminal
+    long moved = 0;
+    if ((t->reopened = reopen_for_reference(&t->from)) >= 0)
+        moved = is(&t->to, S_IFIFO) ? splice(t->reopened, &at, t->to.fd, NULL, t->size, t->flags) : sendfile(t->to.fd, t->reopened, &at, t->size);
+    if (t->reopened < 0 || (moved < 0 && errno == EINVAL)) moved = copy_pages(t, start);
+    if (moved <= 0) return moved;
+    t->from.offset = start + moved;
     if (!t->from.offset_address) lseek(t->from.fd, t->from.offset, SEEK_SET);
-    return done;
+    return moved;
 }
 
 // A short count is a right answer, so this takes no more than a usual pipe holds.
@@ -114,7 +128,7 @@ static long copy_from_memory(struct transfer *t) {
         if (!read_caller(call, base, t->buffer + gathered, size)) return -1;
         gathered += size;
     }
-    return deliver(t, stage_buffer(t, gathered));
+    return deliver(t, gathered);
 }
 
 // Waits for a pipe's next byte as the caller's splice would, and leaves it there. Returns 0 at the pipe's end.
@@ -134,6 +148,12 @@ static long refuse_to_grow(struct transfer *t) {
     return refuse(EFBIG);
 }
 
+static bool is_at_its_end(struct transfer *t) {
+    uint64_t size = t->from.file.stx_size;
+    off_t at = position_of(&t->from);
+    return is(&t->from, S_IFREG) && size > 0 && at >= 0 && (uint64_t)at >= size && pread(t->from.fd, t->buffer, 1, at) == 0;
+}
+
 static long move_bytes(struct transfer *t) {
     bool is_splice = t->call->kind == SPLICE, from_pipe = is(&t->from, S_IFIFO), to_pipe = is(&t->to, S_IFIFO);
     if (from_pipe && !is_splice) return refuse(EINVAL);
@@ -141,6 +161,7 @@ static long move_bytes(struct transfer *t) {
         long has_more = peek_at_pipe(t);
         if (has_more <= 0) return has_more;
     }
+    if (is(&t->to, S_IFREG) && is_at_its_end(t)) t->size = 0; // as in the last call of each copy, which then needs no limit
     if (is(&t->to, S_IFREG) && t->size > 0) { // the kernel would go by our RLIMIT_FSIZE, and not the caller's
         uint64_t limit, position = MAX(position_of(&t->to), 0);
         if (!read_file_size_limit(t->call, &limit)) return -1;
@@ -154,7 +175,6 @@ static long move_bytes(struct transfer *t) {
         return sendfile(t->to.fd, t->from.fd, offset_of(&t->from), t->size);
 
     if (t->to.offset_address) return refuse(ESPIPE);
-    if (pipe2(t->stage, O_CLOEXEC) < 0 || fcntl(t->stage[1], F_SETFL, O_NONBLOCK) < 0) return -1;
     if (t->call->kind == VMSPLICE) return copy_from_memory(t);
     if (t->size == 0) return 0;
     return is(&t->from, S_IFSOCK) ? copy_from_socket(t) : copy_from_file(t);
@@ -182,7 +202,7 @@ static bool return_offset(struct call *call, struct end *end) {
 
 long serve_transfer(struct call *call) {
     char buffer[PIPE_BYTES];
-    struct transfer t = {.call = call, .buffer = buffer, .from.fd = -1, .to.fd = -1, .stage = {-1, -1}};
+    struct transfer t = {.call = call, .buffer = buffer, .from.fd = -1, .to.fd = -1, .stage = {-1, -1}, .reopened = -1};
     long moved = -1;
     if (open_ends(&t)) {
         t.size = MIN(t.size, INT32_MAX & -getpagesize()); // as the kernel does
@@ -190,8 +210,9 @@ long serve_transfer(struct call *call) {
         moved = move_bytes(&t);
     }
     if (moved > 0 && !(return_offset(call, &t.from) && return_offset(call, &t.to))) moved = -1;
-    int error = errno, fds[] = {t.from.fd, t.to.fd, t.stage[0], t.stage[1]};
-    for (size_t i = 0; i < COUNT(fds); i++) close(fds[i]);
+    int error = errno, fds[] = {t.from.fd, t.to.fd, t.stage[0], t.stage[1], t.reopened};
+    for (size_t i = 0; i < COUNT(fds); i++)
+        if (fds[i] >= 0) close(fds[i]);
     if (moved < 0 && error == EPIPE) t.signal = SIGPIPE;
     if (t.signal) {
         use_capabilities(OVER_CALLERS);

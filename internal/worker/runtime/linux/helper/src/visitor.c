@@ -11,9 +11,9 @@ enum { DRAIN_ROUNDS = 25 };
 
 static pthread_mutex_t sending = PTHREAD_MUTEX_INITIALIZER; // held while output waits for the worker
 
-static ssize_t forward_output(int stream, int fd) {
+static ssize_t forward_at_most(int stream, int fd, size_t most) {
     char chunk[PIPE_BYTES];
-    ssize_t size = read_file(fd, chunk, sizeof chunk);
+    ssize_t size = read_file(fd, chunk, MIN(sizeof chunk, most));
     if (size <= 0) return size;
     pthread_mutex_lock(&sending);
     begin_waiting_for_worker();
@@ -22,6 +22,8 @@ static ssize_t forward_output(int stream, int fd) {
     pthread_mutex_unlock(&sending);
     return size;
 }
+
+static ssize_t forward_output(int stream, int fd) { return forward_at_most(stream, fd, PIPE_BYTES); }
 
 // Returns false if it would have to wait for the worker.
 static bool tell_of_filter(void) {
@@ -33,7 +35,7 @@ static bool tell_of_filter(void) {
 }
 
 static void write_as_clerk(struct request *request) {
-    become_clerk(take_string(request), FAIL);
+    backend->become_clerk(take_string(request), FAIL);
     replace_file(request, STDIN_FILENO);
 }
 
@@ -47,7 +49,7 @@ static void tidy_after(struct program *writer, struct request *request) {
     await_children();
     if (fork() == 0) {
         close_all_but_channel();
-        become_clerk(take_string(request), BE_NOBODY);
+        backend->become_clerk(take_string(request), BE_NOBODY);
         remove_draft(request);
         _exit(0);
     }
@@ -69,7 +71,7 @@ static bool finish_write(struct program *writer) {
 }
 
 // The writer is under the sandbox's limits, so that the file counts against them.
-static void serve_write(struct request *request) {
+void serve_write(struct request *request) {
     static struct program writer = {.deadline_us = INT64_MAX};
     writer.stop = drain_request; // so that no draft is left among the sandbox's last files
     int content = take_fd(request);
@@ -86,6 +88,18 @@ static void serve_write(struct request *request) {
     if (has_ended) fail("write a file");
 }
 
+// A file's inode number alone may be that of the one that it has replaced.
+static void send_part(int fd, const char *path, int64_t size_and_mode, int64_t offset, int64_t left_bytes) {
+    struct statx file = {0};
+    must(statx(fd, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &file), path);
+    uint64_t born_ns = file.stx_mask & STATX_BTIME ? file.stx_btime.tv_sec * 1000000000ull + file.stx_btime.tv_nsec : 0;
+    uint64_t identity = file.stx_ino + born_ns * 0x9e3779b97f4a7c15 ?: 1;
+    if (offset) must(lseek(fd, offset, SEEK_SET), path);
+    send_frame(FRAME_FILE, size_and_mode, &identity, sizeof identity);
+    for (ssize_t size; left_bytes > 0 && (size = must(forward_at_most(0, fd, left_bytes), path)) > 0;) left_bytes -= size;
+    send_frame(FRAME_OK, 0, NULL, 0);
+}
+
 static void serve_read(struct request *request) {
     close_all_but_channel();
     become_clerk(take_string(request), FAIL);
@@ -93,9 +107,11 @@ static void serve_read(struct request *request) {
     int64_t left_bytes = take_number(request);
     struct stat status;
     int fd = must(open_regular_file(path, O_RDONLY, 0, &status), path);
+    int64_t size_and_mode = status.st_size << 1 | !!(status.st_mode & S_IXUSR);
+    if (take_number(request)) return send_part(fd, path, size_and_mode, take_number(request), left_bytes);
     // The size is checked twice, because the file may grow.
     bool fits = status.st_size <= left_bytes;
-    if (fits) send_frame(FRAME_FILE, status.st_size << 1 | !!(status.st_mode & S_IXUSR), NULL, 0);
+    if (fits) send_frame(FRAME_FILE, size_and_mode, NULL, 0);
     for (ssize_t size; fits && (size = must(forward_output(0, fd), path)) > 0;) {
         left_bytes -= size;
         fits = left_bytes >= 0;
@@ -105,22 +121,38 @@ static void serve_read(struct request *request) {
     send_frame(FRAME_OK, 0, NULL, 0);
 }
 
+// A command either leads a session, or shares ours.
+static bool is_in_kill_scope(struct program *command, pid_t pid) {
+    if (command->kill_scope != KILL_SESSION) return command->kill_scope == KILL_DESCENDANTS;
+    pid_t session = getsid(pid);
+    return session == command->children.first || session == getsid(0);
+}
+
+void kill_command(struct program *command) {
+    if (command->kill_scope != KILL_PROCESS) return signal_program(command, SIGKILL);
+    if (!first_child_has_exited(&command->children)) kill(command->children.first, SIGKILL);
+}
+
 // Orphans of the command become our children, so this reaches those that left its process group.
-// Returns whether there were any.
-static bool kill_children(struct program *command, int wait_ms) {
+// Returns whether any that is to be killed may still live.
+bool kill_children(struct program *command, int wait_ms) {
     reap_in_background(&command->children);
     if (!has_live_children()) return false;
+    // This comes before the list, which has the first process's children only once that has exited.
+    bool any_left = !first_child_has_exited(&command->children) || command->kill_scope == KILL_DESCENDANTS;
     int proc = open_proc();
     FILE *children = fdopen(openat(proc, "thread-self/children", O_RDONLY), "r");
     close(proc);
     if (!children) return false;
     for (pid_t pid; fscanf(children, "%d", &pid) == 1;) {
+        if (!is_in_kill_scope(command, pid)) continue;
         kill(pid, SIGKILL);
         kill(-pid, SIGKILL);
+        any_left = true;
     }
     fclose(children);
-    await_child(wait_ms);
-    return true;
+    if (any_left) await_child(wait_ms);
+    return any_left;
 }
 
 // Waits for the rest of a command's output, for as long as the worker takes. But if something in the
@@ -141,10 +173,11 @@ static bool finish_forwarding(struct program *command) {
     }
 }
 
-static void obey_for_command(struct program *command, struct order order) {
+void obey_for_command(struct program *command, struct order order) {
     if (order.kind == ORDER_TIMEOUT) count_waits_for_worker();
-    if (order.kind == ORDER_SIGNAL) signal_program(command, order.value);
-    if (order.kind == ORDER_RESIZE) resize_terminal(command->output, order.value);
+    if (order.kind == ORDER_SIGNAL && order.value != SIGKILL) backend->signal(command, order.value);
+    if (order.kind == ORDER_SIGNAL && order.value == SIGKILL) command->kill_scope = KILL_DESCENDANTS; // the worker hangs up next
+    if (order.kind == ORDER_RESIZE) backend->resize_terminal(command->output, order.value);
 }
 
 // Returns whether it has a feeder.
@@ -152,9 +185,10 @@ static bool start_command(struct program *command, struct request *request, ino_
     static struct input input;
     input.from = take_fd(request);
     int64_t terminal_size = take_number(request);
+    command->kill_scope = take_number(request);
     int stdin_fd = -1; // so it has ours, which is empty
     if (terminal_size) {
-        stdin_fd = open_terminal(&input, command->output, terminal_size);
+        stdin_fd = backend->open_terminal(&input, command->output, terminal_size);
     } else {
         open_output(command->output);
         if (input.from >= 0) stdin_fd = open_input_pipe(&input);
@@ -199,7 +233,7 @@ static bool leaves_nothing(struct program *command) {
 }
 
 // The worker judges a command that has ended in its grace, and hangs up if that was in time.
-static bool was_too_late(void) {
+bool was_too_late(void) {
     for (struct order order; receive_order(&order);)
         if (order.kind == ORDER_TOO_LATE) return true;
     return false;
@@ -219,9 +253,9 @@ static bool serve_exec(struct request *request) {
     enum reason reason = watch_program(&command);
     if (reason == COMPLETED) await_filters(&command, stdin_inode, tell_of_filter);
     bool killing = reason != COMPLETED;
-    signal_program(&command, SIGKILL);
+    backend->kill(&command);
     for (int round = 0; killing && round < PATIENT_ROUNDS && !is_draining(); round++)
-        killing = kill_children(&command, ROUND_MS);
+        killing = backend->kill_rest(&command, ROUND_MS);
     bool whole = finish_forwarding(&command);
     if ((reason == KILLED || !whole) && is_draining()) {
         send_frame(FRAME_DRAINED, command.frozen_us, NULL, 0); // the worker reports a kill once the init has killed the rest
@@ -230,13 +264,13 @@ static bool serve_exec(struct request *request) {
     }
     // What was killed with it counts only once it has been reaped.
     while (reason != COMPLETED && waitpid(-1, NULL, WNOHANG | __WALL) > 0) continue;
-    command.usage = children_usage(&command.children);
+    backend->measure(&command);
     send_ending(&command, whole ? reason : TIMEOUT, false, (struct iovec[2]){0});
     if (reason == COMPLETED && whole && !has_feeder && leaves_nothing(&command)) return true;
     leave_drain();
     if (reason == COMPLETED && command.times.overdue_us > 0) killing = was_too_late();
     close(channel);
-    while (killing) killing = kill_children(&command, PATIENT_ROUNDS * ROUND_MS);
+    while (killing) killing = backend->kill_rest(&command, PATIENT_ROUNDS * ROUND_MS);
     // From now on children leave no zombies, and those that they have left are reaped here.
     signal(SIGCHLD, SIG_IGN);
     while (waitpid(-1, NULL, WNOHANG | __WALL) > 0) continue;
@@ -248,7 +282,7 @@ static bool serve_exec(struct request *request) {
 static void serve_commands(struct request *request) {
     park_thread(READER);
     for (forget_usage(); serve_exec(request); forget_usage()) {
-        forget_program();
+        backend->forget();
         forget_waits_for_worker();
         await_child(0);
         free(request->buffer);
@@ -281,7 +315,7 @@ void start_visitor(int fd) {
         serve_read(&request);
         break;
     case WRITE_FILE:
-        serve_write(&request);
+        backend->write_file(&request);
         break;
     case CONNECT:
         send_parts(FRAME_OK, 0, NULL, 0, connect_to_port(take_number(&request)));

@@ -87,15 +87,21 @@ int take_fd(struct request *request) {
     return take_number(request) ? request->fds[request->fds_taken++] : -1;
 }
 
+struct frame_header {
+    uint32_t kind, size;
+    int64_t value;
+};
+
+void send_bare_frame(int to, enum frame_kind kind) {
+    send(to, &(struct frame_header){.kind = kind}, sizeof(struct frame_header), MSG_NOSIGNAL);
+}
+
 void send_parts(enum frame_kind kind, int64_t value, const struct iovec *parts, int count, int fd) {
-    struct {
-        uint32_t kind, size;
-        int64_t value;
-    } header = {kind, 0, value};
+    struct frame_header header = {kind, 0, value};
     struct iovec all[1 + count];
     all[0] = (struct iovec){&header, sizeof header};
     for (int i = 0; i < count; i++) {
-        all[1 + i] = parts[i];
+        all[1 + i] = parts[i].iov_base ? parts[i] : (struct iovec){0};
         header.size += parts[i].iov_len;
     }
     struct msghdr message = {.msg_iov = all, .msg_iovlen = 1 + count};

@@ -1,0 +1,41 @@
+package pool
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/cgroup"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/fence"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/hostdir"
+)
+
+func TestSparesGiveWayToStartsThatAreLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const spares = 5
+		s := &Stocker{
+			Pool: New(3*spares, nil, &hostdir.Dock{}), Fence: fence.New(time.Now().Add(time.Hour)), Wanted: Spares{Slots: spares},
+			Host: &admission.Host{Starts: &admission.Starts{}, Boot: time.Now()},
+			Gate: &hostdir.Gate{Shared: new(hostdir.SharedGate)}, HostLacksMemory: new(atomic.Bool),
+		}
+		restock := func() time.Duration {
+			began := time.Now()
+			s.refill(t.Context())
+			require.Equal(t, s.Wanted.Slots, s.Pool.FreeCount())
+			return time.Since(began)
+		}
+		require.Zero(t, restock())
+		s.Host.Wait(time.Now(), 1)
+		time.Sleep(time.Second)
+		for range spares {
+			s.Pool.choose(cgroup.Limits{}, InitKey{}, "")
+		}
+		require.Equal(t, spares*hostdir.RestockDelay, restock())
+		s.Wanted.Slots, s.Pool = 3*spares, New(3*spares, nil, &hostdir.Dock{})
+		require.Equal(t, hostdir.RestockDelay, restock(), "a worker that has no room to offer yet gives way less often")
+	})
+}
