@@ -12,6 +12,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
+	"github.com/swarmbox/swarmbox/internal/worker/group"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -21,9 +22,12 @@ func (w *worker) Place(req *nodev1.PlaceRequest, stream nodev1.Worker_PlaceServe
 	boxes := make([]*box, len(req.Specs))
 	var home uint32
 	for i, spec := range req.Specs {
+		if err := group.Check(spec); err != nil {
+			return err
+		}
 		boxes[i] = newBox(spec)
 		w.templates.YieldTo(spec)
-		if len(spec.Command) == 0 && !spec.Idle && !req.Void { // the runtimes count on this much of what schedulers check
+		if len(spec.Command) == 0 && !spec.Idle && spec.Group == nil && !req.Void { // the runtimes count on this much of what schedulers check
 			return sandbox.BadRequest("command must name a program")
 		}
 		home = w.claimant.Home(boxes[i].key, req.Panel)
@@ -40,7 +44,7 @@ func (w *worker) Place(req *nodev1.PlaceRequest, stream nodev1.Worker_PlaceServe
 	queued := wire.Queued(ctx)
 	inc, admitted, resp := w.admit(ctx, req, home, boxes)
 	admitted = w.reserveDisks(inc, boxes, admitted, resp)
-	decisions := w.claim(inc, home, boxes, admitted, waitForHedges)
+	decisions := w.claim(inc, home, boxes, admitted, req.Direct, waitForHedges)
 	linger := time.NewTimer(cmp.Or(time.Duration(req.LingerMs)*time.Millisecond, timing.CreateWithin))
 	defer linger.Stop()
 	for left := len(admitted); left > 0; {
@@ -79,7 +83,7 @@ func (w *worker) admit(ctx context.Context, req *nodev1.PlaceRequest, home uint3
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	conditions := w.conditions()
-	conditions.HostStalled = stalled
+	conditions.HostStalled, conditions.OfferWait = stalled, wire.Queued(ctx)
 	if deadline, ok := ctx.Deadline(); ok { // an offer is dated, and has timing.CreateWithin
 		conditions.OfferAge = max(0, timing.CreateWithin-deadline.Sub(conditions.Now))
 	}
@@ -133,7 +137,7 @@ type decision struct {
 
 // claim finds out which candidates won their keys. It outlives the call, because a candidate may have won even if the
 // worker has not heard so. It gives up after timing.DecideWithin, or when the incarnation ends. The candidate then reads lost.
-func (w *worker) claim(inc *incarnation, home uint32, boxes []*box, admitted []int, wait func()) <-chan decision {
+func (w *worker) claim(inc *incarnation, home uint32, boxes []*box, admitted []int, direct bool, wait func()) <-chan decision {
 	if len(admitted) == 0 {
 		return nil
 	}
@@ -147,7 +151,11 @@ func (w *worker) claim(inc *incarnation, home uint32, boxes []*box, admitted []i
 		ctx, cancel := context.WithTimeout(inc.ctx, timing.DecideWithin)
 		defer cancel()
 		wait()
-		_ = w.claimant.Resolve(ctx, home, claims, func(j int, winner *nodev1.Binding) { // it fails only when ctx ends
+		resolve := w.claimant.Resolve
+		if direct {
+			resolve = w.claimant.ResolveDirectly
+		}
+		_ = resolve(ctx, home, claims, func(j int, winner *nodev1.Binding) { // it fails only when ctx ends
 			decided[j] = true
 			decisions <- decision{admitted[j], w.decide(inc, boxes[admitted[j]], winner)}
 		})

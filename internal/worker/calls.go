@@ -9,6 +9,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/execs"
+	"github.com/swarmbox/swarmbox/internal/worker/group"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -28,6 +29,9 @@ func (w *worker) find(text string) (*box, error) {
 	}
 	if b := w.current.boxes[id.Seq]; b != nil {
 		return b, nil
+	}
+	if notice := w.current.notices[id.Seq]; notice != nil && w.current.lost[id.Seq] {
+		return nil, sandbox.Lost("sandbox %s was lost: %s", id, notice.Describe())
 	}
 	if w.current.lost[id.Seq] {
 		return nil, sandbox.Lost("sandbox %s was lost", id)
@@ -67,7 +71,7 @@ func (w *worker) started(ctx context.Context, id string) (*box, error) {
 }
 
 func (w *worker) ReadFile(req *apiv1.ReadFileRequest, stream grpc.ServerStreamingServer[nodev1.FilePiece]) error {
-	b, err := w.started(stream.Context(), req.Id)
+	b, err := w.startedWith(stream.Context(), req.Id, req.Service)
 	if err != nil {
 		return err
 	}
@@ -75,12 +79,20 @@ func (w *worker) ReadFile(req *apiv1.ReadFileRequest, stream grpc.ServerStreamin
 }
 
 func (w *worker) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) (*apiv1.Empty, error) {
-	if err := sandbox.CheckFile(req.File); err != nil {
+	if err := sandbox.CheckWrite(req); err != nil {
 		return nil, err
 	}
-	_, err := w.changeOnce(ctx, req.Id, req, func(p runtime.Process) error {
+	b, err := w.startedWith(ctx, req.Id, req.Service)
+	if err != nil {
+		return nil, err
+	}
+	_, err = w.changeOnce(ctx, req.Id, req, func(p runtime.Process) error {
 		// A write that has begun is finished. Stopping it would leave half a file, and a writer that may not have died yet.
-		return p.WriteFile(context.WithoutCancel(ctx), req)
+		ctx := context.WithoutCancel(ctx)
+		if req.Staged == nil {
+			return p.WriteFile(ctx, req)
+		}
+		return b.staged.use(req.Staged, func(content runtime.Content) error { return p.WriteFile(runtime.WithContent(ctx, content), req) })
 	})
 	return &apiv1.Empty{}, err
 }
@@ -114,20 +126,29 @@ func (w *worker) Inspect(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
+	var services []*apiv1.ServiceStatus
+	if g, ok := b.process.(*group.Group); ok {
+		if services, err = g.Services(ctx); err != nil {
+			return nil, err
+		}
+	}
 	details := w.details(b)
+	details.Services = services
 	if process, ok := b.process.(runtime.Metered); ok {
 		if details.Usage, details.MemoryKills, err = process.SoFar(ctx); err != nil {
 			return nil, err
 		}
+		details.Usage.QueuedS = w.timeQueued(b).Seconds()
 	}
 	return details, nil
 }
 
 func (w *worker) details(b *box) *apiv1.Details {
-	details := &apiv1.Details{CpuMillis: b.cpuMillis, MemoryMib: b.memoryMiB, Tag: b.tag}
+	details := &apiv1.Details{CpuMillis: b.cpuMillis, MemoryMib: b.memoryMiB, Tag: b.tag, Isolation: b.isolation}
 	details.Entrypoint = sandbox.Entrypoint(b.image.GetConfig())
 	details.Network = b.process.Network()
 	w.describePause(b, details)
+	w.describeRaise(b, details)
 	details.StartedUs, details.DeadlineUs = b.process.Lifetime()
 	if table := w.liveTable(b); table != nil {
 		details.Commands = table.Running()

@@ -16,11 +16,11 @@ func (w *worker) Dial(stream grpc.BidiStreamingServer[nodev1.Traffic, nodev1.Tra
 	if err != nil {
 		return err
 	}
-	b, err := w.started(stream.Context(), req.Id)
+	b, err := w.startedWith(stream.Context(), req.Id, req.Service)
 	if err != nil {
 		return err
 	}
-	conn, err := b.process.Dial(stream.Context(), uint16(req.Port))
+	conn, err := b.dial(stream.Context(), req.Service, uint16(req.Port))
 	if err != nil {
 		return err
 	}

@@ -30,6 +30,14 @@ func (w *worker) Drain(_ context.Context, req *apiv1.DrainRequest) (*apiv1.Empty
 	if req.Worker != w.cfg.Name {
 		return nil, sandbox.Unavailable("worker %s now has the address of worker %s", w.cfg.Name, req.Worker)
 	}
+	if !(req.WithinS >= 0 && req.WithinS <= sandbox.MaxTimeout.Seconds()) {
+		return nil, sandbox.BadRequest("within_s must be from 0 to %v", sandbox.MaxTimeout.Seconds())
+	}
+	if req.WithinS > 0 {
+		w.mu.Lock()
+		w.takeNotice(time.Now().Add(sandbox.Seconds(req.WithinS)))
+		w.mu.Unlock()
+	}
 	w.beginDrain()
 	return &apiv1.Empty{}, nil
 }
@@ -44,10 +52,11 @@ func (w *worker) beginDrain() {
 
 // drained reports whether the worker has handed over all that it can.
 func (w *worker) drained(inc *incarnation) bool {
+	inc.snapshots.Hurry()
 	return w.handedOver(inc) && (w.drainIsOverdue.Load() || !w.execs.Awaited())
 }
 
-// handedOver leaves out the unread output of sandboxes that have ended, which is only ever kept for a time.
+// handedOver leaves out the output of sandboxes that have ended, which is only ever kept for a time.
 func (w *worker) handedOver(inc *incarnation) bool {
 	w.mu.Lock()
 	empty := w.desk.Used().Slots == 0 && len(inc.boxes) == 0 && inc.lease.AllTaken() && !w.hasEarlierNews(inc)

@@ -14,10 +14,19 @@ import (
 type eventStream = grpc.ServerStreamingServer[apiv1.ExecEvent]
 
 func (w *worker) Exec(req *apiv1.ExecRequest, stream eventStream) error {
+	return w.exec(stream.Context(), req, stream.Send)
+}
+
+func (w *worker) exec(ctx context.Context, req *apiv1.ExecRequest, send func(*apiv1.ExecEvent) error) error {
 	if err := sandbox.CheckExec(req); err != nil {
 		return err
 	}
-	ctx, emit := stream.Context(), w.unlessFenced(req.Id, stream)
+	if req.Service != "" {
+		if _, err := w.startedWith(ctx, req.Id, req.Service); err == error(errNoServices) { // an ended sandbox may still have the key
+			return err
+		}
+	}
+	emit := w.unlessFenced(req.Id, send)
 	if req.Key != "" {
 		table, err := w.table(ctx, req.Id)
 		if err != nil {
@@ -29,7 +38,11 @@ func (w *worker) Exec(req *apiv1.ExecRequest, stream eventStream) error {
 	if err != nil {
 		return err
 	}
-	command, err := b.history.Recording(b.process.Exec)(ctx, req)
+	start, err := w.queueOf(b)(ctx, req)
+	if err != nil {
+		return err
+	}
+	command, err := start(ctx, req)
 	if err != nil {
 		return err
 	}
@@ -37,12 +50,12 @@ func (w *worker) Exec(req *apiv1.ExecRequest, stream eventStream) error {
 }
 
 // unlessFenced keeps the fence's kill, which is the platform's fault, from looking like a command's exit.
-func (w *worker) unlessFenced(text string, stream eventStream) func(*apiv1.ExecEvent) error {
+func (w *worker) unlessFenced(text string, send func(*apiv1.ExecEvent) error) func(*apiv1.ExecEvent) error {
 	return func(event *apiv1.ExecEvent) error {
 		if event.Exit.GetReason() == apiv1.Reason_killed && w.fenced(text) {
 			return sandbox.Unavailable("the worker of sandbox %s has lost its lease", text)
 		}
-		return stream.Send(event)
+		return send(event)
 	}
 }
 
@@ -76,7 +89,7 @@ func (w *worker) liveTable(b *box) *execs.Table {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if b.execs == nil && b.stage < released {
-		b.execs = w.execs.NewTable(b.history.Recording(b.process.Exec), b.memoryMiB)
+		b.execs = w.execs.NewTable(w.queueOf(b), b.memoryMiB)
 	}
 	return b.execs
 }
@@ -94,7 +107,7 @@ func (w *worker) AttachExec(req *apiv1.AttachExecRequest, stream eventStream) er
 	if err != nil {
 		return err
 	}
-	return table.Attach(stream.Context(), req, w.unlessFenced(req.Id, stream))
+	return table.Attach(stream.Context(), req, w.unlessFenced(req.Id, stream.Send))
 }
 
 func (w *worker) WriteStdin(ctx context.Context, req *apiv1.WriteStdinRequest) (*apiv1.WriteStdinResponse, error) {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/images/cache"
 	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/snapshots"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -19,6 +21,11 @@ func (w *worker) openImages(peers *rpc.Peers) (*cache.Cache, error) {
 	}
 	dial := func(p *nodev1.Peer) grpc.ClientConnInterface {
 		return peers.Conn(rpc.Target{Address: p.Address, Cell: p.Cell})
+	}
+	if from := w.cfg.ImagesFrom; from != "" {
+		if err := cache.Share(filepath.Join(from, "images"), filepath.Join(w.cfg.Dir, "images")); err != nil {
+			w.cfg.Logger.Warn("it will fetch again the images of the worker that it replaces", "because", err)
+		}
 	}
 	images, err := cache.Open(cache.Config{
 		Dir: filepath.Join(w.cfg.Dir, "images"), MaxBytes: cmp.Or(w.cfg.ImageCacheBytes, cache.DefaultMaxBytes),
@@ -34,18 +41,48 @@ func (w *worker) openImages(peers *rpc.Peers) (*cache.Cache, error) {
 	return images, err
 }
 
-// useImage keeps a box's image mounted until the box is released, or says why it cannot. It is called with mu held.
+// useImage keeps a box's images mounted until the box is released, or says why it cannot. It is called with mu held.
 func (w *worker) useImage(b *box) (err error) {
-	if b.image == nil {
-		return fmt.Errorf("it was not told what %s stands for", b.spec.Image)
+	specs, images := []*sandbox.Spec{b.spec}, []*nodev1.Image{b.image}
+	if b.plan != nil {
+		specs, images = b.plan.Specs, b.plan.Images
+	} else if b.image != nil {
+		if share := w.current.snapshots.ShareFor(b.spec, b.image); share != nil {
+			b.snapshots.RunsIn(share)
+			images[0] = share.Base()
+		}
 	}
-	if b.imageUser, err = w.images.Use(b.spec, b.image); err == nil {
-		stop := context.AfterFunc(w.current.ctx, b.imageUser.End) // at the fence
-		b.releaseImage = func() { stop(); b.imageUser.Release() }
+	for i, image := range images { // past any that it lacks, so that they are all fetched at once
+		if image == nil {
+			err = fmt.Errorf("it was not told what %s stands for", specs[i].Image)
+		} else if why := snapshots.NotPacked(specs[i], image); why != nil {
+			err = cmp.Or(err, why)
+		} else if user, why := w.images.Use(specs[i], image); why != nil {
+			err = cmp.Or(err, why)
+		} else {
+			b.imageUsers = append(b.imageUsers, user)
+		}
+	}
+	stop := context.AfterFunc(w.current.ctx, b.endImages) // at the fence
+	b.releaseImage = func() {
+		stop()
+		b.snapshots.Share().Release()
+		for _, user := range b.imageUsers {
+			user.Release()
+		}
+	}
+	if err != nil {
+		b.releaseImage()
 	}
 	return err
 }
 
-func (w *worker) ReadLayer(_ context.Context, req *nodev1.ReadLayerRequest) (*nodev1.ReadLayerResponse, error) {
-	return w.images.ReadLayer(req)
+func (b *box) endImages() {
+	for _, user := range b.imageUsers {
+		user.End()
+	}
+}
+
+func (w *worker) ReadLayer(ctx context.Context, req *nodev1.ReadLayerRequest) (*nodev1.ReadLayerResponse, error) {
+	return w.images.ReadLayer(ctx, req)
 }

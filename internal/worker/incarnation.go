@@ -10,6 +10,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/process/goruntime"
+	"github.com/swarmbox/swarmbox/internal/succession"
 	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/topology"
 	"github.com/swarmbox/swarmbox/internal/worker/lease"
@@ -41,7 +43,8 @@ type incarnation struct {
 	lease     *lease.Lease
 	enclosure runtime.Enclosure // nil until the first renewal
 	boxes     map[uint64]*box
-	lost      map[uint64]bool // the sandboxes that its host has lost
+	lost      map[uint64]bool          // the sandboxes that its host has lost
+	notices   map[uint64]*apiv1.Notice // of those that were given up for one
 	kills     kills
 	pauses    runPauses
 	snapshots *snapshots.Table
@@ -63,6 +66,7 @@ func (w *worker) live(ctx context.Context) error {
 		if err := w.disk.saveCellID(joined.CellId); err != nil {
 			return fmt.Errorf("saving the cell ID: %w", err)
 		}
+		w.cfg.Generation.Reach(succession.Joined)
 		previous, mayLive = joined.Incarnation, false
 		w.disk.keepReceipt(joined.Receipt)
 		go w.disk.saveIncarnation(previous) // a slow disk must not cost the lease
@@ -72,7 +76,7 @@ func (w *worker) live(ctx context.Context) error {
 		w.cfg.Logger.Info("joined", "incarnation", previous)
 
 		incCtx, end := context.WithCancel(ctx)
-		inc := &incarnation{number: previous, ctx: incCtx, lease: lease.New(w.cfg.Name, joined), boxes: map[uint64]*box{}, lost: map[uint64]bool{}, kills: newKills()}
+		inc := &incarnation{number: previous, ctx: incCtx, lease: lease.New(w.cfg.Name, joined), boxes: map[uint64]*box{}, lost: map[uint64]bool{}, kills: newKills(w.runtime.Host())}
 		inc.life, inc.caller = joined.Panel.GetLife(), renewal.New(incCtx, w.cfg.Network.Env(), w.ledger)
 		inc.snapshots = w.newSnapshots(incCtx, joined)
 		go w.reportLosses(inc)
@@ -171,7 +175,7 @@ func (w *worker) keepLease(inc *incarnation) error {
 		if req := w.nextPublish(inc, inc.lease.NextOrBare); req.Bulk {
 			go w.publishBulk(inc, req, answers)
 		} else {
-			go w.publish(inc, req, patience, answers)
+			goruntime.Go(func() { w.publish(inc, req, patience, answers) })
 		}
 	}
 }
@@ -190,6 +194,7 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	default:
 	}
 	req := next(time.Now())
+	w.heedSupervisor()
 	req.Draining = w.draining
 	w.resumeWaiting(inc) // nothing tells it when a neighbour frees CPU
 	req.Pauses = inc.pauses.progress()

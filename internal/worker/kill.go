@@ -2,11 +2,13 @@ package worker
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/timing"
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -22,6 +24,8 @@ const (
 	maxKillDoublings = 5
 	// A sandbox that was killed this long ago may be dead, with the kernel yet to say so.
 	stuckKill = 2 * time.Second
+	// A worker that finds all of its host's turns taken looks again, ever less often.
+	soonestTurn, latestTurn = 10 * time.Millisecond, 400 * time.Millisecond
 )
 
 // Kill does not wait. A sandbox that is waiting to start never does, and one that is starting is killed as it does.
@@ -53,6 +57,9 @@ type kills struct {
 	latest    time.Time          // the last kill
 	excused   time.Time          // sandboxes killed before this time are stuck, and do not count towards the limit
 	retry     *time.Timer
+	host      admission.Host
+	turn      admission.KillTurn
+	turnWait  time.Duration // the last wait for a turn; 0 if it got one
 }
 
 type waitingKill struct {
@@ -60,8 +67,8 @@ type waitingKill struct {
 	due time.Time
 }
 
-func newKills() kills {
-	return kills{cancelled: map[*box]bool{}, left: map[string]int{}, dying: map[*box]time.Time{}}
+func newKills(host admission.Host) kills {
+	return kills{host: host, cancelled: map[*box]bool{}, left: map[string]int{}, dying: map[*box]time.Time{}}
 }
 
 // runs returns the fingerprints of the runs that still have sandboxes to kill, and of their tenants.
@@ -96,10 +103,15 @@ func (k *kills) wait() time.Duration {
 		return 0
 	}
 	over := k.dyingSince(k.excused) - k.extra - 1
-	if over < 0 {
+	if untilNext := time.Until(k.latest.Add(slowKill << min(max(over, 0), maxKillDoublings))); over >= 0 && untilNext > 0 {
+		return min(untilDue, untilNext)
+	}
+	if k.host.TakeKillTurn(time.Now(), &k.turn) {
+		k.turnWait = 0
 		return 0
 	}
-	return min(untilDue, time.Until(k.latest.Add(slowKill<<min(over, maxKillDoublings))))
+	k.turnWait = min(max(2*k.turnWait, soonestTurn), latestTurn)
+	return min(untilDue, k.turnWait/2+rand.N(k.turnWait/2))
 }
 
 // cancelRuns kills the runs' present sandboxes. Each publish lists the runs that still have some alive.
@@ -164,6 +176,9 @@ func (w *worker) killMore(k *kills) {
 			k.dying[b] = k.latest
 			go b.process.Kill()
 		}
+	}
+	if len(k.dying) == 0 {
+		k.turn.End()
 	}
 }
 

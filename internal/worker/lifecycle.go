@@ -15,6 +15,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/execs"
+	"github.com/swarmbox/swarmbox/internal/worker/group"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/snapshots"
 	"github.com/swarmbox/swarmbox/internal/worker/warm"
@@ -34,16 +35,20 @@ type box struct {
 	run, rawKey  string
 	labels       map[string]string
 	tag          []byte
+	isolation    string
 	cpuMillis    uint32
 	memoryMiB    uint32
+	isIdle       bool
 	image        *nodev1.Image     // nil if it has none
 	snapshots    *snapshots.Source // likewise
-	imageUser    *cache.User
+	imageUsers   []*cache.User
 	releaseImage func()
 	releaseDisk  func()
 	ticket       *admission.Ticket
 	warm         *warm.Job     // from its start, if it has preload
 	spec         *sandbox.Spec // dropped at the start, since it can be large
+	plan         *group.Plan   // likewise; nil unless it is a group
+	isGroup      bool
 
 	// Guarded by the worker's mu.
 	stage     stage
@@ -55,15 +60,24 @@ type box struct {
 	killedUs  int64         // when it was killed, if that was before it had a process
 	execs     *execs.Table  // made by the first call that needs it
 	history   execs.History // which has its own lock
+	staged    stagedFiles   // likewise
 	pause     *boxPause     // made when it is first to be paused or resumed
+	raise     *boxRaise     // made when its CPU request is first to change
+
+	saving apiv1.Notice_Outcome // once its worker has begun to save it: what its loss would say now
+	notice *apiv1.Notice        // set when it is given up for that
 }
 
 func newBox(spec *sandbox.Spec) *box {
 	b := &box{
 		holds: 1, key: sandbox.KeyOf(spec), specHash: sandbox.SpecHash(spec), run: spec.Run, rawKey: spec.Key, labels: spec.Labels, tag: spec.Tag,
-		cpuMillis: spec.CpuMillis, memoryMiB: spec.MemoryMib, spec: spec, image: sandbox.PinnedImage(spec),
+		isolation: sandbox.IsolationOf(spec), cpuMillis: spec.CpuMillis, memoryMiB: spec.MemoryMib, isIdle: spec.Idle, spec: spec, image: sandbox.PinnedImage(spec),
 	}
-	if b.image != nil {
+	b.staged.largestMiB = largestFileMiB(spec)
+	if spec.Group != nil {
+		b.plan, b.isGroup = group.NewPlan(spec), true
+		b.cpuMillis, b.memoryMiB = b.plan.Specs[0].CpuMillis, b.plan.Specs[0].MemoryMib
+	} else if b.image != nil {
 		b.snapshots = snapshots.NewSource(spec, b.image)
 		sandbox.ApplyImage(spec, b.image.Config)
 	}
@@ -89,7 +103,8 @@ func (w *worker) release(inc *incarnation, b *box, last *nodev1.Change) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	b.advance(released)
-	b.imageUser.End()
+	b.endImages()
+	b.staged.close()
 	delete(inc.boxes, b.id.Seq)
 	if b.execs != nil {
 		w.execs.Retire(b.id, b.execs)
@@ -158,8 +173,8 @@ func (w *worker) start(inc *incarnation, b *box) {
 	ctx, stop := context.WithTimeout(context.Background(), timing.StartWithin)
 	defer stop()
 	w.mu.Lock()
-	spec, killed := b.spec, b.killedUs != 0
-	b.spec, b.stopStart = nil, stop
+	spec, plan, killed := b.spec, b.plan, b.killedUs != 0
+	b.spec, b.plan, b.stopStart = nil, nil, stop
 	b.holds++
 	b.advance(starting)
 	w.mu.Unlock()
@@ -170,9 +185,11 @@ func (w *worker) start(inc *incarnation, b *box) {
 	var process runtime.Process
 	var err error
 	if !killed {
-		process, err = inc.enclosure.Start(b.warm.Context(ctx), b.id, spec, func(result *apiv1.Result) { w.finish(inc, b, result) }, func() {
-			inc.snapshots.TakeAtExit(b.snapshots, vacate)
-			vacate()
+		process, err = b.warm.Start(ctx, func(ctx context.Context) (runtime.Process, error) {
+			return w.startProcess(b.snapshots.Share().ForStart(ctx), inc, b.id, spec, plan, func(result *apiv1.Result) { w.finish(inc, b, result) }, func() {
+				inc.snapshots.TakeAtExit(b.snapshots, vacate)
+				vacate()
+			})
 		})
 	}
 	if process == nil {
@@ -181,7 +198,7 @@ func (w *worker) start(inc *incarnation, b *box) {
 	b.snapshots.Started(process)
 
 	w.mu.Lock()
-	w.desk.Started(time.Now(), b.ticket)
+	w.desk.Started(time.Now(), b.ticket, process != nil)
 	startSecondsMetric.Observe(time.Since(b.ticket.WonAt).Seconds())
 	if process != nil && inc.pauses.wants(b) { // before any call can reach it
 		w.pauseAtStart(ctx, inc, b, process)
@@ -248,6 +265,7 @@ func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 	result.Snapshot = inc.snapshots.Promise(b.id, b.snapshots, result)
 	result.Worker, result.Commands = w.cfg.Name, b.history.Records()
 	b.warm.Explain(result)
+	w.noteQueue(b, result)
 	result.Unscorable = sandbox.WhyUnscorable(result)
 	encoded := segment.Encode(result)
 	defer buffers.Pool.Put(&encoded)

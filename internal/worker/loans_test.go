@@ -14,7 +14,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/spool"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
-	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 type shortOfMemory struct{ runtime.Runtime }
@@ -41,22 +40,20 @@ func TestSeveralLargeRequestsTakeNoMemoryThatHasBeenPromised(t *testing.T) {
 	defer results.Close()
 	// The simulated host has memory free, but none to promise. So it lends only the 128 MiB of its margin.
 	w := &worker{desk: admission.New(admission.Config{}), spool: results, runtime: simulated.New(nil, 0)}
-	w.requests.inMargin = semaphore.NewWeighted(marginRequestBytes)
-	const command, file = nodev1.Worker_Exec_FullMethodName, nodev1.Worker_WriteFile_FullMethodName
+	w.requestMargin = semaphore.NewWeighted(marginRequestBytes)
 	for range 2 { // each gives its room back
 		var releases []func()
-		isHeld := func(method string, mib int) bool {
-			release := w.holdRequest(method, mib<<20)
+		isHeld := func(mib int) bool {
+			release := w.holdRequest(mib << 20)
 			if release != nil {
 				releases = append(releases, release)
 			}
 			return release != nil
 		}
-		require.True(t, isHeld(command, 20) && isHeld(command, 100) && isHeld(command, 20))
-		require.False(t, isHeld(command, 20))
-		require.True(t, isHeld(file, 100), "commands must not keep a file out")
-		require.False(t, isHeld(file, 20))
-		require.True(t, isHeld(file, 10), "it fits the margin")
+		require.False(t, isHeld(100), "not even the first")
+		require.True(t, isHeld(20) && isHeld(21))
+		require.False(t, isHeld(20))
+		require.True(t, isHeld(10), "it fits the margin")
 		for _, release := range releases {
 			release()
 		}

@@ -44,6 +44,7 @@ func (w *worker) lossOf(b *box) *nodev1.Change {
 	change := b.change(apiv1.State_lost)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	change.Notice = b.notice
 	if process, ok := b.process.(runtime.Evictable); ok && process.Eviction() != nil {
 		change.Eviction = process.Eviction()
 		evictionsMetric.WithLabelValues(change.Eviction.ShortOf.String()).Inc()

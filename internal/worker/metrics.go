@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -18,6 +20,9 @@ var (
 	exitsMetric = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "swarmbox_worker_exits_total", Help: "Sandboxes that exited.",
 	}, []string{"reason"})
+	noticeLossesMetric = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "swarmbox_worker_notice_losses_total", Help: "Sandboxes that were given up because the worker had notice, by whether they were saved.",
+	}, []string{"outcome"})
 	evictionsMetric = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "swarmbox_worker_evictions_total", Help: "Sandboxes that were evicted, by what their host was short of.",
 	}, []string{"supply"})
@@ -42,9 +47,18 @@ func init() {
 	for _, supply := range []apiv1.Supply{apiv1.Supply_memory, apiv1.Supply_disk} {
 		evictionsMetric.WithLabelValues(supply.String())
 	}
+	for outcome := apiv1.Notice_saved; outcome <= apiv1.Notice_failed; outcome++ {
+		noticeLossesMetric.WithLabelValues(outcome.String())
+	}
 }
 
+// shownShortage is one more than what showShortage was last given, which saves each publish a look-up for every supply.
+var shownShortage atomic.Int32
+
 func showShortage(shortOf apiv1.Supply) {
+	if shownShortage.Swap(int32(shortOf)+1) == int32(shortOf)+1 {
+		return
+	}
 	for number, name := range apiv1.Supply_name {
 		switch apiv1.Supply(number) {
 		case apiv1.Supply_supply_unspecified:

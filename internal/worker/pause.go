@@ -128,7 +128,7 @@ func (w *worker) settlePause(inc *incarnation, b *box) {
 		go w.changePause(inc, b, true, func() error { return freeze(inc.ctx, b.process) })
 	case w.desk.Resume(w.conditions(), b.ticket):
 		p.changing, p.heldUp = true, nil
-		go w.changePause(inc, b, false, func() error { b.process.Resume(); return nil })
+		go w.changePause(inc, b, false, func() error { w.weigh(b); b.process.Resume(); return nil })
 	default:
 		p.heldUp = errNoCPUToResume
 	}
@@ -183,6 +183,7 @@ func (w *worker) notePause(inc *incarnation, b *box, paused bool, err error) {
 	case paused:
 		p.paused = true
 		w.desk.Pause(b.ticket)
+		b.noteRaise()
 		w.resumeWaiting(inc)
 	default:
 		p.paused = false
@@ -199,4 +200,5 @@ func (w *worker) resumeWaiting(inc *incarnation) {
 			w.settlePause(inc, b)
 		}
 	}
+	w.grantRaises(inc)
 }

@@ -30,7 +30,11 @@ func (w *worker) reserveDisks(inc *incarnation, boxes []*box, admitted []int, re
 		if b.image == nil || b.ticket.Void || w.cfg.ScratchMiB != 0 && !b.spec.SnapshotAtExit {
 			continue
 		}
+		// A new disk is a third of a first start. If that did not count, a host would admit a burst that it takes seconds to start.
+		host, since := w.runtime.Host(), time.Now()
+		host.Wait(since, 1)
 		reserving.Go(func() {
+			defer host.Wait(since, -1)
 			if refusal := w.reserveDisk(inc, b); refusal != "" {
 				w.decide(inc, b, &nodev1.Binding{}) // as if it had lost its key
 				resp.Placements[i].Refusal = refusal
@@ -41,7 +45,7 @@ func (w *worker) reserveDisks(inc *incarnation, boxes []*box, admitted []int, re
 	reserving.Wait()
 	for i, placement := range resp.Placements {
 		if placement.Refusal == admission.DiskRefusal {
-			w.images.Disk.Demand.Load().Note(int64(sandbox.DiskRequestMiB(boxes[i].spec)) << 20)
+			w.images.Disk.Demand.Load().Note(int64(sandbox.TotalDiskRequestMiB(boxes[i].spec)) << 20)
 		}
 	}
 	return slices.DeleteFunc(admitted, func(i int) bool { return resp.Placements[i].Refusal != "" })
@@ -54,8 +58,11 @@ func (w *worker) reserveDisk(inc *incarnation, b *box) (refusal string) {
 	if w.lateReservations.Load() > 0 {
 		return diskIsSlow
 	}
-	done, spec := make(chan reservation, 1), b.spec
-	go func() { done <- w.takeRoom(inc, spec) }()
+	done, specs := make(chan reservation, 1), []*sandbox.Spec{b.spec}
+	if b.plan != nil {
+		specs = b.plan.Disks()
+	}
+	go func() { done <- w.takeAllRoom(inc, specs) }()
 	select {
 	case r := <-done:
 		b.releaseDisk = r.release
@@ -75,6 +82,31 @@ func (w *worker) reserveDisk(inc *incarnation, b *box) (refusal string) {
 type reservation struct {
 	refusal string
 	release func() // may be nil
+}
+
+// takeAllRoom takes the room of each spec side by side, or of none.
+func (w *worker) takeAllRoom(inc *incarnation, specs []*sandbox.Spec) reservation {
+	if len(specs) == 1 {
+		return w.takeRoom(inc, specs[0])
+	}
+	each := make([]reservation, len(specs))
+	var taking sync.WaitGroup
+	for i, spec := range specs {
+		taking.Go(func() { each[i] = w.takeRoom(inc, spec) })
+	}
+	taking.Wait()
+	release := func() {
+		for _, r := range each {
+			if r.release != nil {
+				r.release()
+			}
+		}
+	}
+	if refused := slices.IndexFunc(each, func(r reservation) bool { return r.refusal != "" }); refused >= 0 {
+		release()
+		return each[refused]
+	}
+	return reservation{release: release}
 }
 
 func (w *worker) takeRoom(inc *incarnation, spec *sandbox.Spec) reservation {

@@ -38,6 +38,9 @@ func (w *worker) CreateSnapshot(ctx context.Context, req *apiv1.CreateSnapshotRe
 	if err != nil {
 		return nil, err
 	}
+	if b.isGroup {
+		return nil, sandbox.ErrGroupSnapshot
+	}
 	if b.snapshots == nil {
 		return nil, sandbox.ErrNoImageToSnapshot
 	}
@@ -45,11 +48,9 @@ func (w *worker) CreateSnapshot(ctx context.Context, req *apiv1.CreateSnapshotRe
 	if err != nil {
 		return nil, err
 	}
-	found, err := table.Take(ctx, b.snapshots, sandbox.SnapshotName(b.id, req.Key), sandbox.Seconds(req.KeepS), req.AsTemplate)
-	if fork := found.GetFork(); fork != nil { // a network that has been closed stays so
-		fork.AllowNetwork = b.process.Network().AllowNetwork
-	}
-	return found, err
+	return table.Take(ctx, b.snapshots, snapshots.Request{
+		Name: sandbox.SnapshotName(b.id, req.Key), Keep: sandbox.Seconds(req.KeepS), AsTemplate: req.AsTemplate, EndsSandbox: req.End,
+	})
 }
 
 func (w *worker) FindSnapshot(_ context.Context, req *nodev1.FindSnapshotRequest) (*nodev1.FoundSnapshot, error) {
@@ -61,7 +62,9 @@ func (w *worker) FindSnapshot(_ context.Context, req *nodev1.FindSnapshotRequest
 	if err != nil {
 		return nil, err
 	}
-	if req.Remove {
+	if req.Remove && req.NeverStored {
+		table.DeleteDraft(source, req.Name)
+	} else if req.Remove {
 		table.NoteDeletion(source, req.Name)
 	}
 	found := table.Find(source, req.Name)

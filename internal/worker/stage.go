@@ -19,6 +19,7 @@ func (b *box) advance(to stage) {
 		close(b.awaited)
 	}
 	b.stage = max(b.stage, to)
+	b.noteRaise()
 	if b.started != nil && (to == running || to == released) {
 		close(b.started)
 		b.started = nil

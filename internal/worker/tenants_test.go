@@ -13,7 +13,7 @@ import (
 
 func TestAWorkerKillsTheSandboxesOfATenantThatTheMapHasRemoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, inc := &worker{}, &incarnation{boxes: map[uint64]*box{}, kills: newKills()}
+		w, inc := &worker{}, &incarnation{boxes: map[uint64]*box{}, kills: newKills(ownHost())}
 		for seq, tenant := range []string{"gone", "", "other", "back", sandbox.TenantAddedIn("gone", 9)} {
 			inc.boxes[uint64(seq)] = &box{run: sandbox.Scoped(tenant, "r"), process: killable{kill: func() {}}}
 		}

@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,11 +35,13 @@ import (
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/succession"
 	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/topology"
 	"github.com/swarmbox/swarmbox/internal/wal"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/execs"
+	"github.com/swarmbox/swarmbox/internal/worker/group"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/spool"
 	"github.com/swarmbox/swarmbox/internal/worker/warm"
@@ -74,6 +77,9 @@ type Config struct {
 	// Once Terminated is closed the worker drains, for at most DrainTimeout.
 	Terminated   <-chan struct{}
 	DrainTimeout time.Duration
+	// Generation may be nil. ImagesFrom is the Dir of the generation before it, if any.
+	Generation *succession.Member
+	ImagesFrom string
 	// OpenRuntime is called once the worker holds the lock on Dir.
 	OpenRuntime func(dir string) (runtime.Runtime, error)
 	Network     rpc.Network
@@ -108,30 +114,35 @@ type worker struct {
 	news       chan struct{} // asks for a publish
 	lingerMs   atomic.Uint32 // as the ledger last asked
 
-	lateReservations atomic.Int64 // see reserveDisk
+	noticeCame       chan struct{} // closed at the first
+	lateReservations atomic.Int64  // see reserveDisk
 	drainIsOverdue   atomic.Bool
 
-	requests    heldRequests
-	collections rate.Sometimes
+	requestMargin *semaphore.Weighted // of marginRequestBytes
+	uploadTurn    sync.Mutex          // held while an upload takes its room on the disk
+	collections   rate.Sometimes
 
 	// mu guards what follows, and the incarnation with its lease and sandboxes. It is never held
 	// over I/O.
-	mu            sync.Mutex
-	current       *incarnation // nil between incarnations
-	desk          *admission.Desk
-	draining      bool
-	startFailedAt time.Time   // when the host last failed a start
-	newsFrom      time.Time   // until when news of sandboxes lingers
-	newsTimer     *time.Timer // set while some does
-	losses        []loss      // oldest first
-	removals      removals
+	mu                sync.Mutex
+	current           *incarnation // nil between incarnations
+	desk              *admission.Desk
+	draining          bool
+	notice            *notice     // nil until it has had one
+	supervisorsNotice time.Time   // the end of the last that came from there
+	startFailedAt     time.Time   // when the host last failed a start
+	newsFrom          time.Time   // until when news of sandboxes lingers
+	newsTimer         *time.Timer // set while some does
+	losses            []loss      // oldest first
+	removals          removals
 }
 
 // Run serves until ctx ends, which loses the live sandboxes, or until the worker has drained.
 // A drain that is given up is an error.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.SpoolBytes = cmp.Or(cfg.SpoolBytes, cfg.Capacity.Slots*sandbox.DefaultResultBytes+backlogBytes)
-	w := &worker{cfg: cfg, secret: []byte(cryptorand.Text()), news: make(chan struct{}, 1)}
+	cfg.Generation = cmp.Or(cfg.Generation, succession.Alone())
+	w := &worker{cfg: cfg, secret: []byte(cryptorand.Text()), news: make(chan struct{}, 1), noticeCame: make(chan struct{})}
 	w.execs, w.collections.Interval = execs.NewStore(w), time.Second
 	w.collectors.Store(new([]string))
 	w.clusterMap = ledgerclient.NewMapFollower(topology.NewNewest(cfg.Ledgers, cfg.AddedCells))
@@ -156,7 +167,13 @@ func Run(ctx context.Context, cfg Config) error {
 	w.pauses.Least, w.pauses.CatchUp = timing.NoticedPause, exitsHeardWithin
 	kind := sandbox.Kind{
 		Capacity: cfg.Capacity, Roots: w.runtime.Roots(), Runtime: w.runtime.Name(),
-		Features: sandbox.FeaturesOf(w.runtime.CheckImages() == nil, cfg.Lean), LargestDiskMiB: w.largestDiskMiB(),
+		Features: sandbox.FeaturesOf(w.runtime.CheckImages() == nil, cfg.Lean) | sandbox.Raises, LargestDiskMiB: w.largestDiskMiB(),
+	}
+	if _, ok := w.runtime.(runtime.Grouper); ok && kind.Features&sandbox.Images != 0 {
+		kind.Features |= sandbox.Groups
+	}
+	if slices.Contains(w.runtime.Isolations(), sandbox.IsolationGVisor) {
+		kind.Features |= sandbox.GVisor
 	}
 	w.info = kind.Info()
 	w.info.Name, w.info.Address, w.info.Host = cfg.Name, cmp.Or(cfg.Advertise, cfg.Listener.Addr().String()), cfg.Host
@@ -164,7 +181,7 @@ func Run(ctx context.Context, cfg Config) error {
 	w.info.Boot, w.info.Pid, w.info.PreferredWitness = rand.Uint64(), uint32(os.Getpid()), cfg.PreferredWitness
 	w.templates = w.newTemplates()
 	w.desk = admission.New(admission.Config{
-		Cell: uint32(cfg.Cell), Kind: kind, SpoolBytes: cfg.SpoolBytes, ScratchMiB: cfg.ScratchMiB, Needs: w.runtime.Needs, Host: w.runtime.Host(),
+		Cell: uint32(cfg.Cell), Kind: kind, SpoolBytes: cfg.SpoolBytes, ScratchMiB: cfg.ScratchMiB, Needs: group.Needs(w.runtime), Host: w.runtime.Host(), Generations: cfg.Generation,
 		SpooledBy: func(tenant string) (int64, bool) { return w.spool.BytesOf(tenant), w.hasTenants() },
 	})
 	keys, err := witness.Open(wal.OS, filepath.Join(cfg.Dir, "witness"), cfg.Name, w.info.Boot)
@@ -220,7 +237,7 @@ func openRuntime(ctx context.Context, cfg Config) (runtime.Runtime, error) {
 func (w *worker) serve(ctx context.Context) error {
 	w.startedAt = time.Now()
 	w.server = w.cfg.Network.NewServer(w.cfg.Cell)
-	w.requests.inMargin, w.server.HoldLarge = semaphore.NewWeighted(marginRequestBytes), w.holdRequest
+	w.requestMargin, w.server.HoldLarge = semaphore.NewWeighted(marginRequestBytes), w.holdRequest
 	nodev1.RegisterWorkerServer(w.server, w)
 	nodev1.RegisterWitnessServer(w.server, w.keeper)
 	metrics.SetReadiness(w.ready)
@@ -232,6 +249,8 @@ func (w *worker) serve(ctx context.Context) error {
 	group.Go(func() error { return rpc.Serve(rest, w.server, w.cfg.Listener) })
 	group.Go(func() error { w.keeper.Run(rest); return nil })
 	group.Go(func() error { return w.clusterMap.Run(rest, w.bulkLedger) })
+	group.Go(func() error { w.dropImagesWhenRetired(rest); return nil })
+	group.Go(func() error { w.serveNotice(rest); return nil })
 	group.Go(func() error { w.pauses.Run(rest); return nil })
 	for _, ship := range []func(context.Context, spool.Shipping){w.spool.Ship, w.spool.ShipAhead} {
 		group.Go(func() error {

@@ -33,6 +33,8 @@ type Config struct {
 	// Needs returns the most that a sandbox can draw. If it is nil, that is nothing.
 	Needs func(*sandbox.Spec) Supplies
 	Host  Host
+	// Generations may be nil.
+	Generations Generations
 }
 
 // Conditions are how the rest of the worker stands at one moment.
@@ -51,6 +53,8 @@ type Conditions struct {
 	ExitWait time.Duration
 	// HostStalled says that the runtime did not respond within Patience.
 	HostStalled bool
+	// OfferWait is how long the offer which is being admitted has been on this host.
+	OfferWait time.Duration
 	// OfferAge is the longest that the offer which is being admitted can have been on its way.
 	OfferAge time.Duration
 	// UseImage is the last check of the spec at an index, if that has an image. It succeeds if the image is ready.
@@ -63,6 +67,7 @@ type Desk struct {
 	used        sandbox.Resources
 	undecided   sandbox.Resources // a part of used
 	awaitedCPU  int64             // likewise; see pause.go
+	raises      raises
 	resultBytes int64
 	promised    Supplies
 	borrowedMiB int64     // a part of promised; see loans.go
@@ -71,6 +76,7 @@ type Desk struct {
 	lacked      lack
 	uses        map[sandbox.Class]*use
 	usesAt      time.Time
+	families    families
 }
 
 // A Ticket holds one sandbox's room until its result is recorded, so those that are starting or
@@ -87,8 +93,10 @@ type Ticket struct {
 	pausedCPU     int64 // what it has given back of its shape
 	pausedHostCPU int64 // and of its needs
 	awaitsCPU     bool
+	raise         raise
 	class         sandbox.Class
-	use           *use // nil unless it has won
+	use           *use   // nil unless it has won
+	snapshot      string // empty unless it is a fork
 	resultBytes   int64
 	needs         Supplies
 	admittedAt    time.Time
@@ -96,14 +104,17 @@ type Ticket struct {
 }
 
 // New returns the desk of an empty worker.
-func New(cfg Config) *Desk { return &Desk{cfg: cfg, wanted: wanted{}, uses: map[sandbox.Class]*use{}} }
+func New(cfg Config) *Desk {
+	return &Desk{cfg: cfg, wanted: wanted{}, uses: map[sandbox.Class]*use{}, families: families{}}
+}
 
 // Admit checks and reserves in one step. Each spec gets a ticket, or else nil and a refusal in the
 // response. claimsStuck says that no witness of the specs' home cell is answering.
 func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) ([]*Ticket, *nodev1.PlaceResponse) {
 	tickets := make([]*Ticket, len(req.Specs))
-	resp := &nodev1.PlaceResponse{Placements: make([]*nodev1.Placement, len(req.Specs))}
+	resp := &nodev1.PlaceResponse{Placements: make([]*nodev1.Placement, len(req.Specs)), HostWaitUs: uint32(c.OfferWait.Microseconds())}
 	closed, others := d.ClosedBecause(c), d.undecided
+	d.cfg.Host.noteOffer(c.Now, c.OfferWait)
 	starts, late := d.cfg.Host.Allows(c.Now, req.Overdue)
 	switch waited := d.longestWait(c.Now); {
 	case closed != "":
@@ -123,15 +134,16 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 
 	for i, spec := range req.Specs {
 		shape, shortage := sandbox.Shape(spec), ""
+		kept := d.raises.roomFor(sandbox.RaiseMillis(spec))
 		if closed == "" && !req.Void {
-			shortage = d.shortage(c, d.needs(spec))
+			shortage = d.shortage(c, d.needs(spec).withCPU(kept))
 		}
 		if !req.Void {
 			d.wanted.note(shape, d.cfg.Capacity, c.Now)
 		}
 		refusal, lacks := closed, d.cfg.Lacks(sandbox.NeedOf(spec))
 		var fetching *apiv1.Error
-		switch free := d.cfg.Capacity.Minus(d.used); {
+		switch free := d.roomFor(shape).Minus(sandbox.Resources{CPUMillis: kept}); {
 		case closed != "":
 		case req.Void:
 			tickets[i] = newTicket(c, d.cfg.Cell)
@@ -149,6 +161,10 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 			refusal = spoolIsFull
 		case shortage != "":
 			refusal = shortage
+		case d.crowdsScratch(shape, d.needs(spec).DiskMiB):
+			refusal = scratchIsFull
+		case d.families.refuse(c.Now, spec, req.MostSiblings):
+			refusal = sandbox.TooManySiblings
 		case starts <= 0:
 			refusal, resp.Behind = "its host has too many starts waiting", nodev1.PlaceResponse_STARTS
 		default:
@@ -156,7 +172,7 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 				refusal, fetching = ImageRefusal+err.Error(), onItsWay(err)
 				break
 			}
-			tickets[i], starts = d.reserve(c, spec), starts-1
+			tickets[i], starts = d.reserve(c, spec), starts-shape.Slots
 		}
 		if supplyOf[refusal] != apiv1.Supply_supply_unspecified {
 			d.lacked = lack{c.Now.Add(shortageShownFor), d.needs(spec), int64(spec.MaxResultBytes)}
@@ -164,6 +180,7 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 		resp.Placements[i] = &nodev1.Placement{Refusal: refusal, FetchingImage: fetching}
 	}
 	d.cfg.Host.promise(d.promised)
+	d.room()
 	return tickets, resp
 }
 
@@ -204,7 +221,7 @@ func (d *Desk) ClosedBecause(c Conditions) string {
 	case c.Draining:
 		return "it is draining"
 	case c.RuntimeUnready:
-		return "its host is still clearing up after a restart"
+		return "its host is still making its slots, or clearing up after a restart"
 	case c.StartsFailing:
 		return "its host has just failed a start"
 	case c.Supplies.Exhausted != "":
@@ -230,7 +247,9 @@ func (d *Desk) reserve(c Conditions, spec *sandbox.Spec) *Ticket {
 	d.used, d.undecided, d.resultBytes = d.used.Plus(shape), d.undecided.Plus(shape), d.resultBytes+resultBytes
 	t := newTicket(c, d.cfg.Cell)
 	t.shape, t.resultBytes, t.needs, t.class, t.admittedAt = shape, resultBytes, needs, sandbox.ClassOf(spec), c.Now
-	d.cfg.Host.awaitDecision(c.Now, 1)
+	t.snapshot = d.families.add(spec)
+	d.setRaise(t, sandbox.RaiseMillis(spec), lowered)
+	d.cfg.Host.awaitDecision(c.Now, shape.Slots)
 	return t
 }
 
@@ -260,16 +279,19 @@ func (d *Desk) Decide(c Conditions, t *Ticket, winner *nodev1.Binding) *nodev1.P
 	default:
 		t.WonAt, t.waitsSince = c.Now, c.Now
 		d.undecided, d.starting = d.undecided.Minus(t.shape), append(d.starting, t)
-		d.cfg.Host.awaitDecision(t.admittedAt, -1)
-		d.cfg.Host.Wait(c.Now, 1)
+		d.cfg.Host.awaitDecision(t.admittedAt, -t.shape.Slots)
+		d.cfg.Host.Wait(c.Now, t.shape.Slots)
 		d.hold(t)
 	}
 	return &nodev1.Placement{Fresh: won, Winner: &nodev1.Binding{Id: winner.Id, SpecHash: winner.SpecHash, Worker: winner.Worker, Expired: winner.Expired, Doubtful: winner.Doubtful}}
 }
 
-// Started is for a sandbox that has started, or never will.
-func (d *Desk) Started(now time.Time, t *Ticket) {
-	d.cfg.Host.Wait(t.waitsSince, -1)
+// Started is for a sandbox that now runs, or never will.
+func (d *Desk) Started(now time.Time, t *Ticket, runs bool) {
+	if runs && now.Sub(t.WonAt) < tick {
+		d.cfg.Host.notePrompt(now)
+	}
+	d.cfg.Host.Wait(t.waitsSince, -t.shape.Slots)
 	d.cfg.Host.done(now, now.Sub(t.WonAt))
 	t.waitsSince = time.Time{}
 	for len(d.starting) > 0 && d.starting[0].waitsSince.IsZero() {
@@ -281,11 +303,14 @@ func (d *Desk) Started(now time.Time, t *Ticket) {
 func (d *Desk) Release(t *Ticket) {
 	d.setAwaitsCPU(t, false)
 	t.use.release(t)
+	d.families.remove(t.snapshot)
+	d.setRaise(t, 0, lowered)
 	d.used, d.resultBytes = d.used.Minus(t.shape), d.resultBytes-t.resultBytes
 	d.promised = d.promised.minus(t.needs)
 	d.cfg.Host.promise(d.promised)
+	d.room()
 	if t.WonAt.IsZero() && !t.Void {
-		d.cfg.Host.awaitDecision(t.admittedAt, -1)
+		d.cfg.Host.awaitDecision(t.admittedAt, -t.shape.Slots)
 		d.undecided = d.undecided.Minus(t.shape)
 	}
 }
@@ -295,7 +320,7 @@ func (d *Desk) Used() sandbox.Resources { return d.used }
 
 // HasRoomFor reports whether so many more sandboxes of a ticket's shape would fit.
 func (d *Desk) HasRoomFor(n int64, t *Ticket) bool {
-	return d.cfg.Capacity.Minus(d.used).Fits(sandbox.Resources{Slots: n, CPUMillis: n * t.shape.CPUMillis, MemoryMiB: n * t.shape.MemoryMiB})
+	return d.room().Fits(sandbox.Resources{Slots: n, CPUMillis: n * t.shape.CPUMillis, MemoryMiB: n * t.shape.MemoryMiB})
 }
 
 // Reply completes a response, once its keys are decided.
@@ -313,15 +338,15 @@ func (d *Desk) Report(c Conditions, req *nodev1.PublishRequest) {
 	// A host forgets old starts in case their worker has died. This one has not, so count its stuck starts again.
 	for _, t := range d.starting {
 		if since := c.Now.Add(-stuckAfter); !t.waitsSince.IsZero() && t.waitsSince.Before(since) {
-			d.cfg.Host.Wait(t.waitsSince, -1)
-			d.cfg.Host.Wait(since, 1)
+			d.cfg.Host.Wait(t.waitsSince, -t.shape.Slots)
+			d.cfg.Host.Wait(since, t.shape.Slots)
 			t.waitsSince = since
 		}
 	}
 }
 
 func (d *Desk) free(c Conditions, withUndecided bool) sandbox.Resources {
-	free := d.cfg.Capacity.Minus(d.used).Max(sandbox.Resources{})
+	free := d.room().Max(sandbox.Resources{})
 	free.Slots = d.usableOf(c, free.Slots)
 	switch {
 	case d.ClosedBecause(c) != "":

@@ -10,6 +10,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/lease"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -49,7 +50,7 @@ func TestAHostMayHaveWaitingABurstAndWhatItLatelyStarted(t *testing.T) {
 	require.Empty(t, other.take(0, 1, true))
 
 	for _, ticket := range burst {
-		one.Started(boot, ticket)
+		one.Started(boot, ticket, true)
 	}
 	require.Len(t, other.take(tick, 500, false), 2*startsPerCore)
 }
@@ -63,7 +64,7 @@ func TestALateHostIsALastResortAndAStuckWorkerNotEvenThat(t *testing.T) {
 	require.Empty(t, stuck.take(stuckAfter+tick, 1, true))
 
 	for _, ticket := range first {
-		stuck.Started(stuck.Now, ticket)
+		stuck.Started(stuck.Now, ticket, true)
 	}
 	require.NotEmpty(t, other.take(stuckAfter+tick, 1, false), "the stall is forgotten at once")
 }
@@ -72,7 +73,7 @@ func TestABurstMakesAHostSlowOnlyIfMostOfItLags(t *testing.T) {
 	for started, isSlow := range map[int]bool{8: true, 24: false} {
 		w := newWorker(new(Starts))
 		for _, ticket := range w.take(0, startsPerCore, false)[:started] {
-			w.Started(boot.Add(2*tick), ticket)
+			w.Started(boot.Add(2*tick), ticket, true)
 		}
 		require.Equal(t, isSlow, len(w.take(2*tick, 500, false)) == 0, started)
 	}
@@ -85,7 +86,7 @@ func TestASlowHostTakesNoBurstEvenAsALastResort(t *testing.T) {
 	at := 2 * lateAfter
 	for _, ticket := range one.take(0, 10, false) {
 		at += tick
-		one.Started(boot.Add(at), ticket)
+		one.Started(boot.Add(at), ticket, true)
 	}
 	few := other.take(at, 500, true)
 	require.Len(t, few, startsPerSlowCore+2)
@@ -94,7 +95,7 @@ func TestASlowHostTakesNoBurstEvenAsALastResort(t *testing.T) {
 		require.Empty(t, one.take(other.Now.Sub(boot), 500, true), "it has finished nothing since")
 	}
 	for _, ticket := range few {
-		other.Started(other.Now, ticket)
+		other.Started(other.Now, ticket, true)
 	}
 	require.Len(t, other.take(7200*time.Millisecond, 500, false), startsPerCore, "it has recovered")
 }
@@ -179,7 +180,7 @@ func TestAHostIsIdleOnlyWellAfterItsLastStart(t *testing.T) {
 	require.True(t, w.cfg.Host.Idle(boot))
 	ticket, started := w.take(0, 1, false)[0], boot.Add(2*idleAfter)
 	require.False(t, w.cfg.Host.Idle(started))
-	w.Started(started, ticket)
+	w.Started(started, ticket, true)
 	require.False(t, w.cfg.Host.Idle(started.Add(idleAfter)))
 	require.True(t, w.cfg.Host.Idle(started.Add(idleAfter+tick)))
 }
@@ -191,4 +192,41 @@ func TestARemovedTenantsOfferIsRefused(t *testing.T) {
 	tickets, _ := w.Admit(w.Conditions, &nodev1.PlaceRequest{Specs: specs}, false)
 	require.Nil(t, tickets[0])
 	require.NotNil(t, tickets[1])
+}
+
+func TestAStoppedWorkersStartsDoNotCloseItsHost(t *testing.T) {
+	for _, runs := range []bool{true, false} {
+		starts := new(Starts)
+		stopped, other := newWorker(starts), newWorker(starts)
+		stopped.take(0, startsPerCore/2, false)
+		first := other.take(stuckAfter, 1, true)[0]
+		other.Started(other.Now, first, runs)
+		if runs {
+			require.Len(t, other.take(stuckAfter, startsPerCore, false), startsPerCore)
+		} else {
+			require.Empty(t, other.take(stuckAfter, 1, false), "one that was killed unstarted shows nothing of the host")
+		}
+	}
+}
+
+func TestEachServiceOfAGroupCountsAsAStartUntilItHasHadItsTurn(t *testing.T) {
+	const services = 8
+	w, inLine := newWorker(new(Starts)), int64(0)
+	w.cfg.Features, w.cfg.Host.InLine = w.cfg.Features|sandbox.Groups, func() int64 { return inLine }
+	group := &apiv1.Group{Services: slices.Repeat([]*apiv1.Service{{CpuRequestMillis: 1, MemoryRequestMib: 1}}, services)}
+	tickets, _ := w.Admit(w.Conditions, &nodev1.PlaceRequest{Specs: slices.Repeat([]*sandbox.Spec{{Group: group}}, startsPerCore)}, false)
+	tickets = slices.DeleteFunc(tickets, func(t *Ticket) bool { return t == nil })
+	require.Len(t, tickets, startsPerCore/services)
+	for _, ticket := range tickets {
+		w.Decide(w.Conditions, ticket, &nodev1.Binding{Id: ticket.ID.Proto()})
+	}
+	require.Empty(t, w.take(0, 1, true))
+
+	for _, ticket := range tickets {
+		w.Started(boot.Add(2*tick), ticket, true)
+	}
+	inLine = startsPerCore
+	require.Empty(t, w.take(idleAfter, 1, true))
+	inLine = 0
+	require.Len(t, w.take(idleAfter, 500, false), startsPerCore)
 }

@@ -6,6 +6,7 @@ package admission
 // Pause gives back a ticket's CPU, or ends its wait for that.
 func (d *Desk) Pause(t *Ticket) {
 	d.setAwaitsCPU(t, false)
+	d.setRaise(t, t.raise.millis, lowered)
 	d.used.CPUMillis, d.promised.CPUMillis = d.used.CPUMillis-t.shape.CPUMillis, d.promised.CPUMillis-t.needs.CPUMillis
 	t.use.addPaused(t.shape.CPUMillis)
 	t.pausedCPU, t.shape.CPUMillis = t.pausedCPU+t.shape.CPUMillis, 0
@@ -16,6 +17,15 @@ func (d *Desk) Pause(t *Ticket) {
 // Resume reports whether a ticket has its CPU again. If not it waits, and Resume must be called again when room has been freed,
 // here or by another worker of the host.
 func (d *Desk) Resume(c Conditions, t *Ticket) bool {
+	hasFloor := d.resumeFloor(c, t)
+	if !hasFloor || !t.raise.isWanted {
+		return hasFloor
+	}
+	d.Raise(t, true)
+	return !t.AwaitsRaise() || d.raises.queue[0] == t && d.tryToGrant(c, t)
+}
+
+func (d *Desk) resumeFloor(c Conditions, t *Ticket) bool {
 	if t.pausedCPU > 0 {
 		t.use.addPaused(-t.pausedCPU)
 		d.used.CPUMillis, d.promised.CPUMillis = d.used.CPUMillis+t.pausedCPU, d.promised.CPUMillis+t.pausedHostCPU
@@ -25,13 +35,12 @@ func (d *Desk) Resume(c Conditions, t *Ticket) bool {
 		return true
 	}
 	d.setAwaitsCPU(t, false) // before the look, so of two workers that want the same room at least one sees the other
-	onHost := d.promised.CPUMillis - d.awaitedCPU + d.cfg.Host.cpuInUseByOthers(c.Now)
-	d.setAwaitsCPU(t, d.used.CPUMillis-d.awaitedCPU > d.cfg.Capacity.CPUMillis || onHost > c.Supplies.CPUMillis)
+	d.setAwaitsCPU(t, d.lacksCPU(c))
 	return !t.awaitsCPU
 }
 
-// AnyAwaitsCPU reports whether some ticket is waiting to resume.
-func (d *Desk) AnyAwaitsCPU() bool { return d.awaitedCPU > 0 }
+// AnyAwaitsCPU reports whether some ticket is waiting to resume, or to be raised.
+func (d *Desk) AnyAwaitsCPU() bool { return d.awaitedCPU > 0 || len(d.raises.queue) > 0 }
 
 func (d *Desk) setAwaitsCPU(t *Ticket, awaits bool) {
 	if awaits == t.awaitsCPU {

@@ -19,6 +19,9 @@ func (s Supplies) plus(other Supplies) Supplies {
 	return Supplies{s.CPUMillis + other.CPUMillis, s.DiskMiB + other.DiskMiB, s.MemoryMiB + other.MemoryMiB, s.Descriptors + other.Descriptors, s.Processes + other.Processes, ""}
 }
 
+// Plus returns what two sandboxes draw together.
+func (s Supplies) Plus(other Supplies) Supplies { return s.plus(other) }
+
 func (s Supplies) minus(other Supplies) Supplies {
 	return Supplies{s.CPUMillis - other.CPUMillis, s.DiskMiB - other.DiskMiB, s.MemoryMiB - other.MemoryMiB, s.Descriptors - other.Descriptors, s.Processes - other.Processes, ""}
 }

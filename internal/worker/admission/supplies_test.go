@@ -29,7 +29,7 @@ func TestAWorkerPromisesNoMoreThanItsHostHas(t *testing.T) {
 		tickets := w.take(0, 10, false)
 		require.Len(t, tickets, test.admitted, name)
 		for _, ticket := range tickets {
-			w.Started(boot, ticket)
+			w.Started(boot, ticket, true)
 			w.Release(ticket)
 		}
 		require.Len(t, w.take(0, 10, false), test.admitted, name)

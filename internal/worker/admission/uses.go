@@ -14,7 +14,7 @@ const freedOver = 1500 * time.Millisecond
 type use struct {
 	held        sandbox.Resources
 	resultBytes int64
-	pausedCPU   int64 // of those that are paused, or waiting to resume
+	pausedCPU   int64 // of those that are paused or waiting to resume, and of raises that are not granted
 	// freed is since the last report.
 	freed, freedPerKs sandbox.Resources
 }
@@ -24,15 +24,15 @@ func (d *Desk) hold(t *Ticket) {
 		d.uses[t.class] = &use{}
 	}
 	t.use = d.uses[t.class]
-	t.use.held, t.use.resultBytes = t.use.held.Plus(t.shape), t.use.resultBytes+t.resultBytes
+	t.use.held, t.use.resultBytes = t.use.held.Plus(t.fullShape()), t.use.resultBytes+t.resultBytes
+	t.use.addPaused(t.raise.millis)
 }
 
 // release takes a nil use, of a ticket that never started.
 func (u *use) release(t *Ticket) {
 	if u != nil {
 		u.pausedCPU -= t.pausedCPU
-		// A paused sandbox's CPU still counts, or a resume could take its tenant past its cap.
-		shape := t.shape.Plus(sandbox.Resources{CPUMillis: t.pausedCPU})
+		shape := t.fullShape()
 		u.held, u.freed, u.resultBytes = u.held.Minus(shape), u.freed.Plus(shape), u.resultBytes-t.resultBytes
 	}
 }

@@ -34,6 +34,7 @@ const (
 type firewall struct {
 	mu     sync.Mutex
 	socket *os.File
+	peers  []Peer
 	made   bool
 }
 
@@ -50,12 +51,28 @@ func (f *firewall) set(policy sandbox.NetworkPolicy) error {
 		b.addChain(deliverChain, unix.NF_INET_PRE_ROUTING)
 		b.addDestinationSet(refusedSet, sandbox.MaxRefused)
 	}
+	addPeerRules(&b, f.peers)
 	addRules(&b, policy)
 	if err := b.commit(f.socket); err != nil {
 		return fmt.Errorf("set the sandbox's firewall, which needs the kernel's nf_tables, nft_tproxy and nft_reject: %w", err)
 	}
 	f.made = true
 	return nil
+}
+
+// addPeerRules lets nothing out of a service's device but to its peers. Any other address would be asked for on the whole
+// bridge, and would take an entry in the host's one table of neighbours.
+func addPeerRules(b *batch, peers []Peer) {
+	if len(peers) == 0 {
+		return
+	}
+	for _, peer := range peers {
+		match := addressIn(netip.PrefixFrom(peer.Address, peer.Address.BitLen()))
+		b.addRule(sendChain, match, accept)
+		b.addRule(deliverChain, match, accept)
+	}
+	b.addRule(sendChain, leavesLoopback, protocolIs(unix.IPPROTO_TCP), reset)
+	b.addRule(sendChain, leavesLoopback, drop)
 }
 
 func addRules(b *batch, policy sandbox.NetworkPolicy) {

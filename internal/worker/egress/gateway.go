@@ -50,6 +50,14 @@ type Sandbox struct {
 	End func(*net.TCPConn) End
 	// HeldUp is told, again and again, how long a socket has been waiting for something that the host is short of.
 	HeldUp func(time.Duration)
+	// Peers are the services of its group that it may reach, with itself. No policy changes that.
+	Peers []Peer
+}
+
+// A Peer is reached through a device of the sandbox's own, and not through the gateway.
+type Peer struct {
+	Address netip.Addr
+	Names   []string
 }
 
 // A Gateway is one sandbox's way out.
@@ -99,7 +107,7 @@ func allows(policy sandbox.NetworkPolicy, to sandbox.Destination, at target) boo
 // Open takes over the sockets, and sets the first policy. Unless it fails, the caller must call Serve.
 func (h *Host) Open(box Sandbox, sockets Sockets, policy sandbox.NetworkPolicy) (_ *Gateway, err error) {
 	defer func() { sockets.Close() }()
-	g := &Gateway{box: box, firewall: &firewall{socket: sockets.Firewall}, descriptors: &account{Host: h}, connections: map[*connection]struct{}{}}
+	g := &Gateway{box: box, firewall: &firewall{socket: sockets.Firewall, peers: box.Peers}, descriptors: &account{Host: h}, connections: map[*connection]struct{}{}}
 	g.relay = newRelay(g.descriptors)
 	if err := g.Set(policy); err != nil {
 		return nil, err

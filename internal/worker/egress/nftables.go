@@ -58,11 +58,13 @@ func mask(bits ...byte) expressions {
 		number(unix.NFTA_BITWISE_LEN, uint32(len(bits))), data(unix.NFTA_BITWISE_MASK, bits), data(unix.NFTA_BITWISE_XOR, make([]byte, len(bits))))
 }
 
-const dropCode, acceptCode, synFlag = 0, 1, 2
+const dropCode, acceptCode, synFlag, loopbackIndex = 0, 1, 2, 1
 
 var (
-	loadAddress  = load(firstRegister, unix.NFT_PAYLOAD_NETWORK_HEADER, 16, 4)
-	isNotSYN     = slices.Concat(load(firstRegister, unix.NFT_PAYLOAD_TRANSPORT_HEADER, 13, 1), mask(synFlag), compare(unix.NFT_CMP_EQ, 0))
+	loadAddress    = load(firstRegister, unix.NFT_PAYLOAD_NETWORK_HEADER, 16, 4)
+	isNotSYN       = slices.Concat(load(firstRegister, unix.NFT_PAYLOAD_TRANSPORT_HEADER, 13, 1), mask(synFlag), compare(unix.NFT_CMP_EQ, 0))
+	leavesLoopback = slices.Concat(expression("meta", number(unix.NFTA_META_DREG, firstRegister), number(unix.NFTA_META_KEY, unix.NFT_META_OIF)),
+		compare(unix.NFT_CMP_NEQ, binary.NativeEndian.AppendUint32(nil, loopbackIndex)...))
 	accept, drop = verdict(acceptCode), verdict(dropCode)
 	reset        = expression("reject", number(unix.NFTA_REJECT_TYPE, unix.NFT_REJECT_TCP_RST))
 )

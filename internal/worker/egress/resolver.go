@@ -110,6 +110,11 @@ func (g *Gateway) answer(query []byte) ([]byte, error) {
 
 // lookUp asks the host's resolver only about a name that is allowed, and only for its addresses.
 func (g *Gateway) lookUp(name string, kind dnsmessage.Type) ([]netip.Addr, dnsmessage.RCode) {
+	if peers := g.peersNamed(name); len(peers) > 0 && kind == dnsmessage.TypeA {
+		return peers, dnsmessage.RCodeSuccess
+	} else if len(peers) > 0 {
+		return nil, dnsmessage.RCodeSuccess
+	}
 	g.mu.Lock()
 	policy := g.policy
 	g.mu.Unlock()
@@ -144,6 +149,15 @@ func (g *Gateway) lookUp(name string, kind dnsmessage.Type) ([]netip.Addr, dnsme
 		return g.alias(name)
 	}
 	return addresses, dnsmessage.RCodeSuccess
+}
+
+func (g *Gateway) peersNamed(name string) (addresses []netip.Addr) {
+	for _, peer := range g.box.Peers {
+		if slices.ContainsFunc(peer.Names, func(own string) bool { return strings.EqualFold(own, name) }) {
+			addresses = append(addresses, peer.Address)
+		}
+	}
+	return addresses
 }
 
 func (g *Gateway) alias(name string) ([]netip.Addr, dnsmessage.RCode) {

@@ -38,6 +38,7 @@ func (f *fake) Pid() uint32 { return 7 }
 
 func (f *fake) Elapsed() time.Duration { return time.Second }
 func (f *fake) Signal(int)             {}
+func (f *fake) Cancel()                {}
 
 func (f *fake) Follow(emit func(*apiv1.ExecEvent) error) error {
 	for event := range f.prints {
@@ -72,14 +73,14 @@ type bench struct {
 func run(t *testing.T, test func(*testing.T, *bench)) {
 	synctest.Test(t, func(t *testing.T) {
 		b := &bench{t: t}
-		b.Table = NewStore(&b.host).NewTable(func(_ context.Context, req *apiv1.ExecRequest) (runtime.Command, error) {
+		b.Table = NewStore(&b.host).NewTable(atOnce(func(_ context.Context, req *apiv1.ExecRequest) (runtime.Command, error) {
 			time.Sleep(time.Millisecond)
 			if b.refusal != nil {
 				return nil, b.refusal
 			}
 			b.starts.Add(1)
 			return b.fake(req.Key), nil
-		}, 0)
+		}), 0)
 		test(t, b)
 	})
 }
@@ -366,4 +367,8 @@ func TestATimeoutIsScoredOnlyIfTheLinkKeptUp(t *testing.T) {
 			require.Equal(t, scorable, sandbox.Scorable(exit.Usage), int(bytesPerS))
 		})
 	}
+}
+
+func atOnce(start Starter) Queue {
+	return func(context.Context, *apiv1.ExecRequest) (Starter, error) { return start, nil }
 }

@@ -297,11 +297,6 @@ func (t *Table) removeReader(e *exec) {
 func (t *Table) read(e *exec, offset uint64) (event *apiv1.ExecEvent, changed <-chan struct{}, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	defer func() {
-		if e.endUnsent && (event.GetExit() != nil || err != nil && err == e.err) {
-			e.endUnsent, t.unsentEnds = false, t.unsentEnds-1
-		}
-	}()
 	o := &e.output
 	first := o.end
 	if len(o.chunks) > 0 {

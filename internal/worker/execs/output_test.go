@@ -66,7 +66,7 @@ func (h *host) Borrow(loan admission.Supplies) bool {
 func TestOutputIsKeptOnlyAsFarAsTheHostHasRoom(t *testing.T) {
 	for freeMiB, keptMiB := range map[int64]int{0: 4, 4: 8, 100: 16} {
 		run(t, func(t *testing.T, b *bench) {
-			b.Table = b.store.NewTable(b.start, 16*keptFraction)
+			b.Table = b.store.NewTable(b.queue, 16*keptFraction)
 			b.host.freeMiB.Store(freeMiB)
 			b.fake("k").flood(20 << 20 / pieceBytes)
 			require.NoError(t, b.Exec(t.Context(), request("k"), func(*apiv1.ExecEvent) error { return nil }))
@@ -78,7 +78,7 @@ func TestOutputIsKeptOnlyAsFarAsTheHostHasRoom(t *testing.T) {
 	}
 }
 
-func TestOutputIsAwaitedUntilItHasBeenSentOrHasExpired(t *testing.T) {
+func TestOutputIsAwaitedUntilItHasExpiredThoughItHasBeenSent(t *testing.T) {
 	for _, isRead := range []bool{true, false} {
 		run(t, func(t *testing.T, b *bench) {
 			b.launch("k").flood(1)
@@ -88,9 +88,9 @@ func TestOutputIsAwaitedUntilItHasBeenSentOrHasExpired(t *testing.T) {
 			if isRead {
 				_, err := b.readAll("k", 0)
 				require.NoError(t, err)
-			} else {
-				time.Sleep(2 * time.Second)
+				require.True(t, b.store.Awaited(), "its reader may yet ask again")
 			}
+			time.Sleep(2 * time.Second)
 			require.False(t, b.store.Awaited())
 		})
 	}

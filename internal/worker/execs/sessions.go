@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -41,7 +42,7 @@ type Request interface {
 }
 
 // digestOfRequest leaves out the fields that may differ in a retry.
-func digestOfRequest(req Request) digest {
+func digestOfRequest(ctx context.Context, req Request) digest {
 	var bulk []byte // which may be too large to copy
 	switch r := req.(type) {
 	case *apiv1.ExecRequest:
@@ -56,7 +57,7 @@ func digestOfRequest(req Request) digest {
 		defer func() { r.File.Content = bulk }()
 	}
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte(proto.MessageName(req)), req) // its text has been checked
-	ofBulk := digestOf(bulk)
+	ofBulk := runtime.ContentOf(ctx, bulk).SHA256()
 	return digestOf(append(encoded, ofBulk[:]...))
 }
 
@@ -79,7 +80,7 @@ func (t *Table) Abandon(ctx context.Context, id *apiv1.CallID) error {
 }
 
 func (t *Table) attempt(ctx context.Context, req Request, change func(*call) error) error {
-	id, request := req.GetCall(), digestOfRequest(req)
+	id, request := req.GetCall(), digestOfRequest(ctx, req)
 	if id == nil {
 		return change(&call{request: request})
 	}

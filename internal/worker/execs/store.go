@@ -5,10 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 )
@@ -17,15 +14,12 @@ const (
 	// A sandbox's table is kept for a while after its end, for a reader whose call broke just then.
 	keptAfterEnd = time.Minute
 	// maxEndedBytes is for all such tables together. Beyond it the oldest go early.
-	maxEndedBytes = 128 << 20
-	// A request's stdin outlives its call, so a worker has a budget for those over smallStdinBytes.
-	maxStdinBytes, smallStdinBytes = 4 * sandbox.MaxFileBytes, 64 << 10
-	borrowAgainAfter               = 100 * time.Millisecond
+	maxEndedBytes    = 128 << 20
+	borrowAgainAfter = 100 * time.Millisecond
 )
 
 // A Store makes a worker's tables, and keeps those of sandboxes that have lately ended.
 type Store struct {
-	stdin  *semaphore.Weighted
 	lender runtime.Lender
 
 	mu         sync.Mutex
@@ -38,28 +32,17 @@ type endedTable struct {
 	id     sandbox.ID
 	bytes  int
 	expiry *time.Timer
-	at     time.Time
 }
 
 // NewStore returns an empty store, which borrows the memory for output. It calls the lender with no lock held.
 func NewStore(lender runtime.Lender) *Store {
-	return &Store{stdin: semaphore.NewWeighted(maxStdinBytes), lender: lender}
+	return &Store{lender: lender}
 }
 
 // NewTable returns the table for a live sandbox.
-func (s *Store) NewTable(start Starter, memoryMiB uint32) *Table {
+func (s *Store) NewTable(queue Queue, memoryMiB uint32) *Table {
 	log := outputLog{limitBytes: minKeptBytes, mostBytes: int(memoryMiB) << 20 / keptFraction}
-	return &Table{store: s, start: start, byKey: map[digest]*exec{}, sessions: map[digest]*session{}, log: log}
-}
-
-func (s *Store) holdStdin(bytes int) (release func(), err error) {
-	if bytes <= smallStdinBytes {
-		return func() {}, nil
-	}
-	if !s.stdin.TryAcquire(int64(bytes)) {
-		return func() {}, sandbox.Refused("the worker holds all the stdin that it can: retry, or use open_stdin")
-	}
-	return func() { s.stdin.Release(int64(bytes)) }, nil
+	return &Table{store: s, queue: queue, byKey: map[digest]*exec{}, sessions: map[digest]*session{}, log: log}
 }
 
 // borrowFor raises the log's limit before more output would make a command wait or drop the oldest, if the host has the memory.
@@ -97,7 +80,7 @@ func (t *Table) repay() {
 
 // Retire is for the table of a sandbox that has ended.
 func (s *Store) Retire(id sandbox.ID, t *Table) {
-	ended := &endedTable{Table: t, id: id, bytes: t.close(), at: time.Now()}
+	ended := &endedTable{Table: t, id: id, bytes: t.close()}
 	if ended.bytes > maxEndedBytes {
 		go t.repay()
 		return
@@ -134,15 +117,14 @@ func (s *Store) Ended(id sandbox.ID) *Table {
 	return nil
 }
 
-// Awaited reports whether a client may yet come for the output of a sandbox that has ended: because some command's exit has been
-// sent to nobody, or because the call that was sent it may only just have broken.
+// Awaited reports whether a client may yet come for the output of a sandbox that has ended. Having been sent is no sign that it has arrived.
 func (s *Store) Awaited() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.ContainsFunc(s.ended, func(ended *endedTable) bool {
 		ended.mu.Lock()
 		defer ended.mu.Unlock()
-		return ended.unsentEnds > 0 || len(ended.byKey) > 0 && time.Since(ended.at) < timing.HarmlessCut
+		return len(ended.byKey) > 0
 	})
 }
 

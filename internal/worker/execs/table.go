@@ -11,8 +11,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -33,10 +35,13 @@ const (
 // A Starter starts a command, as runtime.Process.Exec does.
 type Starter func(context.Context, *apiv1.ExecRequest) (runtime.Command, error)
 
+// A Queue waits until it is a command's turn, or ctx ends. The caller must call the Starter that it returns.
+type Queue func(context.Context, *apiv1.ExecRequest) (Starter, error)
+
 // A Table has the keyed commands of one sandbox.
 type Table struct {
 	store *Store
-	start Starter
+	queue Queue
 
 	borrowing sync.Mutex // guards these two and the log's mostBytes; taken before mu
 	loan      admission.Supplies
@@ -46,8 +51,6 @@ type Table struct {
 	byKey    map[digest]*exec
 	sessions map[digest]*session
 	log      outputLog
-	// unsentEnds counts the execs that have endUnsent.
-	unsentEnds int
 }
 
 type digest [16]byte
@@ -68,8 +71,6 @@ type exec struct {
 	// One of these is set at the end. An error means that the platform cannot say how it ended.
 	exit *apiv1.ExecEvent_Exit
 	err  error
-	// endUnsent is set from the start until a call has been given one of those.
-	endUnsent bool
 }
 
 // refused reports whether the host has turned out to have no room for a command that seemed to have started. It never
@@ -78,9 +79,10 @@ func (e *exec) refused() bool { return apiv1.ErrorOf(e.err).GetCode() == apiv1.E
 
 // running is what is needed only while a command runs.
 type running struct {
-	started chan struct{} // closed once command is set, or the start has failed
-	command runtime.Command
-	listed  *apiv1.Details_Command
+	started  chan struct{} // closed once command is set, or the start has failed
+	command  runtime.Command
+	listed   *apiv1.Details_Command
+	withdraw context.CancelCauseFunc // ends its wait for its turn
 
 	stdinTurn chan struct{} // holds a token while a call writes, and guards what follows
 	stdinOpen bool
@@ -93,10 +95,12 @@ func (t *Table) Exec(ctx context.Context, req *apiv1.ExecRequest, emit func(*api
 	var e *exec
 	err := t.attempt(ctx, req, func(c *call) (err error) {
 		c.unfinished = true // each attempt must find the command, and its key already makes it run once
+		waiting, withdraw := context.WithCancelCause(ctx)
+		defer withdraw(nil)
 		var fresh bool
-		e, fresh, err = t.claim(key, c.request, req)
+		e, fresh, err = t.claim(key, c.request, req, withdraw)
 		if err == nil && fresh {
-			t.run(key, e, req)
+			t.run(waiting, key, e, req)
 		}
 		return err
 	})
@@ -107,7 +111,7 @@ func (t *Table) Exec(ctx context.Context, req *apiv1.ExecRequest, emit func(*api
 }
 
 // claim returns the key's exec, and whether the caller has just made it.
-func (t *Table) claim(key, request digest, req *apiv1.ExecRequest) (e *exec, fresh bool, err error) {
+func (t *Table) claim(key, request digest, req *apiv1.ExecRequest, withdraw context.CancelCauseFunc) (e *exec, fresh bool, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	e = t.holder(key)
@@ -120,7 +124,7 @@ func (t *Table) claim(key, request digest, req *apiv1.ExecRequest) (e *exec, fre
 		return nil, false, errNoSuchKey(req.Key)
 	}
 	e = &exec{request: request, output: output{dropUnread: req.DropUnread}, running: &running{
-		started: make(chan struct{}), listed: listed(req),
+		started: make(chan struct{}), listed: listed(req), withdraw: withdraw,
 		stdinTurn: make(chan struct{}, 1), stdinOpen: req.OpenStdin || req.Terminal != nil,
 	}}
 	return e, true, t.add(key, e)
@@ -154,7 +158,7 @@ func listed(req *apiv1.ExecRequest) *apiv1.Details_Command {
 		c.Cwd = req.Cwd
 	}
 	left := listedBytes
-	for _, arg := range req.Command {
+	for _, arg := range shown(req) {
 		left -= len(arg) + stringBytes
 		if left < 0 {
 			break
@@ -164,30 +168,36 @@ func listed(req *apiv1.ExecRequest) *apiv1.Details_Command {
 	return c
 }
 
-// run starts a command that no call's end can kill. If nothing is started, the key is free again.
-func (t *Table) run(key digest, e *exec, req *apiv1.ExecRequest) {
+var (
+	errKilledInQueue = errors.New("it was killed before its turn")
+	errLeftQueue     = sandbox.Unavailable("the command has not run, since the call that waited for its turn has ended")
+)
+
+// run starts a command that no call's end can kill, unless ctx ends before its turn. If nothing is started, the key is free again.
+func (t *Table) run(ctx context.Context, key digest, e *exec, req *apiv1.ExecRequest) {
 	var command runtime.Command
-	release, err := t.store.holdStdin(len(req.Stdin))
+	start, err := t.queue(ctx, req)
 	if err == nil {
-		command, err = t.start(context.Background(), req)
+		command, err = start(context.WithoutCancel(ctx), req)
+	} else if err == ctx.Err() {
+		err = errLeftQueue
 	}
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	defer close(e.running.started)
+	if err != nil && context.Cause(ctx) == errKilledInQueue {
+		e.running, e.exit = nil, killedBeforeStart()
+		return
+	}
 	if err != nil {
-		release()
 		delete(t.byKey, key)
 		e.running, e.err = nil, err
 		return
 	}
 	e.pid, e.running.command = command.Pid(), command
 	t.log.open(e)
-	e.endUnsent, t.unsentEnds = true, t.unsentEnds+1
-	go func() {
-		defer release()
-		t.record(e, command)
-	}()
+	go t.record(e, command)
 }
 
 // find returns a key's exec once it has started, and what it needs while it runs, or nil.
@@ -305,11 +315,18 @@ func (t *Table) Signal(ctx context.Context, req *apiv1.SignalExecRequest) error 
 			return err
 		}
 	}
+	if slices.Contains(endingSignals, syscall.Signal(req.Signal)) {
+		t.withdraw(digestOf([]byte(req.Key)))
+	}
 	e, r, err := t.find(ctx, req.Key)
 	if r == nil {
 		return err
 	}
-	r.command.Signal(int(req.Signal))
+	if req.Cancel {
+		r.command.Cancel()
+	} else {
+		r.command.Signal(int(req.Signal))
+	}
 	if req.Signal == sandbox.SIGKILL {
 		t.noteKilled(e)
 	}
@@ -322,7 +339,22 @@ func (t *Table) bar(key digest) error {
 	if t.holder(key) != nil {
 		return nil
 	}
-	return t.add(key, &exec{exit: &apiv1.ExecEvent_Exit{ExitCode: runtime.KilledExitCode, Reason: apiv1.Reason_killed, Usage: &apiv1.Usage{}}})
+	return t.add(key, &exec{exit: killedBeforeStart()})
+}
+
+// endingSignals end a command that is waiting for its turn. Any other waits for it to start.
+var endingSignals = []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGKILL, syscall.SIGTERM}
+
+func (t *Table) withdraw(key digest) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if e := t.byKey[key]; e != nil && e.running != nil {
+		e.running.withdraw(errKilledInQueue)
+	}
+}
+
+func killedBeforeStart() *apiv1.ExecEvent_Exit {
+	return &apiv1.ExecEvent_Exit{ExitCode: runtime.KilledExitCode, Reason: apiv1.Reason_killed, Usage: &apiv1.Usage{}}
 }
 
 // Resize changes the size of a command's terminal.

@@ -178,7 +178,7 @@ func (l *Lease) close(seq uint64, as fate) {
 // Note queues a sandbox's latest step, in place of any that is yet to be acknowledged.
 func (l *Lease) Note(change *nodev1.Change) {
 	if l.recorded[change.Seq] {
-		change = &nodev1.Change{Seq: change.Seq, State: change.State, ExitCode: change.ExitCode, Reason: change.Reason, ResultLost: change.ResultLost, Eviction: change.Eviction, Paused: change.Paused}
+		change = &nodev1.Change{Seq: change.Seq, State: change.State, ExitCode: change.ExitCode, Reason: change.Reason, ResultLost: change.ResultLost, Eviction: change.Eviction, Notice: change.Notice, Paused: change.Paused}
 	}
 	old, queued := l.news[change.Seq]
 	if !queued {

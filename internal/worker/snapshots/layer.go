@@ -3,13 +3,11 @@ package snapshots
 import (
 	"archive/tar"
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -25,8 +23,6 @@ const (
 	opaqueAttribute, redirectAttribute = "trusted.overlay.opaque", "trusted.overlay.redirect"
 	paxAttribute                       = "SCHILY.xattr."
 )
-
-var le = binary.LittleEndian
 
 var typeflags = map[uint32]byte{
 	unix.S_IFDIR: tar.TypeDir, unix.S_IFREG: tar.TypeReg, unix.S_IFLNK: tar.TypeSymlink, unix.S_IFIFO: tar.TypeFifo, unix.S_IFSOCK: convert.TypeSocket,
@@ -80,7 +76,7 @@ func (m *layerMaker) addFile(e *entry, name string) error {
 	if err := m.ctx.Err(); err != nil {
 		return err
 	}
-	if typeflags[e.kind()] == 0 { // a whiteout
+	if e.isWhiteout() {
 		return m.layer.Remove(name)
 	}
 	if first, found := m.firstNames[e.stat.Ino]; found {
@@ -101,12 +97,17 @@ func (m *layerMaker) addFile(e *entry, name string) error {
 			extents = append(extents, convert.Extent{Offset: part.offset, Bytes: part.bytes})
 			parts, file.parts = append(parts, section), append(file.parts, section)
 		}
-		if m.spent = append(m.spent, file); len(m.spent) > maxSpentFiles {
+		if !m.keepsContent {
+			m.spent = append(m.spent, file)
+		}
+		if len(m.spent) > maxSpentFiles {
 			m.freeSpent()
 		}
 		return m.layer.AddExact(e.header(name), extents, io.MultiReader(parts...))
 	})
 }
+
+func (e *entry) isWhiteout() bool { return typeflags[e.kind()] == 0 }
 
 // header has all the attributes. A layer takes only those that a program can see.
 func (e *entry) header(name string) *tar.Header {
@@ -126,17 +127,12 @@ func (e *entry) header(name string) *tar.Header {
 // ownID turns a user or group of the host into the sandbox's. Its range begins at a multiple of its length.
 func ownID(hostID uint32) uint32 { return hostID % (sandbox.MaxID + 1) }
 
-// withOwnIDs reads the forms that linux/posix_acl_xattr.h and linux/capability.h define.
+// withOwnIDs changes the IDs in an access list, and in the form that linux/capability.h defines.
 func withOwnIDs(name string, value []byte) []byte {
-	const aclHeaderBytes, aclEntryBytes, namedUser, namedGroup = 4, 8, 0x02, 0x08
 	const rootlessCapabilityBytes, rootlessRevision = 20, 2 // the next revision adds the root that it is for
 	switch {
-	case (name == "system.posix_acl_access" || name == "system.posix_acl_default") && len(value)%aclEntryBytes == aclHeaderBytes:
-		for entry := range slices.Chunk(value[aclHeaderBytes:], aclEntryBytes) {
-			if tag := le.Uint16(entry); tag == namedUser || tag == namedGroup {
-				le.PutUint32(entry[4:], ownID(le.Uint32(entry[4:])))
-			}
-		}
+	case name == "system.posix_acl_access" || name == "system.posix_acl_default":
+		_ = convert.MapAccessList(value, ownID) // the layer refuses one that is malformed
 	case name == "security.capability" && len(value) > rootlessCapabilityBytes:
 		value = value[:rootlessCapabilityBytes]
 		value[3] = rootlessRevision

@@ -29,7 +29,7 @@ var errBacklog = errors.New("too many of its snapshots wait for the store")
 // CheckBacklog returns why the worker should take on no further snapshot, or nil. Those that are pending may take as much as the
 // cache of images, and half of the disk's room. The other half keeps sandboxes going while the store is behind.
 func (t *Table) CheckBacklog() error {
-	switch bytes := t.Images.PendingBytes(); {
+	switch bytes := t.Images.PendingBytes() + t.unpackedBytes.Load(); {
 	case t.pending.Load() >= maxPending || t.unslotted.Load() >= maxUnslotted || bytes >= t.Images.MaxBytes:
 		return errBacklog
 	case !t.Images.Disk.Has(diskspace.Snapshots, bytes):

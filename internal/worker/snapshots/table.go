@@ -1,7 +1,8 @@
 // Package snapshots turns sandboxes' files into images, and has those stored.
 //
-// upper.go copies what a sandbox has changed while it is frozen, layer.go makes a layer of the copy, and take.go has the steps.
-// room.go fits them on the disk.
+// upper.go reads what a sandbox has changed while it is frozen, and read.go has the three occasions for that. share.go mounts the changes
+// for forks on this worker, as delta.go writes them, and shares.go keeps those mounts. layer.go packs the changes as a layer, for the
+// store and other workers. take.go has the steps, and room.go fits them on the disk.
 // table.go keeps each snapshot's state. It is only in memory: what is still pending when its incarnation ends is lost, as the sandboxes are.
 package snapshots
 
@@ -17,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/swarmbox/swarmbox/internal/diskspace"
 	"github.com/swarmbox/swarmbox/internal/images/cache"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -24,7 +26,7 @@ import (
 )
 
 const (
-	// Once maxPending snapshots wait for the store, only those that have been promised are added. maxTaking are copied and compressed at once.
+	// Once maxPending snapshots wait for the store, only those that have been promised are added. maxTaking are read at once, and as many shares are packed.
 	maxPending, maxTaking = 1024, 4
 	// The same goes once maxUnslotted sandboxes have given up their slots before their files were read, since each still has a scratch disk.
 	maxUnslotted = 32
@@ -49,46 +51,78 @@ type Config struct {
 // A Table has the snapshots of one incarnation. It is safe for concurrent use.
 type Table struct {
 	Config
-	ctx                context.Context
-	taking             chan struct{} // holds a token for every such snapshot
-	pending, unslotted atomic.Int64
-	warnOfRoom         rate.Sometimes
-	busy               sync.WaitGroup
+	ctx                       context.Context
+	taking, packing           turns
+	pending, unslotted        atomic.Int64
+	unpacked, unpackedBytes   atomic.Int64 // of those that are pending
+	isDraining                <-chan struct{}
+	beginDraining             func()
+	warnOfRoom, warnOfSharing rate.Sometimes
+	busy                      sync.WaitGroup
+	shares                    shares
 
 	mu      sync.Mutex
 	named   map[string]*snapshot // those whose names a client may have
 	settled []*snapshot          // of those, the ones that are stored or lost, oldest first
 }
 
+// A Request is for one snapshot.
+type Request struct {
+	Name string
+	// Keep is 0 for the default.
+	Keep                    time.Duration
+	AsTemplate, EndsSandbox bool
+}
+
 type snapshot struct {
-	name  string
-	keep  time.Duration
-	taken chan struct{} // closed once it has an image or an error
+	Request
+	taken   chan struct{} // closed once it has an image, a draft or an error
+	expires time.Time     // from then on, as is tenant
+	tenant  string
 
 	isPromised  bool // by a result
-	isTemplate  bool
+	isWanted    <-chan struct{}
+	hurry       func() // closes that
+	isAskedFor  atomic.Bool
 	mayBeStored atomic.Bool
 	stamp       atomic.Uint64 // in the store
 
+	// Guarded by the table's mu.
 	state apiv1.Snapshot_State
 	image *nodev1.Image
+	draft *nodev1.Image // until it has that, if it has a share
+	share *Share        // likewise
+	fork  *sandbox.Spec // if it has ended its sandbox
 	err   *apiv1.Error
 }
 
-func newSnapshot(name string, keep time.Duration) *snapshot {
-	return &snapshot{name: name, keep: keep, taken: make(chan struct{}), state: apiv1.Snapshot_pending}
+func newSnapshot(req Request) *snapshot {
+	wanted, hurry := context.WithCancel(context.Background())
+	return &snapshot{Request: req, taken: make(chan struct{}), isWanted: wanted.Done(), hurry: hurry, state: apiv1.Snapshot_pending}
 }
 
 func (s *snapshot) found() *nodev1.FoundSnapshot {
-	return &nodev1.FoundSnapshot{State: s.state, Image: s.image, Error: s.err, MayBeStored: s.mayBeStored.Load(), Stamp: s.stamp.Load()}
+	return &nodev1.FoundSnapshot{
+		State: s.state, Image: s.image, Draft: s.draft, Error: s.err, MayBeStored: s.mayBeStored.Load(), Stamp: s.stamp.Load(),
+		Fork: s.fork, HasEndedSandbox: s.fork != nil,
+	}
+}
+
+func (s *snapshot) label(image *nodev1.Image) *nodev1.Image {
+	image.ExpiresUs, image.Tenant = s.expires.UnixMicro(), s.tenant
+	return image
 }
 
 // NewTable returns a table that works until ctx ends.
 func NewTable(ctx context.Context, config Config) *Table {
-	return &Table{
-		Config: config, ctx: ctx, named: map[string]*snapshot{},
-		taking: make(chan struct{}, maxTaking), warnOfRoom: rate.Sometimes{Interval: time.Minute},
+	draining, beginDraining := context.WithCancel(context.Background())
+	t := &Table{
+		Config: config, ctx: ctx, named: map[string]*snapshot{}, shares: shares{byDigest: map[string]*Share{}},
+		taking: make(turns, maxTaking), packing: make(turns, maxTaking), isDraining: draining.Done(), beginDraining: beginDraining,
+		warnOfRoom: rate.Sometimes{Interval: time.Minute}, warnOfSharing: rate.Sometimes{Interval: time.Minute},
 	}
+	config.Images.Disk.Shares.Store(new(diskspace.Cache(&t.shares)))
+	return t
 }
 
 // Pending counts the snapshots that would be lost with the worker.
@@ -100,6 +134,7 @@ func (t *Table) Wait() {
 	t.named = map[string]*snapshot{}
 	t.mu.Unlock()
 	t.busy.Wait()
+	t.shares.close()
 }
 
 // SetDefaultKeep applies to the snapshots that are taken from now on. Zero changes nothing.
@@ -120,6 +155,7 @@ func (t *Table) Find(source *Source, name string) *nodev1.FoundSnapshot {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if s := t.find(source, name); s != nil {
+		s.noteLookUp()
 		return s.found()
 	}
 	return &nodev1.FoundSnapshot{}
@@ -130,8 +166,45 @@ func (t *Table) NoteDeletion(source *Source, name string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if s := t.find(source, name); s != nil && s.state == apiv1.Snapshot_stored {
-		s.state, s.err = apiv1.Snapshot_lost, sandbox.Expired("%s has been deleted", name)
+		t.shares.withdraw(s.image.GetDigest())
+		s.state, s.err = apiv1.Snapshot_lost, errDeleted(name)
 	}
+}
+
+// DeleteDraft does nothing to a snapshot that has been packed, since the store may have that.
+func (t *Table) DeleteDraft(source *Source, name string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if s := t.find(source, name); s != nil && s.draft != nil {
+		t.shares.withdraw(s.draft.Digest)
+		t.settleLocked(s, errDeleted(name))
+		s.hurry()
+	}
+}
+
+func errDeleted(name string) *apiv1.Error { return sandbox.Expired("%s has been deleted", name) }
+
+// unlessDeleted calls change with mu held, and reports whether it has.
+func (t *Table) unlessDeleted(s *snapshot, change func()) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if s.err == nil {
+		change()
+	}
+	return s.err == nil
+}
+
+// publish calls change with mu held, to give a snapshot its image or draft.
+func (t *Table) publish(s *snapshot, source *Source, change func()) {
+	var fork *sandbox.Spec
+	if s.EndsSandbox {
+		fork = source.forkIn(s.Name)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	change()
+	s.fork = fork
+	close(s.taken)
 }
 
 // find is called with mu held.
@@ -144,8 +217,8 @@ func (t *Table) find(source *Source, name string) *snapshot {
 
 // Take returns once sandboxes can be created in the snapshot. The work goes on if ctx ends, and a retry joins it.
 // If it fails, the name is free again.
-func (t *Table) Take(ctx context.Context, source *Source, name string, keep time.Duration, asTemplate bool) (*nodev1.FoundSnapshot, error) {
-	s, err := t.begin(source, name, keep, asTemplate)
+func (t *Table) Take(ctx context.Context, source *Source, req Request) (*nodev1.FoundSnapshot, error) {
+	s, err := t.begin(source, req)
 	if err != nil {
 		return nil, err
 	}
@@ -160,23 +233,22 @@ func (t *Table) Take(ctx context.Context, source *Source, name string, keep time
 	if found.Error != nil {
 		return nil, found.Error
 	}
-	found.Fork = source.fork.CloneVT()
-	found.Fork.Image = name
+	found.Fork = source.forkIn(req.Name)
 	return found, nil
 }
 
-func (t *Table) begin(source *Source, name string, keep time.Duration, asTemplate bool) (*snapshot, error) {
+func (t *Table) begin(source *Source, req Request) (*snapshot, error) {
 	backlog := t.CheckBacklog() // which waits for the disk
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	switch s := source.snapshots[name]; {
+	switch s := source.snapshots[req.Name]; {
 	case s != nil:
 		return s, nil
 	case t.ctx.Err() != nil:
 		return nil, errFenced
 	case len(source.snapshots) == maxPerSandbox:
 		return nil, sandbox.BadRequest("a sandbox may have %d snapshots", maxPerSandbox)
-	case asTemplate && source.templateConfig().SizeVT() > maxTemplateConfigBytes:
+	case req.AsTemplate && source.templateConfig().SizeVT() > maxTemplateConfigBytes:
 		return nil, sandbox.BadRequest("a template's command and environment may have %d bytes", maxTemplateConfigBytes)
 	case backlog != nil:
 		return nil, t.explain(backlog)
@@ -184,11 +256,13 @@ func (t *Table) begin(source *Source, name string, keep time.Duration, asTemplat
 		source.snapshots = map[string]*snapshot{}
 	}
 	t.pending.Add(1)
-	s := newSnapshot(name, keep)
-	s.isTemplate = asTemplate
-	source.snapshots[name], t.named[name] = s, s
+	s, read := newSnapshot(req), t.copyLive
+	if req.EndsSandbox {
+		read = t.readAndEnd
+	}
+	source.snapshots[s.Name], t.named[s.Name] = s, s
 	t.busy.Go(func() {
-		if err := t.take(s, source, t.copyLive); err != nil {
+		if err := t.take(s, source, read); err != nil {
 			t.abandon(source, s, err)
 		}
 	})
@@ -199,8 +273,8 @@ func (t *Table) begin(source *Source, name string, keep time.Duration, asTemplat
 func (t *Table) abandon(source *Source, s *snapshot, why error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	delete(source.snapshots, s.name)
-	delete(t.named, s.name)
+	delete(source.snapshots, s.Name)
+	delete(t.named, s.Name)
 	s.err = t.explain(why)
 	close(s.taken)
 }
@@ -212,23 +286,29 @@ func (t *Table) Promise(id sandbox.ID, source *Source, result *apiv1.Result) *st
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s := newSnapshot(sandbox.ExitSnapshotName(id), source.exitKeep)
-	s.isPromised, source.promised, t.named[s.name] = true, s, s
-	return &s.name
+	s := newSnapshot(Request{Name: sandbox.ExitSnapshotName(id), Keep: source.exitKeep})
+	s.isPromised, source.promised, t.named[s.Name] = true, s, s
+	return &s.Name
 }
 
 // settle ends a snapshot's time as pending. It is lost if there is an error.
 func (t *Table) settle(s *snapshot, lost *apiv1.Error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s.state, s.err = apiv1.Snapshot_stored, lost
+	if s.err == nil { // or else it has been deleted
+		t.settleLocked(s, lost)
+	}
+}
+
+func (t *Table) settleLocked(s *snapshot, lost *apiv1.Error) {
+	s.state, s.err, s.draft, s.share = apiv1.Snapshot_stored, lost, nil, nil
 	if lost != nil {
 		s.state = apiv1.Snapshot_lost
 	}
 	if t.settled = append(t.settled, s); len(t.settled) > maxRemembered {
 		oldest := t.settled[0]
 		t.settled = t.settled[1:]
-		delete(t.named, oldest.name)
-		oldest.image = &nodev1.Image{ExpiresUs: oldest.image.GetExpiresUs()} // its source may live on
+		delete(t.named, oldest.Name)
+		oldest.image, oldest.fork = &nodev1.Image{ExpiresUs: oldest.image.GetExpiresUs()}, nil // its source may live on
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
@@ -14,6 +15,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/images/convert"
 	"github.com/swarmbox/swarmbox/internal/images/server"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -52,146 +54,149 @@ func (t *Table) TakeAtExit(source *Source, vacate func()) {
 		return
 	}
 	t.pending.Add(1)
-	defer t.Images.Hold(source.parent)()
-	taken := make(chan error)
-	go func() { taken <- t.take(s, source, t.readLast) }()
+	defer t.Images.Hold(source.mounted())()
+	source.share.hold() // as its sandbox still does
+	defer source.share.Release()
+	done := make(chan error)
+	go func() { done <- t.take(s, source, t.readLast) }()
 	var err error
 	select {
-	case err = <-taken:
+	case err = <-done:
 	case <-time.After(keepSlotFor):
 		t.unslotted.Add(1)
 		vacate()
-		err = <-taken
+		err = <-done
 		t.unslotted.Add(-1)
 	}
 	if err != nil {
-		t.Logger.Warn("a snapshot is lost", "name", s.name, "because", err)
-		why := t.explain(err)
-		if why.Code != apiv1.Error_bad_request {
-			why = sandbox.Lost("%s was lost: %s", s.name, why.Message)
-		}
-		t.settle(s, why)
+		t.lose(s, err)
 	}
 }
 
-// inTurn calls do once fewer than maxTaking are running.
-func (t *Table) inTurn(do func() error) error {
+// lose is for a snapshot whose name a client has, and whose files could not be made into an image.
+func (t *Table) lose(s *snapshot, err error) {
+	t.Logger.Warn("a snapshot is lost", "name", s.Name, "because", err)
+	why := t.explain(err)
+	if why.Code != apiv1.Error_bad_request {
+		why = sandbox.Lost("%s was lost: %s", s.Name, why.Message)
+	}
+	t.settle(s, why)
+}
+
+// turns has a token for each call of do that is running.
+type turns chan struct{}
+
+func (t turns) do(ctx context.Context, do func() error) error {
 	select {
-	case t.taking <- struct{}{}:
-		defer func() { <-t.taking }()
+	case t <- struct{}{}:
+		defer func() { <-t }()
 		return do()
-	case <-t.ctx.Done():
+	case <-ctx.Done():
 		return errFenced
 	}
 }
 
-// A newLayer stays on the disk until release is called.
+// A newLayer is pending, and stays on the disk, until release is first called.
 type newLayer struct {
 	name    *nodev1.ImageLayer
 	release func()
 }
 
-func (t *Table) makeLayer(c *changes, take cache.RoomTaker) (layer newLayer, err error) {
-	layer.name, layer.release, err = t.Images.MakeLayer(take, func(l *convert.LayerWriter) error { return c.writeTo(t.ctx, l) })
-	return layer, err
-}
-
-// copyLive makes a layer of the files of a sandbox that goes on running.
-func (t *Table) copyLive(source *Source) (layer newLayer, err error) {
-	err = t.inTurn(func() error {
-		spool, err := os.CreateTemp(t.Dir, "snapshot-")
-		if err != nil {
-			return err
-		}
-		defer spool.Close()
-		c := &changes{spool: spool, takeRoom: func(bytes int64, write func() error) error {
-			return t.Images.Disk.Take(diskspace.Snapshots, bytes, write)
-		}}
-		if err := os.Remove(spool.Name()); err != nil {
-			return err
-		}
-		if err = c.readLive(t.ctx, source.process.ReadFiles); err == nil {
-			layer, err = t.makeLayer(c, t.roomOrRefusal(c))
-		}
-		return err
-	})
-	return layer, err
-}
-
-// readLast makes a layer of the files of a sandbox that has ended, and frees them.
-func (t *Table) readLast(source *Source) (layer newLayer, err error) {
-	err = source.process.ReadLastFiles(t.ctx, func(ctx context.Context, upper *os.File) error {
-		if !t.Images.Disk.Has(diskspace.Snapshots, 0) { // those that have the turns may be waiting for room
-			source.process.TrimLastFiles()
-		}
-		return t.inTurn(func() (err error) {
-			c := &changes{upper: upper}
-			if err = c.read(ctx, upper); err == nil {
-				layer, err = t.makeLayer(c, t.roomInTheEnd(c, source.process.TrimLastFiles))
-			}
-			return err
-		})
-	})
-	if err != nil && layer.release != nil { // its scratch disk has turned out to be unsound
-		layer.release()
-	}
-	return layer, err
-}
-
-// take makes a snapshot's image, and has it stored in the background. The caller has counted it as pending.
-func (t *Table) take(s *snapshot, source *Source, read func(*Source) (newLayer, error)) error {
-	parent := source.parent
-	releaseParent := t.Images.KeepUnstored(parent)
-	image, release, err := t.makeImage(s, source, read)
+func (t *Table) makeLayer(c *changes, take cache.RoomTaker) (newLayer, error) {
+	name, release, err := t.Images.MakeLayer(take, func(l *convert.LayerWriter) error { return c.writeTo(t.ctx, l) })
 	if err != nil {
-		releaseParent()
+		return newLayer{}, err
+	}
+	return newLayer{name, sync.OnceFunc(release)}, nil
+}
+
+// taken is a snapshot's files: a share that is held, or else an image that is mounted.
+type taken struct {
+	share   *Share
+	image   *nodev1.Image
+	release func()
+}
+
+func takenAs(v *Share) taken { return taken{share: v, release: v.Release} }
+
+// take publishes a snapshot, and has it stored in the background. The caller has counted it as pending.
+func (t *Table) take(s *snapshot, source *Source, read func(*snapshot, *Source) (taken, error)) error {
+	if !source.share.hold() {
 		t.pending.Add(-1)
+		return runtime.ErrEnded
+	}
+	releaseParent := t.Images.KeepUnstored(source.mounted())
+	end := func() {
+		releaseParent()
+		source.share.Release()
+		t.pending.Add(-1)
+	}
+	files, err := read(s, source)
+	if err != nil {
+		end()
 		return err
 	}
-	expires := time.Now().Add(cmp.Or(s.keep, t.defaultKeep()))
-	image.ExpiresUs, image.Tenant = expires.UnixMicro(), parent.Tenant
-	t.mu.Lock()
-	s.image = image
-	t.mu.Unlock()
-	close(s.taken)
-
+	s.expires, s.tenant = time.Now().Add(cmp.Or(s.Keep, t.defaultKeep())), source.parent.Tenant
+	pack := func() (*nodev1.Image, error) { return files.image, nil }
+	if files.share != nil {
+		pack = t.publishShare(s, source, files.share)
+	} else {
+		t.publish(s, source, func() { s.image = s.label(files.image) })
+	}
 	pendingMetric.Inc()
 	t.busy.Go(func() {
-		defer t.pending.Add(-1)
-		defer releaseParent()
+		defer end()
 		defer pendingMetric.Dec()
-		defer release()
-		switch stamp, err := t.Images.Store(t.ctx, image, sandbox.SnapshotRoot(s.name), expires.Add(sandbox.ExpiredSnapshotKeptFor), func() { s.mayBeStored.Store(true) }); {
-		case err == nil:
-			s.stamp.Store(stamp)
-			t.settle(s, nil)
-		case t.ctx.Err() == nil:
-			t.Logger.Warn("a snapshot is lost", "name", s.name, "because", err)
-			t.settle(s, sandbox.Lost("%s was lost, since it could not be stored: %v", s.name, err))
+		defer files.release()
+		switch image, err := pack(); {
+		case err != nil && t.ctx.Err() == nil:
+			t.lose(s, err)
+		case image != nil:
+			t.store(s, image)
+			cmp.Or(files.share, source.share).noteStored()
 		}
 	})
 	return nil
 }
 
-// makeImage returns an image that is mounted. Its new layer stays on the disk until release is called.
-func (t *Table) makeImage(s *snapshot, source *Source, read func(*Source) (newLayer, error)) (image *nodev1.Image, release func(), err error) {
-	layer, err := read(source)
-	if err != nil {
-		return nil, nil, err
+func (t *Table) store(s *snapshot, image *nodev1.Image) {
+	switch stamp, err := t.Images.Store(t.ctx, image, sandbox.SnapshotRoot(s.Name), s.expires.Add(sandbox.ExpiredSnapshotKeptFor), func() { s.mayBeStored.Store(true) }); {
+	case err == nil:
+		s.stamp.Store(stamp)
+		t.settle(s, nil)
+	case t.ctx.Err() == nil:
+		t.Logger.Warn("a snapshot is lost", "name", s.Name, "because", err)
+		t.settle(s, sandbox.Lost("%s was lost, since it could not be stored: %v", s.Name, err))
 	}
-	if image, err = images.Compose(source.parent, layer.name); err != nil {
-		err = sandbox.BadRequest("%v", err)
-	} else {
-		if s.isTemplate {
-			image = images.WithConfig(image, source.templateConfig())
-		}
-		t.Images.SetMaker(image)
+}
+
+func (t *Table) compose(origin origin, parent *nodev1.Image, layer newLayer) (*nodev1.Image, error) {
+	image, err := images.Compose(parent, layer.name)
+	if err != nil {
+		return nil, sandbox.BadRequest("%v", err)
+	}
+	if origin.config != nil {
+		image = images.WithConfig(image, origin.config)
+	}
+	t.Images.SetMaker(image)
+	return image, nil
+}
+
+// makeImage takes the layer over.
+func (t *Table) makeImage(s *snapshot, source *Source, layer newLayer) (taken, error) {
+	origin := source.originOf(s)
+	image, err := origin.parentImage()
+	if err == nil {
+		image, err = t.compose(origin, image, layer)
+	}
+	if err == nil {
 		err = t.mount(image, s.isPromised)
 	}
 	if err != nil {
 		layer.release()
+		return taken{}, err
 	}
-	return image, layer.release, err
+	return taken{image: image, release: layer.release}, nil
 }
 
 // mount shows that the layers make a filesystem. Nobody can ask again for a promised snapshot, so that is tried again here.

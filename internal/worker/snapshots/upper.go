@@ -11,12 +11,14 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/images/cache"
+	"github.com/swarmbox/swarmbox/internal/images/convert"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
@@ -29,6 +31,8 @@ const (
 	// The first two are limits of images. maxTreeBytes bounds the memory that a copy takes, and has room for a million files.
 	maxDepth, maxPathBytes      = 255, 4095
 	maxTreeBytes, bytesPerEntry = 384 << 20, 320
+	// A spool leaves room for its files' holes until it has maxSpanBytes.
+	maxSpanBytes = 1 << 40
 )
 
 var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
@@ -46,6 +50,7 @@ type entry struct {
 // fileData is what the names of one regular file share.
 type fileData struct {
 	extents []extent
+	inSpool int64 // where the spool has all of it, holes and all, unless that is scattered
 }
 
 // An extent is a part of a file that is no hole. It has blocks of its own in the spool. If there is none, inSpool is its offset.
@@ -63,9 +68,13 @@ type changes struct {
 	spool, upper *os.File
 	takeRoom     cache.RoomTaker // for the spool
 	spent        []spentFile     // see room.go
+	keepsContent bool            // so none is spent
+	skipsContent bool            // so no file has extents
 
-	spooled, treeBytes atomic.Int64
-	linked             sync.Map // of *fileData, by inode number
+	isScattered                 atomic.Bool // the spool has some file without its holes, so it can be no delta
+	files, dataBytes, spanBytes atomic.Int64
+	spooled, treeBytes          atomic.Int64
+	linked                      sync.Map // of *fileData, by inode number
 
 	// See later.go.
 	mayPostpone bool
@@ -81,11 +90,18 @@ func (c *changes) read(ctx context.Context, upper *os.File) error {
 	c.postponed = nil
 	c.metBytes.Store(0)
 	c.treeBytes.Store(0)
+	c.files.Store(0)
+	c.dataBytes.Store(0)
+	c.spanBytes.Store(0)
 	c.linked.Clear()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readers)
 	group.Go(func() error { return (&walk{c, ctx, group}).visit(int(upper.Fd()), &c.root, place{}) })
 	return group.Wait()
+}
+
+func (c *changes) size() size {
+	return size{layers: 1, files: c.files.Load(), dataBytes: c.dataBytes.Load(), spanBytes: c.spanBytes.Load()}
 }
 
 type walk struct {
@@ -114,7 +130,15 @@ func (w *walk) visit(dir int, e *entry, at place) error {
 	if err := unix.Fstatat(dir, e.name, &e.stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return err
 	}
+	w.files.Add(1)
+	w.dataBytes.Add(e.stat.Blocks * 512 / max(int64(e.stat.Nlink), 1))
+	w.spanBytes.Add(min(wholeBlocks(e.stat.Size), images.MaxDiskBytes/4)) // so that the sum cannot overflow
 	switch e.kind() {
+	case unix.S_IFREG:
+		if w.skipsContent && hasNoAttributes(dir, e.name) {
+			e.data = &fileData{}
+			return nil
+		}
 	case unix.S_IFCHR, unix.S_IFBLK: // a sandbox can make no device, so it is a whiteout
 		return nil
 	case unix.S_IFLNK:
@@ -129,6 +153,13 @@ func (w *walk) visit(dir int, e *entry, at place) error {
 			func(name string, into []byte) (int, error) { return unix.Lgetxattr(path, name, into) })
 	}
 	return w.open(dir, e, at)
+}
+
+// hasNoAttributes saves opening most files. It is false if it cannot tell.
+func hasNoAttributes(dir int, name string) bool {
+	text, _ := unix.BytePtrFromString(name) // a name has no zero
+	size, _, errno := unix.Syscall6(unix.SYS_LISTXATTRAT, uintptr(dir), uintptr(unsafe.Pointer(text)), unix.AT_SYMLINK_NOFOLLOW, 0, 0, 0)
+	return errno == 0 && size == 0
 }
 
 func (w *walk) open(dir int, e *entry, at place) error {
@@ -157,7 +188,7 @@ func (w *walk) open(dir int, e *entry, at place) error {
 			return nil
 		}
 	}
-	if w.postpone(fd, e, at.path) {
+	if w.skipsContent || w.postpone(fd, e, at.path) {
 		return nil
 	}
 	return w.readFile(fd, e)
@@ -226,31 +257,51 @@ func (w *walk) readDirectory(fd int, dir *entry, at place) error {
 }
 
 func (w *walk) readFile(fd int, e *entry) error {
+	isInOnePiece := w.spool != nil && w.spooled.Load()+e.stat.Size <= maxSpanBytes
+	if isInOnePiece {
+		e.data.inSpool = w.reserve(e.stat.Size)
+	} else {
+		w.isScattered.Store(true)
+	}
 	for end := int64(0); end < e.stat.Size; {
-		start, err := unix.Seek(fd, end, unix.SEEK_DATA)
-		if errors.Is(err, unix.ENXIO) {
-			return nil
-		}
-		if err == nil {
-			end, err = unix.Seek(fd, start, unix.SEEK_HOLE)
-		}
-		if err != nil {
+		part, err := nextExtent(fd, &e.stat, end)
+		if err != nil || part.bytes == 0 {
 			return err
 		}
 		if err := w.grow(bytesPerEntry / 8); err != nil {
 			return err
 		}
-		part := extent{offset: start, bytes: end - start, inSpool: start}
-		if w.spool != nil {
-			padded := wholeBlocks(part.bytes)
-			part.inSpool = w.spooled.Add(padded) - padded
+		if part.inSpool = e.data.inSpool + part.offset; w.spool != nil {
+			if !isInOnePiece {
+				part.inSpool = w.reserve(part.bytes)
+			}
 			if err := w.copy(fd, part); err != nil {
 				return err
 			}
 		}
-		e.data.extents = append(e.data.extents, part)
+		e.data.extents, end = append(e.data.extents, part), part.offset+part.bytes
 	}
 	return nil
+}
+
+// reserve returns where in the spool so many bytes may go.
+func (w *walk) reserve(bytes int64) int64 {
+	return convert.DeltaHeadBytes + w.spooled.Add(wholeBlocks(bytes)) - wholeBlocks(bytes)
+}
+
+// nextExtent has no bytes if there is none.
+func nextExtent(fd int, stat *unix.Stat_t, from int64) (extent, error) {
+	if stat.Size <= images.ChunkBytes && stat.Blocks*512 >= stat.Size { // any hole would save too little to look for
+		return extent{bytes: stat.Size}, nil
+	}
+	start, err := unix.Seek(fd, from, unix.SEEK_DATA)
+	if errors.Is(err, unix.ENXIO) {
+		return extent{}, nil
+	} else if err != nil {
+		return extent{}, err
+	}
+	end, err := unix.Seek(fd, start, unix.SEEK_HOLE)
+	return extent{offset: start, bytes: end - start}, err
 }
 
 func (w *walk) copy(fd int, part extent) error {

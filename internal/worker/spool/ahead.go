@@ -97,7 +97,7 @@ func (s *Spool) SendAhead() {
 
 // ShipAhead runs until ctx ends. Its connections should not be Ship's, whose buffers may be full.
 func (s *Spool) ShipAhead(ctx context.Context, to Shipping) {
-	sh := &shipper{Shipping: to, spool: s, env: s.env, route: newRoute(to.Worker)}
+	sh := &shipper{Shipping: to, spool: s, env: s.env, route: newRoute(to.Worker, s.env)}
 	for ctx.Err() == nil {
 		allRead := s.readInherited(ctx)
 		// After a failure one result goes alone, or a fleet would send whole batches all through an outage.

@@ -5,6 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/async/backoff"
+	"github.com/swarmbox/swarmbox/internal/async/env"
 )
 
 const (
@@ -16,7 +19,7 @@ const (
 	maxBackoff     = 3 * time.Second
 	// goHomeAfter is how long a worker stays with another collector than its own.
 	goHomeAfter    = 30 * time.Second
-	warnAtFailures = 6
+	warnAtFailures = 8
 	// minBatchBytes is how far a batch shrinks while it keeps failing.
 	minBatchBytes = 64 << 10
 )
@@ -30,12 +33,13 @@ type route struct {
 	timeout     time.Duration
 	turnTimeout time.Duration
 	batchBytes  int
-	jitter      *rand.Rand
+	pauses      backoff.Backoff
 }
 
-func newRoute(worker string) route {
-	jitter := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(worker))), 0))
-	return route{home: jitter.Uint32(), timeout: minShipTimeout, turnTimeout: minTurnTimeout, batchBytes: bufferBytes, jitter: jitter}
+func newRoute(worker string, e env.Env) route {
+	home := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(worker))), 0)).Uint32()
+	pauses := backoff.Backoff{First: minBackoff, Longest: maxBackoff, Env: e}
+	return route{home: home, timeout: minShipTimeout, turnTimeout: minTurnTimeout, batchBytes: bufferBytes, pauses: pauses}
 }
 
 func (r *route) pick(collectors []string, now time.Time) (address string, ok bool) {
@@ -50,9 +54,8 @@ func (r *route) pick(collectors []string, now time.Time) (address string, ok boo
 
 // failed moves on to the next collector, and returns how long to wait first.
 func (r *route) failed(now time.Time) time.Duration {
-	backoff := min(minBackoff<<min(r.failures, 10), maxBackoff)
 	r.detour, r.failedAt, r.failures = r.detour+1, now, r.failures+1
-	return backoff/2 + time.Duration(r.jitter.Int64N(int64(backoff/2)))
+	return r.pauses.Next()
 }
 
 // waited lengthens the timeout after a long wait, so that a slow store still makes progress.
@@ -71,5 +74,6 @@ func (r *route) shrink() { r.batchBytes = max(r.batchBytes/2, minBatchBytes) }
 func (r *route) succeeded(took time.Duration) {
 	r.batchBytes = min(2*r.batchBytes, bufferBytes)
 	r.failures, r.timeout = 0, minShipTimeout
+	r.pauses.Reset()
 	r.waited(took)
 }

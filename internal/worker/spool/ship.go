@@ -70,7 +70,7 @@ type batch struct {
 // Ship sends recorded results to collectors, oldest first, until ctx ends. It deletes them only
 // once they are acknowledged. Only one call may run at a time.
 func (s *Spool) Ship(ctx context.Context, to Shipping) {
-	sh := &shipper{Shipping: to, spool: s, env: s.env, route: newRoute(to.Worker)}
+	sh := &shipper{Shipping: to, spool: s, env: s.env, route: newRoute(to.Worker, s.env)}
 	for sh.awaitWork(ctx) {
 		small := s.Bytes() < lingerBelowBytes
 		sh.catchingUp = sh.route.failures > 0 || sh.catchingUp && !small

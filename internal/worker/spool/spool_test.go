@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/results/shipment"
 	"github.com/swarmbox/swarmbox/internal/rpc/rpctest"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -336,7 +337,7 @@ func TestRouteSpreadsWorkersAndBringsThemHome(t *testing.T) {
 	collectors, now := []string{"a", "b"}, time.Now()
 	homes := map[string]int{}
 	for i := range 1000 {
-		r := newRoute(fmt.Sprint("worker-", i))
+		r := newRoute(fmt.Sprint("worker-", i), env.Env{})
 		home, _ := r.pick(collectors, now)
 		homes[home]++
 		require.LessOrEqual(t, r.failed(now), minBackoff)

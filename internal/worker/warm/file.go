@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,14 +15,23 @@ import (
 const fileName, hugePage = "swarmbox-template", 2 << 20
 
 // newFile returns a file that has the restorer, and is ready for the saved process.
-func newFile(cacheDir string) (*os.File, error) {
-	restorer, err := guest.Restorer.Executable(cacheDir)
+func newFile(cacheDir string, r recipe) (*os.File, error) {
+	restorer, err := guest.WithImports(guest.Restorer, cacheDir, r.modules, r.mostColdMiB(), time.Now().Add(-clockTick))
 	if err != nil {
 		return nil, err
 	}
 	head := make([]byte, guest.ImageAt)
 	copy(head, restorer)
 	return memoryFile(fileName, head)
+}
+
+// newImporter returns the file for a job that runs cold.
+func newImporter(cacheDir string, r recipe) (*os.File, error) {
+	importer, err := guest.WithImports(guest.Importer, cacheDir, r.modules, r.mostColdMiB(), time.Now().Add(-clockTick))
+	if err != nil {
+		return nil, err
+	}
+	return memoryFile("swarmbox-importer", importer) // it is the job's alone, so it needs no seal
 }
 
 // seal makes a file that has been written unchangeable, and returns its size.

@@ -21,9 +21,9 @@ import (
 const (
 	makeWithin        = 30 * time.Second
 	maxComplaintBytes = 16 << 10
-	// A template may take one part in jobShare of its job's memory_mib. A warm job is not charged for the pages that it only
-	// reads, so this bounds how much more room it has than a cold one.
-	jobShare = 4
+	// A template may take one part in jobShare of its job's memory_mib. A cold job's imports may take one in coldShare, or it
+	// goes without them. That is more, so no job that could be warm does.
+	jobShare, coldShare = 4, 3
 
 	saverPath, manifestPath, imagePath = "/dev/shm/saver.so", "/dev/shm/manifest", "/dev/shm/image"
 )
@@ -61,7 +61,7 @@ func (ts *Templates) make(ctx context.Context, in runtime.Enclosure, r recipe) (
 			t.close()
 		}
 	}()
-	if t.file, err = newFile(ts.cfg.Dir); err != nil {
+	if t.file, err = newFile(ts.cfg.Dir, r); err != nil {
 		return nil, err
 	}
 	idle := r.sandbox.CloneVT()
@@ -172,7 +172,7 @@ func copyFile(ctx context.Context, to io.Writer, p runtime.Process, path string,
 func (t *template) try(ctx context.Context, in runtime.Enclosure, r recipe) error {
 	spec := r.sandbox.CloneVT()
 	spec.Command = slices.Concat(r.interpreter, []string{"-c", fmt.Sprintf("with open('/proc/self/maps') as maps: print(%q in maps.read())", fileName)})
-	result, err := run(runtime.WithTemplate(ctx, t.file), in, spec, nil)
+	result, err := run(runtime.WithLibrary(ctx, runtime.Library{File: t.file, IsTemplate: true}), in, spec, nil)
 	if err == nil && (result.ExitCode != 0 || string(result.Stdout) != "True\n" || len(result.Stderr) > 0) {
 		err = fmt.Errorf("it cannot be restored (%d, %q)", result.ExitCode, lastLine(result.Stderr))
 	}

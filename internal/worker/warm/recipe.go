@@ -34,6 +34,8 @@ type recipe struct {
 
 type key [sha256.Size]byte
 
+func (r recipe) mostColdMiB() int64 { return int64(r.sandbox.MemoryMib) / coldShare }
+
 // recipeOf fails if no template could serve the job. The spec's image has been applied to it.
 func recipeOf(spec *sandbox.Spec) (recipe, error) {
 	interpreter, err := interpreterOf(spec.Command)
@@ -42,6 +44,9 @@ func recipeOf(spec *sandbox.Spec) (recipe, error) {
 	}
 	image, env := sandbox.PinnedImage(spec), map[string]string{}
 	maps.Copy(env, image.GetConfig().GetEnv())
+	if _, found := env["LD_PRELOAD"]; found {
+		return recipe{}, errors.New("its image sets LD_PRELOAD")
+	}
 	for name, value := range spec.Env {
 		if settingName.MatchString(name) {
 			env[name] = value
@@ -62,6 +67,16 @@ func recipeOf(spec *sandbox.Spec) (recipe, error) {
 			TimeoutS: makeWithin.Seconds(), MaxResultBytes: maxComplaintBytes,
 		},
 	}, nil
+}
+
+// fixHashSeed gives a job the seed that its template has, whether or not it starts from one.
+func fixHashSeed(spec *sandbox.Spec) {
+	const name = "PYTHONHASHSEED"
+	if _, found := spec.Env[name]; !found {
+		env := map[string]string{name: "0"} // a snapshot's record shares the old map
+		maps.Copy(env, spec.Env)
+		spec.Env = env
+	}
 }
 
 // interpreterOf returns the part of a command that comes before its script, -c, -m or -.

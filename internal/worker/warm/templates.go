@@ -2,7 +2,7 @@
 //
 // A template is made in an ordinary sandbox, and is then only a sealed file. A job is an ordinary sandbox too, whose program maps
 // that file when it starts. So nothing here has, or gives, any privilege. A job for which there is no template, or that might
-// behave otherwise in it, runs cold. See docs/preload.md and journal/warm-python.md.
+// behave otherwise in it, runs cold: in a new interpreter, which first makes the same imports, outside its limits. See docs/preload.md and journal/warm-python.md.
 package warm
 
 import (
@@ -27,7 +27,7 @@ const (
 	// Templates may take one part in workerShare of a worker's memory.
 	workerShare = 4
 	idleAfter   = 20 * time.Second
-	// The jobs of a template share its hash seed and addresses. So it is replaced once it has cost each of them only
+	// The jobs of a template share its addresses. So it is replaced once it has cost each of them only
 	// renewalCPU, or else after renewAfter. If it cannot be, it is dropped after maxAge.
 	renewalCPU, renewAfter, maxAge = 500 * time.Microsecond, time.Minute, 2 * time.Minute
 	// After a failure, a recipe rests for restFactor times as long as that took, and at least minRest.
@@ -90,19 +90,26 @@ type Job struct {
 	entry       *entry    // nil if no template could serve it
 	template    *template // nil if it runs cold
 	whyCold     error
+	imports     bool  // its modules, first
+	heldMiB     int64 // for those, if it runs cold
 	hasRun      atomic.Bool
 }
 
-// Begin finds a template for a spec that is about to start. It never waits for one. The job must be ended.
+// Begin finds a template for a spec that is about to start. It never waits for one, and may add to the spec's variables. The job must be ended.
 func (ts *Templates) Begin(incarnation context.Context, in runtime.Enclosure, spec *sandbox.Spec) *Job {
 	if len(spec.Preload) == 0 {
 		return nil
 	}
+	fixHashSeed(spec)
 	j := &Job{templates: ts, incarnation: incarnation, enclosure: in, whyCold: ts.unable}
 	if j.whyCold == nil {
 		j.recipe, j.whyCold = recipeOf(spec)
 	}
 	if j.whyCold == nil {
+		j.whyCold = checkProgram(spec, j.recipe)
+	}
+	if j.whyCold == nil {
+		j.imports = true
 		j.entry, j.template, j.whyCold = ts.take(j.recipe.key)
 	}
 	if j.whyCold == nil {
@@ -204,12 +211,27 @@ func (ts *Templates) YieldTo(spec *sandbox.Spec) {
 	}
 }
 
-// Context returns the context with which to start the job.
-func (j *Job) Context(ctx context.Context) context.Context {
-	if j == nil || j.template == nil {
-		return ctx
+// Start calls start with the context that the job needs.
+func (j *Job) Start(ctx context.Context, start func(context.Context) (runtime.Process, error)) (runtime.Process, error) {
+	if j == nil || !j.imports {
+		return start(ctx)
 	}
-	return runtime.WithTemplate(ctx, j.template.file)
+	if j.template != nil {
+		return start(runtime.WithLibrary(ctx, runtime.Library{File: j.template.file, IsTemplate: true}))
+	}
+	importer, err := newImporter(j.templates.cfg.Dir, j.recipe)
+	if err != nil {
+		return nil, err
+	}
+	defer importer.Close()
+	return start(runtime.WithLibrary(ctx, runtime.Library{File: importer, HoldMemory: j.holdMemory}))
+}
+
+// holdMemory takes what a cold job's imports use from the worker's capacity, as a template's memory is.
+func (j *Job) holdMemory(takenMiB int64) int64 {
+	j.heldMiB = min(takenMiB, j.recipe.mostColdMiB())
+	j.templates.cfg.Hold(j.heldMiB)
+	return j.heldMiB
 }
 
 // Explain says in the job's result why it ran cold, if it did.
@@ -243,6 +265,9 @@ func (j *Job) End(vacate func()) {
 		return
 	}
 	j.leaveTemplate()
+	if j.heldMiB > 0 {
+		j.templates.cfg.Hold(-j.heldMiB)
+	}
 	if j.entry == nil || !j.hasRun.Load() || !j.templates.beginMaking(j.recipe.key, j.entry) {
 		vacate()
 		return

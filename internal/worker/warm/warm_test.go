@@ -5,6 +5,9 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"os/exec"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,12 +47,11 @@ func TestATemplateIsOfOneTenantAndHasNothingOfAJobs(t *testing.T) {
 	}
 }
 
-func TestAJobsFilesAndTextMustNotChangeItsImports(t *testing.T) {
-	m, err := parseManifest("directory /app\x00variable LEVEL\x00entry link\x00module re\x00path /app\x00path /app/conf/a.json\x00searched /app/.local/lib\x00submodule urllib.parse\x00")
+func TestAJobsFilesMustNotChangeItsImports(t *testing.T) {
+	m, err := parseManifest("directory /app\x00variable LEVEL\x00entry link\x00module re\x00path /app\x00path /app/conf/a.json\x00searched /app/.local/lib\x00")
 	require.NoError(t, err)
 	for name, fits := range map[string]bool{
 		"main.py": true, "re.txt": true, "conf/b.json": true, "data/re/a.txt": true,
-		"tests/re.py": false, "src/re/__init__.py": false,
 		"re.py": false, "./re/__init__.py": false, "link/x": false, "conf/a.json": false, ".local/lib/x.pth": false,
 	} {
 		spec := job()
@@ -57,13 +59,51 @@ func TestAJobsFilesAndTextMustNotChangeItsImports(t *testing.T) {
 		r, _ := recipeOf(spec)
 		require.Equal(t, fits, m.check(spec, r) == nil, name)
 	}
-	for text, fits := range map[string]bool{
-		"import os, urllib.parse\nurllib.parse.quote": true, "from urllib.parse import quote": true, "ast.parse": true,
-		"import urllib\nurllib.parse.quote": false, "import urllib as u; u.parse": false, "import urllib # import urllib.parse": false,
-		"os.environ['OTHER'] = 'x'; sys.path.append('.')": true, "os.environ['LEVEL'] = '2'": false, "sys.path.insert(0, 'lib')": false,
+}
+
+func TestAJobThatPreparesForItsImportsGoesWithoutItsPreload(t *testing.T) {
+	for file, keeps := range map[[2]string]bool{
+		{"main.py", "import numpy, os; os.environ['LEVEL'] = '2'; sys.path.append('.')"}: true,
+		{"main.py", "os.environ['LEVEL'] == '2'; import numpy"}:                          true,
+		{"main.py", "os.environ['LEVEL'] = '2'; import numpy"}:                           false,
+		{"lib/a.py", "os.environ.setdefault('LEVEL', '2'); from numpy import e"}:         false,
+		{"main.py", "sys.path.insert(0, 'lib')"}:                                         false,
+		{"tests/numpy.py", ""}:                                                           false, {"src/numpy/__init__.py", ""}: false, {"numpy.txt", "sys.path = []"}: true,
 	} {
-		require.Equal(t, fits, m.checkText([]byte(text), new(maxProgramBytes)) == nil, text)
+		spec := job()
+		spec.Files = []*apiv1.File{{Path: file[0], Content: []byte(file[1])}}
+		r, _ := recipeOf(spec)
+		require.Equal(t, keeps, checkProgram(spec, r) == nil, file)
 	}
+	apart := program{[]byte("import numpy"), []byte("os.environ['LEVEL'] = '2'")}
+	require.Error(t, apart.checkPreparations([]string{"numpy"}))
+}
+
+func TestAJobWhoseFileCouldRunAsPythonStartsGoesWithoutItsPreload(t *testing.T) {
+	for fileAndPath, keeps := range map[[2]string]bool{
+		{"main.py", ""}: true, {"main.py", "/opt"}: true, {"model.pth", ""}: true, {"library/a.py", "lib"}: true,
+		{"main.py", "."}: false, {"main.py", "/opt:"}: false, {"lib/os.py", "/work/lib/"}: false,
+		{"x/sitecustomize.py", ""}: false, {".local/lib/python3.11/site-packages/a.pth", ""}: false,
+	} {
+		spec := job()
+		spec.Files, spec.Env = []*apiv1.File{{Path: fileAndPath[0]}}, map[string]string{"PYTHONPATH": fileAndPath[1]}
+		r, _ := recipeOf(spec)
+		require.Equal(t, keeps, checkProgram(spec, r) == nil, fileAndPath)
+	}
+}
+
+// The file of a template that has no saved process stands in for one whose libraries have changed.
+func TestAJobThatCannotBeRestoredStillImportsFirst(t *testing.T) {
+	longest := slices.Repeat([]string{strings.Repeat("x", sandbox.MaxNameBytes)}, sandbox.MaxPreload)
+	longest[0] = "xml.dom"
+	template, err := newFile(t.TempDir(), recipe{modules: longest, sandbox: job()})
+	require.NoError(t, err)
+	defer template.Close()
+	python := exec.Command("/usr/bin/python3", "-c", "import os, xml; print(xml.dom.__name__, 'LD_' in str(os.environ), os.path.exists('/proc/self/fd/3'))")
+	python.Env, python.ExtraFiles = []string{"LD_AUDIT=/proc/self/fd/3"}, []*os.File{template}
+	printed, err := python.CombinedOutput()
+	require.NoError(t, err, string(printed))
+	require.Equal(t, "xml.dom False False\n", string(printed))
 }
 
 func TestAChangeOnTheHostEndsATemplate(t *testing.T) {
@@ -128,7 +168,7 @@ func TestATemplatesLife(t *testing.T) {
 
 func TestASealedTemplateCannotChange(t *testing.T) {
 	dir := t.TempDir()
-	file, err := newFile(dir)
+	file, err := newFile(dir, recipe{sandbox: job()})
 	require.NoError(t, err)
 	defer file.Close()
 	memoryMiB, err := seal(file, dir)

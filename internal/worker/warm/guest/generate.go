@@ -10,7 +10,7 @@ import (
 )
 
 func main() {
-	if err := errors.Join(guest.Saver.Generate(), guest.Restorer.Generate(), guest.Gatherer.Generate()); err != nil {
+	if err := errors.Join(guest.Saver.Generate(), guest.Restorer.Generate(), guest.Importer.Generate(), guest.Gatherer.Generate()); err != nil {
 		log.Fatal(err)
 	}
 }

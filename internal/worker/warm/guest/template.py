@@ -1,6 +1,6 @@
 """The Python half of a template. src/python.c calls load and describe in it, and begin_job and end_job in each job.
 
-It is no module, and leaves in sys.modules only what the preloaded modules import.
+It follows imports.py. It is no module, and leaves in sys.modules only what the preloaded modules import.
 """
 
 import builtins
@@ -30,9 +30,6 @@ Generator = type(_ for _ in ())
 # The standard library's callbacks that only take a dead object out of a collection.
 FORGETTERS = {"_destroy", "_removeHandlerRef", "WeakSet.__init__.<locals>._remove"}
 FORGETTERS |= {f"Weak{kind}Dictionary.__init__.<locals>.remove" for kind in ("Key", "Value")}
-# sympy imports these at its first sum or simplify, which would cost every job 50 ms or more.
-SYMPYS_LATE_IMPORTS = "sympy.tensor.tensor", "sympy.sets.setexpr", "sympy.physics.units"
-NAMES_ONLY = bytes(byte if chr(byte).isalnum() or chr(byte) == "_" else ord(" ") for byte in range(256))  # for bytes.translate
 Mark = type("Mark", (), {})
 
 marks: list = []  # one object that is known to be the job's
@@ -43,13 +40,6 @@ unseeded: list = []  # the generators of random numbers that a new interpreter w
 def refuse(why: str) -> None:
     os.write(2, why.encode())
     os._exit(1)
-
-
-def import_all(modules: list) -> None:
-    for name in modules:
-        __import__(name)
-    for name in SYMPYS_LATE_IMPORTS if "sympy" in sys.modules else ():
-        __import__(name)
 
 
 def generators() -> list:
@@ -79,7 +69,7 @@ class Spy:
 
     def __init__(self) -> None:
         self.importing: list = []
-        self.found: dict = {"modules": set(), "submodules": set(), "variables": set(), "paths": set(), "listed": set()}
+        self.found: dict = {"modules": set(), "variables": set(), "paths": set(), "listed": set()}
         bootstrap, environment = sys.modules["_frozen_importlib"], type(os.environ)
         self.find_and_load, bootstrap._find_and_load = bootstrap._find_and_load, self.on_import
         self.watch(environment, "__getitem__", lambda _, name: self.found["variables"].add(os.fsdecode(name)))
@@ -107,10 +97,6 @@ class Spy:
 
     def on_import(self, name: str, importer: object) -> object:
         self.found["modules"].add(name.partition(".")[0])
-        if any(name.startswith(outer + ".") for outer in self.importing):  # it comes with its package
-            self.found["submodules"].discard(name)
-        elif "." in name:
-            self.found["submodules"].add(name)
         self.importing.append(name)
         try:
             return self.find_and_load(name, importer)
@@ -223,6 +209,7 @@ def load(names: str, at_exit: object) -> None:
     # When atexit lets go of the argument, Python's collector gets the template's objects back, to finalize them.
     atexit.register(at_exit, type("Thaw", (), {"__del__": gc.unfreeze})())
     before = process_state()
+    note_request(modules)
     import_all(modules)
     for what, state in process_state().items():
         if state != before[what]:
@@ -232,13 +219,6 @@ def load(names: str, at_exit: object) -> None:
     unseeded.extend(each for each, state in own if state not in rehearsed)
     if any(rehearsed[state] for state in rehearsed.keys() - {state for _, state in own}):
         refuse("a module draws a random number when it is imported")
-
-
-def is_lazy(submodule: str) -> bool:
-    """Says whether its package imports it at its first use, as numpy does numpy.random."""
-    package, _, name = submodule.rpartition(".")
-    names = getattr(sys.modules.get(package), "__dict__", {})
-    return "__getattr__" in names and name in names.get("__all__", ())
 
 
 def describe(manifest: str, asked: bytes) -> None:
@@ -256,15 +236,12 @@ def describe(manifest: str, asked: bytes) -> None:
     forms = os.path.abspath, os.path.realpath
     entries = {
         "variable": rehearsal.pop("variables") | set(os.fsdecode(asked).split()),
-        "submodule": [name for name in rehearsal.pop("submodules") if name in sys.modules and not is_lazy(name)],
-        "module": rehearsal["modules"],
+        "module": rehearsal.pop("modules"),
         "path": {form(path) for path in set(paths) for form in forms},
         "searched": {form(path) for path in set(searched) for form in forms},
         "directory": [os.getcwd()],
         "entry": os.listdir(),
     }
-    rehearsal["variables"] = [os.fsencode(name) for name in entries["variable"]]
-    rehearsal["submodules"] = [os.fsencode(name) for name in entries["submodule"]]
     with open(manifest, "wb") as out:
         out.writelines(os.fsencode(f"{kind} {value}\0") for kind, values in entries.items() for value in values)
     sys.stdout.flush()
@@ -272,42 +249,6 @@ def describe(manifest: str, asked: bytes) -> None:
     del searched, sources, paths, entries, out, maps
     gc.collect()
     gc.freeze()  # or a job's first full collection would copy every page
-
-
-def is_shadowed(program: str) -> bool:
-    """Says whether the directory that Python is about to put first in sys.path has a module that was preloaded."""
-    directory = "."
-    if program not in ("-c", "-m", "-", ""):
-        if not os.path.isfile(program) or program.endswith((".zip", ".pyz")):
-            return True
-        if "/" in program or os.path.islink(program):
-            directory = os.path.dirname(os.path.realpath(program))
-    names = [name for name in os.listdir(directory) if "." not in name or name.endswith((".py", ".pyc", ".so"))]
-    return any(name.partition(".")[0] in rehearsal["modules"] for name in names)
-
-
-def prepares_its_imports(script: str) -> bool:
-    """Does what checkText does in ../manifest.go, since the worker never sees a script that is in the image."""
-    most_bytes = 1 << 20
-    if not os.path.isfile(script):
-        return False
-    with open(script, "rb") as file:
-        text = file.read(min(os.path.getsize(script), most_bytes + 1))
-    packed = b"".join(text.split())
-    uses_of_path = packed.split(b"sys.path")[1:]
-    if len(text) > most_bytes or any(use.lstrip(b"[-0123456789:]").startswith((b".insert", b"=")) for use in uses_of_path):
-        return True
-    if b"environ" in text or b"putenv" in text:
-        words = set(text.translate(NAMES_ONLY).split())
-        if not words.isdisjoint(rehearsal["variables"]):
-            return True
-    mentioned = [name for name in rehearsal["submodules"] if name.partition(b".")[0] in text and name[name.rindex(b".") :] in text]
-    return not all(any(before + name in packed for before in (b"import", b"from", b",")) for name in mentioned)
-
-
-def is_imported_submodule(name: str) -> bool:
-    """Says whether runpy would warn of that, as it runs this module."""
-    return ("." in name and name in sys.modules) or name + ".__main__" in sys.modules
 
 
 def reseed() -> None:
@@ -327,12 +268,8 @@ def reseed() -> None:
 
 
 def begin_job(argv: list, command: list, environment: list) -> bool:
-    """Makes this the job's own interpreter. If it returns False, or raises, the job runs cold."""
-    if is_shadowed(argv[0]):
-        return False
-    if argv[0] == "-m" and is_imported_submodule(command[-len(argv)]):
-        return False
-    if prepares_its_imports(command[-len(argv)].replace(".", "/") + ".py" if argv[0] == "-m" else argv[0]):
+    """Makes this the job's own interpreter. If it returns False, or raises, the job runs without preload."""
+    if opts_out(argv, command) or conflicts(argv, command):
         return False
     sys.argv[:] = argv
     marks.append(Mark())

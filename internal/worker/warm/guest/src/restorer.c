@@ -1,15 +1,18 @@
 // The restorer turns a Python that has just been executed into a copy of a template's. The dynamic linker loads it, as
 // LD_AUDIT, before any library. So it has no C library, and no right that the job's program lacks.
-// Whatever goes wrong, it executes the same command again, cold.
+// If anything but a clash of addresses goes wrong, it executes the same command again, cold, with this file as its importer.
 #if defined(RESTORER) && defined(__x86_64__)
 #include "layout.h"
+#include "importer.h"
 #include <asm/prctl.h>
 #include <elf.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <time.h>
 
+#define RESTORER_VARIABLE "LD_AUDIT=/proc/self/fd/"
 #define TOP_OF_MEMORY 0x7ffffffff000
 // The kernel maps 128 KiB below a new process's arguments, and keeps 1 MiB free below a stack.
 enum { NEW_STACK_BYTES = 256 << 10, STACK_GAP_BYTES = 1280 << 10 };
@@ -29,22 +32,35 @@ static long call(long number, const long arguments[6]) {
 static struct arrival arrival;
 static struct image image;
 static int template;
+static char **own_variable, *restorer, importer[48] = IMPORTER_VARIABLE; // its place in the environment, its value, and that for a cold start
 
-static void require(bool holds) {
-    if (holds) return;
+static void execute_with(char *variable) {
+    *own_variable = variable;
+    CALL(fcntl, template, F_SETFD, 0);
     CALL(execve, (long)arrival.executable, (long)arrival.argv, (long)arrival.environment);
     CALL(exit_group, 127);
+}
+
+static void require(bool holds) {
+    if (!holds) execute_with(importer);
+}
+
+// Another exec draws other addresses. A host that does not draw them is found out by the CPU time, which outlasts an exec.
+static void avoid_clash(void) {
+    enum { RETRY_NS = 100 * 1000 * 1000 };
+    struct timespec used;
+    CALL(clock_gettime, CLOCK_PROCESS_CPUTIME_ID, (long)&used);
+    execute_with(used.tv_sec == 0 && used.tv_nsec < RETRY_NS ? restorer : importer);
 }
 
 static uint64_t page_of(const void *address) { return (uint64_t)address & -PAGE; }
 static bool overlap(struct span a, struct span b) { return a.start < b.end && b.start < a.end; }
 
 // Takes our own variable, which is the last, out of the environment. Returns the address of the vDSO.
-static uint64_t look_around(int argc, char **argv, char **environment) {
-    arrival = (struct arrival){.argc = argc, .argv = argv, .environment = environment};
-    char **last = environment;
-    while (last[1]) last++;
-    for (const char *c = *last; *c; c++) template = *c == '/' ? 0 : template % 100000000 * 10 + *c - '0';
+static uint64_t look_around(void) {
+    char **last = own_variable, *digit = importer + sizeof IMPORTER_VARIABLE - 1;
+    for (const char *c = *last + sizeof RESTORER_VARIABLE - 1; *c; c++) template = template * 10 + (*digit++ = *c) - '0';
+    restorer = *last;
     *last = 0;
     CALL(fcntl, template, F_SETFD, FD_CLOEXEC);
     uint64_t vdso = 0;
@@ -54,7 +70,7 @@ static uint64_t look_around(int argc, char **argv, char **environment) {
     }
     const char *top = arrival.executable; // only a null pointer lies above it
     while (*top) top++;
-    arrival.stack = (struct span){page_of(argv) - NEW_STACK_BYTES, page_of(top) + PAGE};
+    arrival.stack = (struct span){page_of(arrival.argv) - NEW_STACK_BYTES, page_of(top) + PAGE};
     arrival.restorer = (struct span){page_of(__ehdr_start), page_of(_end + PAGE - 1)};
     return vdso;
 }
@@ -115,7 +131,8 @@ static void make_room(uint64_t vdso) {
     for (struct region *region = image.regions; region < image.regions + image.count; region++) {
         struct span wanted = region->at;
         if (region->source == STACK) wanted.start -= STACK_GAP_BYTES + arrival.stack.end - arrival.stack.start;
-        for (int i = 0; i < KEPT; i++) require(!overlap(wanted, kept[i]));
+        for (int i = 0; i < KEPT; i++)
+            if (overlap(wanted, kept[i])) avoid_clash();
     }
     // The kernel writes to a thread's rseq area, and kills it if that has gone.
     uint64_t thread_pointer = 0;
@@ -131,7 +148,10 @@ static void make_room(uint64_t vdso) {
 }
 
 __attribute__((constructor)) static void become_template(int argc, char **argv, char **environment) {
-    uint64_t vdso = look_around(argc, argv, environment);
+    for (own_variable = environment; own_variable[1];) own_variable++;
+    if (!starts_with(*own_variable, RESTORER_VARIABLE)) return prepare_imports();
+    arrival = (struct arrival){.argc = argc, .argv = argv, .environment = environment};
+    uint64_t vdso = look_around();
     read_image();
     static struct stat executable;
     require(CALL(stat, (long)"/proc/self/exe", (long)&executable) == 0);
