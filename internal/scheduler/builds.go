@@ -15,7 +15,7 @@ import (
 
 // Build implements the API. The builder is a client of the cluster, which runs here so that no other language needs one.
 func (s *Scheduler) Build(req *apiv1.BuildRequest, out apiv1.Swarmbox_BuildServer) error {
-	if err := s.cfg.PermitNetwork.Permit(req.AllowNetwork); err != nil {
+	if err := cmp.Or(s.cfg.PermitNetwork.Permit(req.AllowNetwork), sandbox.CheckIsolation(req.Isolation)); err != nil {
 		return err
 	}
 	return build.Run(out.Context(), buildCluster{s}, req, out.Send)
@@ -55,9 +55,9 @@ func (s *Scheduler) prepareBuilt(ctx context.Context, name string) (*apiv1.Image
 	return &apiv1.Image{Name: name, Ready: true, Digest: found.Image.Digest, Config: found.Image.Config}, nil
 }
 
-func (s *Scheduler) removeBuilt(ctx context.Context, name, key string) error {
-	root := sandbox.BuiltRoot(tenants.Of(ctx), name)
-	_, err := buildCluster{s}.Step(ctx, &nodev1.BuildStepRequest{Root: root, Replace: true, Key: key})
+func (s *Scheduler) removeBuilt(ctx context.Context, req *apiv1.RemoveImageRequest) error {
+	root := sandbox.BuiltRoot(tenants.Of(ctx), req.Image)
+	_, err := buildCluster{s}.Step(ctx, &nodev1.BuildStepRequest{Root: root, Replace: true, Key: req.Key, BeganUs: req.BeganUs})
 	s.noteSnapshot(root, &nodev1.FoundSnapshot{}, err)
 	return err
 }

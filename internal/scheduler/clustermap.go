@@ -70,7 +70,7 @@ func (s *Scheduler) hearMap(m *nodev1.ClusterMap) error {
 
 // seekMapIn asks a cell that the flags say was added, until the scheduler has a map. The first cells may all be down.
 func (s *Scheduler) seekMapIn(ctx context.Context, cell uint32) {
-	for s.Map() == nil && ctxtime.Sleep(ctx, rewatchWait) {
+	for pauses := rewatchPauses; s.Map() == nil && pauses.Wait(ctx); {
 		news, _ := s.directory.Cell(cell).ReadCurrentMap(ctx, 0)
 		_ = s.hearMap(news.GetMap()) // an error stops the scheduler
 	}

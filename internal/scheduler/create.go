@@ -60,6 +60,8 @@ type create struct {
 	dispatch.Create
 	index  uint32
 	answer *apiv1.Answer
+	// overdue says that its winner is doubtful, and that the ledger can say nothing of it until it hears from its worker or gives that up.
+	overdue bool
 }
 
 // createAll sends one answer for each request, as they come, unless it fails as a whole.
@@ -72,32 +74,49 @@ func (s *Scheduler) createAll(ctx context.Context, req *apiv1.CreateBatchRequest
 	if err := checkDate(req.Date, now); err != nil {
 		return err
 	}
-	ended := make(chan *create, len(specs))
-	var valid []*dispatch.Create
+	ended, table := make(chan *create, len(specs)), s.Tenants()
+	var valid, forbidden []*dispatch.Create
 	for i, spec := range specs {
 		c := &create{Create: dispatch.Create{Spec: spec, FirstAttempt: spec.FirstAttempt || spec.Key == ""}, index: uint32(i)}
 		date := spec.Date
 		spec.FirstAttempt, spec.Date = false, nil // they are not part of what is asked for
-		if err := cmp.Or(checkDate(date, now), sandbox.Normalize(spec), s.cfg.PermitNetwork.Permit(spec.AllowNetwork)); err != nil {
+		spec.RequiredIsolation = ""               // only the operator's counts
+		err := cmp.Or(checkDate(date, now), sandbox.Normalize(spec))
+		if err == nil {
+			c.Key, c.Done = sandbox.KeyOf(spec), func() { ended <- c }
+			err = s.applyPolicy(table, spec, req.Void)
+		}
+		switch {
+		case err == nil:
+			valid = append(valid, &c.Create)
+		case c.Done != nil && !c.FirstAttempt:
+			c.Blocked, forbidden = apiv1.ErrorOf(err), append(forbidden, &c.Create)
+		default:
 			c.Error = apiv1.ErrorOf(err)
 			ended <- c
-			continue
 		}
-		c.Key, c.Done = sandbox.KeyOf(spec), func() { ended <- c }
-		valid = append(valid, &c.Create)
+	}
+	if len(forbidden) > 0 {
+		defer s.lookUpForbidden(ctx, forbidden)()
 	}
 	if req.Void { // it starts nothing, so it is safe however late it comes
 		go s.void(ctx, valid)
 		return s.answerAll(ctx, time.Now().Add(timing.CreateWithin), ended, len(specs), send)
 	}
-	deadline := time.Now().Add(timing.CreateWithin)
+	deadline := now.Add(timing.CreateWithin)
 	if slices.ContainsFunc(valid, func(c *dispatch.Create) bool { return c.Spec.Image != valid[0].Spec.Image }) {
+		if err := s.confirmIsolation(ctx, table, deadline, valid); err != nil {
+			return err
+		}
 		placing, giveUp := context.WithDeadline(ctx, deadline)
 		defer giveUp()
 		go s.placeAsPinned(placing, valid)
 		return s.answerAll(ctx, deadline, ended, len(specs), send)
 	}
 	s.pinImages(ctx, valid)
+	if err := s.confirmIsolation(ctx, table, deadline, valid); err != nil {
+		return err
+	}
 	if err := s.checkCaller(ctx); err != nil {
 		return err
 	}
@@ -149,7 +168,7 @@ func (s *Scheduler) placeAsPinned(ctx context.Context, creates []*dispatch.Creat
 func (s *Scheduler) answerAll(ctx context.Context, deadline time.Time, ended <-chan *create, left int, send func(*apiv1.SomeAnswers) error) error {
 	inTime, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	var unfit []*create
+	var unfit, overdue []*create
 	for left > 0 {
 		var ready, retries []*create
 		for _, c := range gather(ctx, ended, left) {
@@ -164,11 +183,26 @@ func (s *Scheduler) answerAll(ctx context.Context, deadline time.Time, ended <-c
 				ready = append(ready, c)
 			}
 		}
-		if err := cmp.Or(ctx.Err(), sendAnswers(ready, send), sendAnswers(s.findStates(inTime, retries), send)); err != nil {
+		if err := cmp.Or(ctx.Err(), sendAnswers(ready, send)); err != nil {
+			return err
+		}
+		ready = nil
+		for _, c := range s.findStates(inTime, retries) {
+			if c.overdue {
+				overdue = append(overdue, c)
+			} else {
+				ready = append(ready, c)
+			}
+		}
+		if err := sendAnswers(ready, send); err != nil {
 			return err
 		}
 	}
-	return sendAnswers(s.confirmUnfit(ctx, deadline, unfit), send)
+	if err := sendAnswers(s.confirmUnfit(ctx, deadline, unfit), send); err != nil {
+		return err
+	}
+	// These wait for a verdict that is near, as a read does. They come last, so that they hold up no other answer.
+	return sendAnswers(s.readStates(inTime, overdue), send)
 }
 
 // confirmUnfit leaves a create that fitted no worker with its final refusal only if none has joined that the view lacked.
@@ -223,6 +257,8 @@ func (c *create) makeAnswer() {
 	case c.Winner == nil:
 	case c.Winner.Expired:
 		c.answer.Error = sandbox.Expired("the sandbox of key %.64q has expired, and the key will soon be free", c.Spec.Key)
+	case c.Blocked.GetCode() == apiv1.Error_forbidden && c.Winner.SpecHash != sandbox.SpecHash(c.Spec):
+		c.answer.Error = c.Blocked // as on its first attempt, after which its caller may have asked for less under the same key
 	case !c.Fresh && c.Winner.SpecHash != sandbox.SpecHash(c.Spec):
 		c.answer.Error = sandbox.Conflict("key %.64q of run %s was used for a different request, which made sandbox %s",
 			c.Spec.Key, sandbox.NameOfRun(c.Spec.Run), sandbox.IDOf(c.Winner.Id))
@@ -237,28 +273,33 @@ func (c *create) makeAnswer() {
 }
 
 func (s *Scheduler) findStates(ctx context.Context, retries []*create) []*create {
-	if len(retries) == 0 {
-		return nil
-	}
 	timeout := retryStatusTimeout
 	if slices.ContainsFunc(retries, func(c *create) bool { return c.Winner.Doubtful }) {
 		timeout = doubtfulStatusTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	return s.readStates(ctx, retries)
+}
+
+// readStates completes each retry's answer with what its ledger says before ctx ends.
+func (s *Scheduler) readStates(ctx context.Context, retries []*create) []*create {
+	if len(retries) == 0 {
+		return nil
+	}
 	ids := make([]string, len(retries))
 	for i, c := range retries {
-		ids[i] = c.answer.Sandbox.Id
+		ids[i] = sandbox.IDOf(c.Winner.Id).String()
 	}
 	for i, status := range s.statuses(ctx, ids, retryStatusTimeout/4) {
 		switch c := retries[i]; {
 		case c.Winner.Doubtful && status.HeldUp:
 			// It may have lost the key to a sandbox that has since expired. Its worker has then dropped it, and will say so.
-			c.answer.Sandbox = nil
+			c.answer.Sandbox, c.overdue = nil, status.Error != nil
 			c.answer.Error = sandbox.Unavailable("the worker that may have the sandbox of key %.64q has yet to report it; retry with the same key", c.Spec.Key)
 		case status.Sandbox != nil:
 			status.Sandbox.Run, status.Sandbox.Labels = c.Spec.Run, c.Spec.Labels // unknown to the ledger until it starts
-			c.answer.Sandbox = status.Sandbox
+			c.answer.Sandbox, c.answer.Error = status.Sandbox, nil
 		case status.Error.GetCode() == apiv1.Error_expired:
 			c.answer.Sandbox, c.answer.Error = nil, status.Error
 		case c.Winner.Doubtful:

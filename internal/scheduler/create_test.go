@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -114,4 +115,45 @@ func TestARetryWaitsForNoLedgerBeyondItsDeadline(t *testing.T) {
 		defer func() { require.Contains(t, c.answer.Error.GetMessage(), "its ledger did not answer") }()
 	}
 	require.NoError(t, s.answerAll(t.Context(), time.Now(), ended, cap(ended), func(*apiv1.SomeAnswers) error { return nil }))
+}
+
+// A lateLedger's workers are overdue, as after a long cut, until it gives its verdict.
+type lateLedger struct {
+	nodev1.UnimplementedLedgerServer
+	verdict atomic.Bool
+}
+
+func (l *lateLedger) Status(_ context.Context, req *nodev1.StatusRequest) (*nodev1.StatusResponse, error) {
+	resp := &nodev1.StatusResponse{VerdictNear: !l.verdict.Load()}
+	for range req.Ids {
+		status := &nodev1.Status{Sandbox: &apiv1.Sandbox{State: apiv1.State_lost}}
+		if resp.VerdictNear {
+			status = &nodev1.Status{Error: sandbox.Unavailable("overdue"), HeldUp: true}
+		}
+		resp.Statuses = append(resp.Statuses, status)
+	}
+	return resp, nil
+}
+
+func TestADoubtfulRetryWaitsForAVerdictThatIsNearAndHoldsUpNoOther(t *testing.T) {
+	ledger := &lateLedger{}
+	s := New(Config{Ledgers: topology.Ledgers{{rpctest.Serve(t, &nodev1.Ledger_ServiceDesc, ledger)}}})
+	defer s.ledgers().Close()
+	_, err := s.ledgers()[0].Statuses(t.Context(), &nodev1.StatusRequest{Ids: []*nodev1.ID{{}}}, readPatience) // it connects
+	require.NoError(t, err)
+	ended := make(chan *create, 2)
+	for i, doubtful := range []bool{true, false} {
+		c := &create{Create: dispatch.Create{Spec: &apiv1.CreateRequest{}}, index: uint32(i)}
+		c.Winner = &nodev1.Binding{Id: &nodev1.ID{Incarnation: 1, Seq: uint64(i + 1)}, SpecHash: sandbox.SpecHash(c.Spec), Doubtful: doubtful}
+		ended <- c
+	}
+	var sent []*apiv1.SomeAnswers
+	require.NoError(t, s.answerAll(t.Context(), time.Now().Add(time.Minute), ended, cap(ended), func(some *apiv1.SomeAnswers) error {
+		sent = append(sent, some)
+		ledger.verdict.Store(true)
+		return nil
+	}))
+	require.Equal(t, []uint32{1}, sent[0].Indexes)
+	require.Nil(t, sent[1].Answers[0].Error)
+	require.Equal(t, apiv1.State_lost, sent[1].Answers[0].Sandbox.State)
 }

@@ -13,7 +13,7 @@ import (
 const dialTimeout = 3 * callTimeout
 
 // DialPort connects to a port on a live sandbox's loopback. The connection lasts until it is closed.
-func (s *Scheduler) DialPort(ctx context.Context, id string, port uint16) (tunnel.End, error) {
+func (s *Scheduler) DialPort(ctx context.Context, id, service string, port uint16) (tunnel.End, error) {
 	owner, err := s.owner(ctx, id)
 	if err != nil {
 		return nil, err
@@ -24,7 +24,7 @@ func (s *Scheduler) DialPort(ctx context.Context, id string, port uint16) (tunne
 
 	stream, err := nodev1.NewWorkerClient(s.execPeers.Conn(owner)).Dial(open)
 	if err == nil {
-		_ = stream.Send(&nodev1.Traffic{Id: id, Port: uint32(port)}) // Recv says why, if this fails
+		_ = stream.Send(&nodev1.Traffic{Id: id, Service: service, Port: uint32(port)}) // Recv says why, if this fails
 		_, err = stream.Recv()
 	}
 	if !tooLong.Stop() {

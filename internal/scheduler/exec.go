@@ -33,7 +33,7 @@ func (s *Scheduler) exec(ctx context.Context, req *apiv1.ExecRequest, emit func(
 		s.awaitedCalls.Add(1)
 		defer s.awaitedCalls.Add(-1)
 	}
-	return relay(ctx, s, nodev1.WorkerClient.Exec, req, emit)
+	return relay(ctx, s, sendExec, req, emit)
 }
 
 // AwaitCalls is for a scheduler that takes no more calls. It waits until ctx ends for the commands that have no key.

@@ -66,7 +66,7 @@ func (k *knownSnapshot) goodFor() time.Duration {
 }
 
 func (k *knownSnapshot) isFresh() bool {
-	age, hasImage := time.Since(k.answeredAt), k.found.GetImage().GetFile() != nil
+	age, hasImage := time.Since(k.answeredAt), k.found.GetImage().GetFile() != nil && !sandbox.IsDraft(k.found.Image)
 	return age < unreadyGoodFor || hasImage && age < min(pendingGoodFor, k.goodFor()) || k.isStored() && age < k.goodFor()
 }
 
@@ -91,7 +91,7 @@ func (c *snapshotCache) note(name string, askedAt time.Time, found *nodev1.Found
 		return
 	}
 	if err == nil {
-		k.found, k.asOf = &nodev1.FoundSnapshot{State: found.State, Image: found.Image, Error: found.Error}, askedAt
+		k.found, k.asOf = &nodev1.FoundSnapshot{State: found.State, Image: imageOrDraft(found), Error: found.Error}, askedAt
 	} else if k.isStored() {
 		k.err = nil
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/images/names"
 	"github.com/swarmbox/swarmbox/internal/rpc"
@@ -44,7 +45,9 @@ func (s *Scheduler) ListImages(ctx context.Context, req *apiv1.ListImagesRequest
 }
 
 func (s *Scheduler) RemoveImage(ctx context.Context, req *apiv1.RemoveImageRequest) (*apiv1.Empty, error) {
-	req.Key = cmp.Or(req.Key, rand.Text())
+	if req.Key == "" { // so this is its only attempt
+		req.Key, req.BeganUs = rand.Text(), cmp.Or(req.BeganUs, time.Now().UnixMicro())
+	}
 	if err := sandbox.CheckImage(req.Image, req.RegistryAuth); err != nil {
 		return nil, err
 	}
@@ -54,8 +57,11 @@ func (s *Scheduler) RemoveImage(ctx context.Context, req *apiv1.RemoveImageReque
 	if sandbox.IsSnapshot(req.Image) {
 		return &apiv1.Empty{}, s.removeSnapshot(ctx, req.Image)
 	}
+	if req.BeganUs <= 0 {
+		return nil, sandbox.BadRequest("a removal that has a key needs began_us too, the time of the call in microseconds since 1970, or a late copy could undo a later pull or build")
+	}
 	if sandbox.IsBuilt(req.Image) {
-		return &apiv1.Empty{}, s.removeBuilt(ctx, req.Image, req.Key)
+		return &apiv1.Empty{}, s.removeBuilt(ctx, req)
 	}
 	return &apiv1.Empty{}, s.images.Remove(ctx, req)
 }
@@ -63,6 +69,8 @@ func (s *Scheduler) RemoveImage(ctx context.Context, req *apiv1.RemoveImageReque
 // pinImages blocks the creates whose images cannot be had now. Their keys are still looked up, so that a
 // retry finds its sandbox whatever has become of the image.
 func (s *Scheduler) pinImages(ctx context.Context, creates []*dispatch.Create) {
+	creates, passOn := standIns(creates)
+	defer passOn()
 	defer s.pinSnapshots(ctx, creates)()
 	var named []*dispatch.Create
 	var specs []*sandbox.Spec

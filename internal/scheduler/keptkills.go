@@ -120,7 +120,7 @@ func (s *Scheduler) carryOut(ctx context.Context, kill *nodev1.KeptKill) error {
 	var kills errgroup.Group
 	kills.SetLimit(keptKillsAtOnce)
 	for after := (sandbox.ID{}); ; {
-		req := &nodev1.ListRequest{Run: kill.Run, ForKill: kill, After: after.Proto(), Limit: keptKillPage, EncodedLabels: true}
+		req := &nodev1.ListRequest{Run: kill.Run, ForKill: kill, After: after.Proto(), Limit: keptKillPage}
 		page, err := askCell(ctx, s, kill.Cell, true, readPatience, nodev1.LedgerClient.List, req)
 		for _, sb := range page.GetSandboxes() {
 			after, _ = s.parseID(sb.Id) // the ledger made it

@@ -20,6 +20,8 @@ const (
 	datingTimeout = timing.HarmlessCut + callTimeout
 	// A cancellation waits for every worker's next publish.
 	cancelPatience = 2 * time.Second
+	// leastCancelWindow is the least time that a cancellation is given to be logged.
+	leastCancelWindow = 2 * time.Second
 )
 
 // KillRun goes on in the other cells if one fails. ledger/state/cancel.go says why it is safe.
@@ -30,11 +32,48 @@ func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 	if err := sandbox.CheckKey(req.Key); err != nil {
 		return nil, err
 	}
+	if req.Key != "" && req.BeganUs <= 0 {
+		return nil, sandbox.BadRequest("a kill that has a key needs began_us too, the time of the call in microseconds since 1970, or a late copy could kill later sandboxes")
+	}
 	if err := s.checkCaller(ctx); err != nil {
 		return nil, err
 	}
+	settled := attemptsSettledAt(req, time.Now())
 	req.Key = cmp.Or(req.Key, rand.Text()) // so that to repeat it is no second call
-	return withAllCells(ctx, s.checkCellsLater, s.killRun, req)
+	resp, err := withAllCells(ctx, s.checkCellsLater, s.killRun, req)
+	if err == nil && resp.Missing != nil && !ctxtime.Sleep(ctx, time.Until(settled)) {
+		return nil, sandbox.Unavailable("an earlier attempt of this kill may yet take effect in a cell that was left out")
+	}
+	return resp, err
+}
+
+// attemptsSettledAt returns when no earlier attempt of a call, or of those that it abandons, can kill anything more. A cell that is
+// left out cannot be told to refuse them, so the call waits until they have expired. See journal/dated-kills.md.
+func attemptsSettledAt(req *apiv1.KillRunRequest, now time.Time) time.Time {
+	if (req.Key == "" || req.FirstAttempt) && len(req.AbandonedKeys) == 0 {
+		return now
+	}
+	return settledAfter(req.BeganUs, now)
+}
+
+func settledAfter(beganUs int64, now time.Time) time.Time {
+	return time.UnixMicro(min(cmp.Or(beganUs, now.UnixMicro()), now.UnixMicro())).Add(timing.KillSettledAfter)
+}
+
+// beginCancel returns the moment from which a ledger counts a cancellation's window. It moves that back, so that the window closes
+// when the attempt expires. An expired attempt can then only wait for one that is in the log.
+func beginCancel(beganUs int64, found *nodev1.FoundKills, now time.Time) (*nodev1.Moment, error) {
+	left := time.UnixMicro(beganUs).Add(timing.KillGoodFor).Sub(now)
+	if beganUs == 0 || left >= timing.CancelWindow {
+		return found.Now, nil
+	}
+	if logged := found.Cells != nil; !logged && left < leastCancelWindow {
+		err := sandbox.Conflict("this kill began too long ago to take effect; if it is still wanted, send it again with began_us set to scheduler_time_us")
+		err.SchedulerTimeUs = new(now.UnixMicro())
+		return nil, err
+	}
+	early := timing.CancelWindow - max(left, -time.Second)
+	return &nodev1.Moment{ClockMs: found.Now.GetClockMs() - early.Milliseconds(), Cancels: found.Now.GetCancels()}, nil
 }
 
 func (s *Scheduler) killRun(ctx context.Context, req *apiv1.KillRunRequest) (*apiv1.KillRunResponse, error) {
@@ -63,7 +102,8 @@ func (s *Scheduler) killRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 	if forCells == 0 {
 		return nil, sandbox.Conflict("a later call has named this one as abandoned")
 	}
-	// A cell is left out only if it was sent no cancellation, which might otherwise take effect late.
+	// A cell that has been sent the cancellation is left out only once that has expired, since it might otherwise take effect late.
+	expiresAt := settledAfter(req.BeganUs, time.Now())
 	failures := make([]error, len(toKeep))
 	missing, err := s.inCells(len(toKeep), req.Partial, func(cell uint32) error {
 		if leftOut[cell] {
@@ -78,21 +118,42 @@ func (s *Scheduler) killRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 			order.Hear(found.Date)
 		}
 		order.HearOfRepair(found.Date)
-		if err := order.CheckNotOvertaken(cmp.Or(req.BeganUs, order.ForgottenBy(found.Date)), time.Now()); err != nil {
+		if err := order.CheckNotOvertaken(req.BeganUs, time.Now()); err != nil {
 			return err
 		}
 		if cell >= forCells { // it was added after the call began, and may only have copied the run's pause
 			failures[cell] = sendInOrder(ctx, s.ledgers()[cell], order, resume, found.Date)
 			return nil
 		}
-		cancel := &nodev1.CancelRunRequest{Run: req.Run, Nonce: resume.Nonce, Began: found.Now, Resume: order.Place(resume, found.Date)}
-		_, failures[cell] = tellWorkers(ctx, s.ledgers()[cell], nodev1.LedgerClient.CancelRun, cancel)
+		began, err := beginCancel(req.BeganUs, found, time.Now())
+		if err != nil {
+			return err
+		}
+		cancel := &nodev1.CancelRunRequest{Run: req.Run, Nonce: resume.Nonce, Began: began, Resume: order.Place(resume, found.Date)}
+		telling, giveUp := context.WithCancelCause(ctx)
+		defer giveUp(nil)
+		if req.Partial {
+			go s.giveUpOnceAbsent(telling, giveUp, cell, expiresAt)
+		}
+		if _, err = tellWorkers(telling, s.ledgers()[cell], nodev1.LedgerClient.CancelRun, cancel); err != nil && ctx.Err() == nil && telling.Err() != nil {
+			return context.Cause(telling)
+		}
+		failures[cell] = err
 		return nil
 	})
 	if err = cmp.Or(err, cmp.Or(failures...)); err == nil && missing != nil {
 		err = s.keepKill(ctx, toKeep[:forCells], missing.Cells)
 	}
 	return &apiv1.KillRunResponse{Missing: missing}, err
+}
+
+// giveUpOnceAbsent ends a partial call's wait for a cell that has been silent for as long as dateIn allows, but not before some time.
+func (s *Scheduler) giveUpOnceAbsent(ctx context.Context, giveUp context.CancelCauseFunc, cell uint32, notBefore time.Time) {
+	for wait := time.Until(notBefore); ctxtime.Sleep(ctx, wait); wait = rewatchWait {
+		if s.unheardFor(cell) > datingTimeout {
+			giveUp(errAbsent(cell))
+		}
+	}
 }
 
 // dateIn makes the read that comes before a call on a whole run.

@@ -34,11 +34,7 @@ func (labellingLedger) Status(_ context.Context, req *nodev1.StatusRequest) (res
 	resp = &nodev1.StatusResponse{}
 	for _, id := range req.Ids {
 		status := &nodev1.Status{Sandbox: &apiv1.Sandbox{}}
-		if req.EncodedLabels {
-			status.Labels, err = (&ledgerv1.Labels{Labels: manyLabels(id.Seq)}).MarshalVT()
-		} else {
-			status.Sandbox.Labels = manyLabels(id.Seq)
-		}
+		status.Labels, err = (&ledgerv1.Labels{Labels: manyLabels(id.Seq)}).MarshalVT()
 		resp.Statuses = append(resp.Statuses, status)
 	}
 	return resp, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/memory/budget"
+	"github.com/swarmbox/swarmbox/internal/process/metrics"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -19,6 +20,14 @@ const defaultListLimit, maxListLimit = 1000, 10_000
 // ListRuns goes in order of name, so its cursor is just the last name.
 func (s *Scheduler) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*apiv1.ListRunsResponse, error) {
 	return withAllCells(ctx, s.checkCells, s.listRuns, req)
+}
+
+func (s *Scheduler) ReportUnscored(_ context.Context, req *apiv1.ReportUnscoredRequest) (*apiv1.Empty, error) {
+	if err := sandbox.CheckRun(req.Run); err != nil {
+		return nil, err
+	}
+	metrics.ObserveUnscored(req)
+	return &apiv1.Empty{}, nil
 }
 
 func (s *Scheduler) listRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*apiv1.ListRunsResponse, error) {
@@ -130,7 +139,7 @@ func (s *Scheduler) list(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	list := func(after sandbox.ID, limit int) (*nodev1.ListResponse, error) {
-		page := &nodev1.ListRequest{Run: req.Run, State: req.State, Label: req.Label, After: after.Proto(), Limit: uint32(limit), EncodedLabels: true}
+		page := &nodev1.ListRequest{Run: req.Run, State: req.State, Label: req.Label, After: after.Proto(), Limit: uint32(limit)}
 		return askCell(ctx, s, after.Cell, req.Partial, ledgerclient.Patience, nodev1.LedgerClient.List, page)
 	}
 	// All cells are asked at once for their shares of the page. Those that have more are then asked for it in turn.

@@ -82,7 +82,11 @@ func (s *Scheduler) cellStatuses(ctx context.Context, cell uint32, req *nodev1.S
 	// Only the first answer says whether to wait: a replica that caught up later thinks it far off.
 	unavailable := func(status *nodev1.Status) bool { return status.Error.GetRetryable() }
 	for began := time.Now(); slices.ContainsFunc(resp.GetStatuses(), unavailable) && time.Since(began) < timing.VerdictWait && ctxtime.Sleep(ctx, verdictPoll); {
-		resp, err = ask()
+		later, laterErr := ask()
+		if laterErr != nil && ctx.Err() != nil { // the wait is over, which is no fault of the ledger's
+			break
+		}
+		resp, err = later, laterErr
 	}
 	return resp, err
 }
@@ -179,6 +183,8 @@ func lossIn(status *nodev1.Status, id string) error {
 	switch {
 	case status.Sandbox.GetEviction() != nil:
 		return sandbox.Lost("sandbox %s was lost: %v", id, sandbox.Evicted(status.Sandbox.Eviction.ShortOf))
+	case status.Sandbox.GetNotice() != nil:
+		return sandbox.Lost("sandbox %s was lost: %s", id, status.Sandbox.Notice.Describe())
 	case status.Sandbox.GetState() == apiv1.State_lost:
 		return sandbox.Lost("sandbox %s was lost", id)
 	case status.Error.GetCode() == apiv1.Error_not_found:
@@ -268,6 +274,10 @@ func (s *Scheduler) SetTimeout(ctx context.Context, req *apiv1.SetTimeoutRequest
 	return ask(ctx, s, callTimeout, nodev1.WorkerClient.SetTimeout, req)
 }
 
+func (s *Scheduler) SetCpuRequest(ctx context.Context, req *apiv1.SetCpuRequestRequest) (*apiv1.Details, error) {
+	return ask(ctx, s, callTimeout, nodev1.WorkerClient.SetCpuRequest, req)
+}
+
 func (s *Scheduler) Kill(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1.Sandbox, error) {
 	_, killErr := ask(ctx, s, callTimeout/2, nodev1.WorkerClient.Kill, req)
 	if code := apiv1.ErrorOf(killErr).GetCode(); code == apiv1.Error_conflict || code == apiv1.Error_lost {
@@ -278,35 +288,4 @@ func (s *Scheduler) Kill(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1
 		return nil, killErr
 	}
 	return sb, err
-}
-
-func (s *Scheduler) ReadFile(ctx context.Context, req *apiv1.ReadFileRequest) (*apiv1.File, error) {
-	if err := sandbox.CheckFile(&apiv1.File{Path: req.Path}); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, fileTimeout)
-	defer cancel()
-	file := &apiv1.File{Path: req.Path}
-	return file, relay(ctx, s, nodev1.WorkerClient.ReadFile, req, func(piece *nodev1.FilePiece) error {
-		needed, room := max(piece.Size, uint64(len(file.Content)+len(piece.Content))), cap(file.Content)
-		if needed > sandbox.MaxFileBytes {
-			return sandbox.BadRequest("%s: file too large", req.Path)
-		}
-		if int(needed) > room { // after the first piece, only if the file grows
-			larger := max(int(needed), min(2*room, sandbox.MaxFileBytes))
-			if _, err := budget.Take(ctx, fileCopies*(larger-room)); err != nil {
-				return err
-			}
-			file.Content = append(make([]byte, 0, larger), file.Content...)
-		}
-		file.Content, file.Executable = append(file.Content, piece.Content...), file.Executable || piece.Executable
-		return nil
-	})
-}
-
-func (s *Scheduler) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) (*apiv1.Empty, error) {
-	if err := sandbox.CheckFile(req.File); err != nil {
-		return nil, err
-	}
-	return ask(ctx, s, fileTimeout, nodev1.WorkerClient.WriteFile, req)
 }

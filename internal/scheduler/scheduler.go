@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/swarmbox/swarmbox/internal/async/backoff"
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/claim"
 	"github.com/swarmbox/swarmbox/internal/images/names"
@@ -55,6 +56,8 @@ type Config struct {
 	ViewDelay time.Duration
 	// PermitNetwork is what a create's allow_network may name.
 	PermitNetwork sandbox.NetworkPolicy
+	// RequireIsolation is what every sandbox gets, or empty.
+	RequireIsolation string
 	// BuildNetwork is what a build reaches if it names nothing. The default is the public part of PermitNetwork.
 	BuildNetwork sandbox.NetworkPolicy
 	Network      rpc.Network
@@ -188,12 +191,16 @@ type heldDigest struct {
 	due    time.Time
 }
 
+// rewatchPauses pace the calls to a ledger whose replicas all fail them at once.
+var rewatchPauses = backoff.Backoff{First: rewatchWait, Longest: timing.PublishEvery / 2}
+
 // watch follows one cell's digests, moving to another replica whenever one fails or goes silent. No error
 // ends it, since the scheduler serves the other cells too.
 func (s *Scheduler) watch(ctx context.Context, cell uint32, held chan<- heldDigest) {
 	// Nothing else would tell an operator of a wrong address or certificate.
 	seldom := rate.Sometimes{Interval: time.Minute}
-	for {
+	for pauses := rewatchPauses; ; {
+		began := time.Now()
 		s.findReplica(ctx, cell)
 		for _, replica := range s.ledgers()[cell].ByPreference() {
 			err := apiv1.ErrorOf(s.watchReplica(ctx, cell, replica, held))
@@ -202,7 +209,10 @@ func (s *Scheduler) watch(ctx context.Context, cell uint32, held chan<- heldDige
 				seldom.Do(func() { s.cfg.Logger.Warn("no digests from a replica", "cell", cell, "error", err) })
 			}
 		}
-		if !ctxtime.Sleep(ctx, rewatchWait) {
+		if time.Since(began) > pauses.Longest { // it has worked, or has been slow to fail
+			pauses.Reset()
+		}
+		if !pauses.Wait(ctx) {
 			return
 		}
 	}

@@ -74,14 +74,23 @@ func joinSnapshotPages(pages []*nodev1.StoredSnapshots, tenant string) *apiv1.Li
 
 // removeSnapshot succeeds for one that is gone already, so it can be retried.
 func (s *Scheduler) removeSnapshot(ctx context.Context, name string) error {
-	found, err := s.pollSnapshot(ctx, name, removalWaitS, isSettled)
+	found, err := s.pollSnapshot(ctx, name, removalWaitS, func(found *nodev1.FoundSnapshot) bool { return isSettled(found) || found.Draft != nil })
+	id, _ := sandbox.ParseSnapshot(name)  // it has been found, unless there is an error
+	if err == nil && found.Draft != nil { // its worker then stores none of it, unless it has just been packed
+		if found, err = s.askHolder(ctx, id, &nodev1.FindSnapshotRequest{Name: name, Remove: true, NeverStored: true}); err == nil && found.Error == nil {
+			found, err = s.pollSnapshot(ctx, name, removalWaitS, isSettled)
+		}
+	}
 	switch {
+	case err == nil && found.Image == nil && found.Error.GetCode() == apiv1.Error_expired: // or it would read lost once its worker had forgotten it
+		s.noteSnapshot(name, found, nil)
+		_, err = s.askStore(ctx, id.Cell, &nodev1.FindSnapshotRequest{Name: name, Abandoned: true, Remove: true, NeverStored: true})
+		return err
 	case err != nil || whyUnusable(name, found) != nil:
 		return err
 	case !isSettled(found):
 		return sandbox.Unavailable("%s can be deleted only once it has been stored", name)
 	}
-	id, _ := sandbox.ParseSnapshot(name) // it has been found
 	found, err = s.askStore(ctx, id.Cell, &nodev1.FindSnapshotRequest{Name: name, Abandoned: true, Remove: true, Vouched: vouched(found)})
 	s.noteSnapshot(name, found, err)
 	if err == nil { // other schedulers go by its worker's word while the store is slow

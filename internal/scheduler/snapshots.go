@@ -36,13 +36,12 @@ func (s *Scheduler) CreateSnapshot(ctx context.Context, req *apiv1.CreateSnapsho
 	req.Key = cmp.Or(req.Key, cryptorand.Text())
 	name := sandbox.SnapshotName(id, req.Key)
 	found, err := ask(ctx, s, fileTimeout, nodev1.WorkerClient.CreateSnapshot, req)
-	if code := apiv1.ErrorOf(err).GetCode(); code == apiv1.Error_conflict || code == apiv1.Error_lost || code == apiv1.Error_expired {
-		ended := err // and this may be a retry
-		if found, err = s.pollSnapshot(ctx, name, maxWaitS, isTaken); found.GetError() != nil || apiv1.ErrorOf(err).GetCode() == apiv1.Error_not_found {
-			err = ended
-		} else if err == nil && !isTaken(found) {
-			err = sandbox.Unavailable("%s is still being taken", name)
+	if err == nil && req.End && !found.HasEndedSandbox { // its key was first used without that, or its worker is of an older release
+		if _, err = ask(ctx, s, callTimeout, nodev1.WorkerClient.Kill, &apiv1.SandboxRequest{Id: req.Id}); isOver(err) {
+			err = nil
 		}
+	} else if isOver(err) {
+		found, err = s.findRetried(ctx, req, id, err)
 	}
 	if err == nil {
 		found, err = s.confirm(ctx, name, found)
@@ -52,6 +51,31 @@ func (s *Scheduler) CreateSnapshot(ctx context.Context, req *apiv1.CreateSnapsho
 	}
 	s.noteSnapshot(name, found, nil)
 	return describeSnapshot(name, found)
+}
+
+// findRetried is for a request whose sandbox has ended. It returns ended unless an earlier attempt has taken the snapshot, or may have.
+func (s *Scheduler) findRetried(ctx context.Context, req *apiv1.CreateSnapshotRequest, id sandbox.ID, ended error) (*nodev1.FoundSnapshot, error) {
+	name := sandbox.SnapshotName(id, req.Key)
+	found, err := s.pollSnapshot(ctx, name, maxWaitS, isForkable)
+	_, holder := s.view.Owner(id)
+	switch {
+	case found.GetError() != nil && req.End && (found.HasEndedSandbox || holder == ""): // so a loss does not pass for the sandbox's own end
+		return nil, found.Error
+	case found.GetError() != nil || apiv1.ErrorOf(err).GetCode() == apiv1.Error_not_found:
+		return nil, ended
+	case err == nil && !isForkable(found):
+		return nil, sandbox.Unavailable("%s is still being taken", name)
+	case err == nil && req.End && found.Fork == nil && holder != "": // the store has answered before its worker
+		held, _ := s.askHolder(ctx, id, &nodev1.FindSnapshotRequest{Name: name}) // or else it is given with no fork
+		found.Fork = held.GetFork()
+	}
+	return found, err
+}
+
+// isOver is true of the errors of a call on a sandbox that has ended.
+func isOver(err error) bool {
+	code := apiv1.ErrorOf(err).GetCode()
+	return code == apiv1.Error_conflict || code == apiv1.Error_lost || code == apiv1.Error_expired
 }
 
 // GetSnapshot implements the API.
@@ -64,6 +88,7 @@ func (s *Scheduler) GetSnapshot(ctx context.Context, req *apiv1.GetSnapshotReque
 		return nil, err
 	}
 	s.noteSnapshot(req.Image, found, nil)
+	found.Fork = nil
 	return describeSnapshot(req.Image, found)
 }
 
@@ -129,11 +154,18 @@ func (s *Scheduler) prepareSnapshot(ctx context.Context, req *apiv1.PrepareImage
 
 func isTaken(found *nodev1.FoundSnapshot) bool { return found.Image != nil || found.Error != nil }
 
+func isForkable(found *nodev1.FoundSnapshot) bool { return isTaken(found) || found.Draft != nil }
+
+// imageOrDraft is nil until the snapshot's files have been read.
+func imageOrDraft(found *nodev1.FoundSnapshot) *nodev1.Image {
+	return cmp.Or(found.GetImage(), found.GetDraft())
+}
+
 func isSettled(found *nodev1.FoundSnapshot) bool { return found.State != apiv1.Snapshot_pending }
 
 // whyUnusable returns nil unless the snapshot is lost or has expired.
 func whyUnusable(name string, found *nodev1.FoundSnapshot) *apiv1.Error {
-	if expires := found.GetImage().GetExpiresUs(); expires != 0 && time.Now().UnixMicro() > expires {
+	if expires := imageOrDraft(found).GetExpiresUs(); expires != 0 && time.Now().UnixMicro() > expires {
 		return sandbox.Expired("%s has passed its retention", name)
 	}
 	return found.GetError()
@@ -146,7 +178,7 @@ func describeSnapshot(name string, found *nodev1.FoundSnapshot) (*apiv1.Snapshot
 	id, _ := sandbox.ParseSnapshot(name) // it has been found
 	return &apiv1.Snapshot{
 		Image: name, Sandbox: id.String(), State: found.State, Error: found.Error, Fork: found.Fork,
-		Digest: found.Image.GetDigest(), ExpiresUs: found.Image.GetExpiresUs(),
+		Digest: imageOrDraft(found).GetDigest(), ExpiresUs: imageOrDraft(found).GetExpiresUs(),
 	}, nil
 }
 

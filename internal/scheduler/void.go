@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/async/backoff"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -32,7 +32,7 @@ func (s *Scheduler) void(ctx context.Context, creates []*dispatch.Create) {
 	defer cancel()
 	homes := make([]int, len(creates))
 	for i, c := range creates {
-		c.Spec.RegistryAuth = nil // no worker may see it
+		sandbox.ForgetCredentials(c.Spec)
 		homes[i] = int(c.Key.Home(s.directory.Homes()))
 	}
 	s.byCell(homes, func(home uint32, indexes []int) {
@@ -40,12 +40,12 @@ func (s *Scheduler) void(ctx context.Context, creates []*dispatch.Create) {
 		for _, i := range indexes {
 			left = append(left, creates[i])
 		}
-		for len(left) > 0 && ctx.Err() == nil {
+		for pauses := (backoff.Backoff{First: voidRetryPause, Longest: 10 * voidRetryPause}); len(left) > 0 && ctx.Err() == nil; {
 			before := len(left)
 			s.offerVoids(ctx, home, left)
 			left = slices.DeleteFunc(left, func(c *dispatch.Create) bool { return c.Winner != nil })
 			if len(left) == before {
-				ctxtime.Sleep(ctx, voidRetryPause)
+				pauses.Wait(ctx)
 			}
 		}
 		for _, c := range left {

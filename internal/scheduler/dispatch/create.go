@@ -75,11 +75,15 @@ type Create struct {
 	cameAt time.Time
 	offers []*offer // the offers of it that are still undecided
 	spared bool     // it is offered even if its lane is stuck
+	// cameAlone says that its call had no other create. For hurried, see hurry.go.
+	cameAlone, hurried bool
 	// unknown says that an offer ended with no answer, so that worker may still start the sandbox.
 	unknown bool
 	// refusal is why no worker accepted it. behind is the backlog that the refusing workers reported.
 	refusal string
 	behind  nodev1.PlaceResponse_Behind
+	// waitedForHost says that it has been in a line because a host was busy.
+	waitedForHost bool
 	// fetching is the refusal of a worker that will soon have its image, if there is one.
 	fetching *apiv1.Error
 }
@@ -118,7 +122,7 @@ func (p *Placer) addLanes(cells int) {
 func (p *Placer) Place(creates []*Create) {
 	now := p.world.Now()
 	for _, c := range creates {
-		c.cameAt = now
+		c.cameAt, c.cameAlone = now, len(creates) == 1
 	}
 	p.place(creates)
 }

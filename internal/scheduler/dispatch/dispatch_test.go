@@ -271,3 +271,25 @@ func TestAWorkerThatIsCutFromItsWitnessesIsHedgedOnceLaterKeysAreDecided(t *test
 	s.wait(2 * cutOffAfter)
 	require.Same(t, c.Spec, s.offers[2].Specs[0])
 }
+
+func TestEveryOfferOfABurstLeavesASilentWorkerHoweverFewTokensThereAre(t *testing.T) {
+	s := newScript(1000)
+	var creates []*Create
+	for range 5 * retry.SharedReserve {
+		creates = append(creates, s.create())
+	}
+	frozen := len(s.offers)
+	require.Equal(t, len(creates), frozen)
+	column := &nodev1.Digest_Column{Unit: 1, Amounts: []uint32{1000, 1000}}
+	joined := []*nodev1.WorkerInfo{{Incarnation: 2, Host: "sound", Capacity: plenty}}
+	s.view.Update(s.Now(), 0, &nodev1.Digest{Slots: column, CpuMillis: column, MemoryMib: column, Joined: joined}, false)
+	for answered := frozen; s.now < 4*retry.MinPatience; s.wait(time.Millisecond) {
+		for ; answered < len(s.offers); answered++ {
+			s.offers[answered].accept()
+		}
+	}
+	for _, c := range creates {
+		require.True(t, c.Fresh)
+		require.EqualValues(t, 2, c.Attempts)
+	}
+}

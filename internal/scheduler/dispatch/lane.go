@@ -81,6 +81,7 @@ func (l *lane) advance() {
 		}
 		creates := slices.Clone(l.queue[first : first+n])
 		l.queue = slices.Delete(l.queue, first, first+n)
+		l.hurry(now, creates)
 		l.offer(l.view.Search(l.home), l.joinLines(creates))
 	}
 	l.fullSince = time.Time{}

@@ -103,6 +103,7 @@ func (n *line) takeTurn() {
 	count := n.mayOffer(now)
 	n.creates, n.joined = nil, false
 	for i, c := range creates {
+		c.waitedForHost = c.waitedForHost || c.behind == nodev1.PlaceResponse_STARTS
 		if i < count || c.behind == nodev1.PlaceResponse_DECISIONS {
 			c.behind = nodev1.PlaceResponse_NOTHING
 		}

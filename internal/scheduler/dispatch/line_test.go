@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,4 +54,26 @@ func TestALightCreateNeitherWaitsBehindAFloodNorIsShedWithIt(t *testing.T) {
 	s.create()
 	s.wait(turnEvery)
 	require.Same(t, light.Spec, s.offers[len(s.offers)-1].Specs[0])
+}
+
+func TestAFullOrDeadWorkerDoesNotEndAWaitForABusyHost(t *testing.T) {
+	for name, fail := range map[string]func(sentOffer){
+		"full": sentOffer.refuse,
+		"dead": func(o sentOffer) { o.replied(nil, false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(slices.Repeat([]uint32{100}, maxTries+2)...)
+			c := s.create()
+			for i := range maxTries {
+				s.offers[i].answer(&nodev1.Placement{Refusal: "its starts are late"}, nodev1.PlaceResponse_STARTS, plenty)
+			}
+			s.wait(turnEvery)
+			fail(s.offers[maxTries])
+			require.Equal(t, backingOff, c.state)
+			require.Len(t, s.offers, maxTries+1, "it has one offer in each turn")
+			s.wait(turnEvery)
+			s.offers[maxTries+1].accept()
+			require.True(t, c.Fresh)
+		})
+	}
 }

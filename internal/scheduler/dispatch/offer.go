@@ -44,7 +44,12 @@ func (l *lane) offer(search *placement.Search, creates []*Create) {
 		case c == nil || c.state == answered:
 		case now.Sub(c.cameAt) > timing.CreateWithin: // this process was paused, and the call to GiveUp is overdue
 			c.giveUp()
-		case c.Blocked != nil || c.Attempts >= maxTries && c.state != backingOff:
+		case c.Blocked != nil:
+			unplaced = append(unplaced, c)
+		case c.Attempts >= maxTries && c.state != backingOff:
+			if c.waitedForHost { // this turn may have ended before it came to that host, which had room
+				c.behind = max(c.behind, nodev1.PlaceResponse_STARTS)
+			}
 			unplaced = append(unplaced, c)
 		default:
 			wanting, specs = append(wanting, c), append(specs, c.Spec)
@@ -71,13 +76,15 @@ func (l *lane) send(o *offer) {
 	}
 	o.Overdue = o.open[0].refusal != "" && l.load.overdue(o.open[0], l.world.Now())
 	o.FarAway = l.workers.Usual()-l.window.queued > farAwayAfter
+	// A worker is connected only to its own cell's witnesses.
+	o.Direct = o.open[0].hurried && o.Cell() == l.home && l.world.Now().Sub(o.open[0].cameAt) < 2*retry.MinPatience
 	l.newest, o.sentAt, o.Linger = o, l.world.Now(), l.workers.Patience()/2
 	l.offers = append(l.offers, o)
 	l.workers.Sent(o.sentAt)
 	l.decisions.Sent(o.sentAt)
 	l.openOffers++
 	o.cancel = l.world.Offer(l.home, o.Offer, func(resp *nodev1.PlaceResponse, sent bool) { l.takeReply(o, resp, sent) })
-	o.stopTimer = l.world.After(l.workers.Patience(), func() { l.hedge(o) })
+	l.watch(o)
 }
 
 func (o *offer) cancelIfUnwanted() {
@@ -101,7 +108,9 @@ func (l *lane) hedge(o *offer) {
 			o.Distrust(now, false) // which adds no work, and so needs no token
 		}
 	}
-	if !slow || !l.throttle.Allow(now) {
+	// One token pays for finding that a worker is silent. A burst may have sent it far more offers than there are tokens.
+	isPaid := !o.heard && l.workers.QuickSince(o.sentAt) && o.KnownSilent()
+	if !slow || !isPaid && !l.throttle.Allow(now) {
 		o.stopTimer = l.world.After(max(retry.MinPatience, now.Sub(o.sentAt)/2), func() { l.hedge(o) })
 		l.advance() // the offer's age may have opened the window
 		return
@@ -109,6 +118,9 @@ func (l *lane) hedge(o *offer) {
 	o.hedged = true
 	o.search.Avoid(o.Offer)
 	o.Distrust(now, true)
+	if !o.heard {
+		o.Unanswered(now, now.Sub(o.sentAt))
+	}
 	l.offer(o.search, o.open)
 }
 
@@ -160,6 +172,9 @@ func (l *lane) takeReply(o *offer, resp *nodev1.PlaceResponse, sent bool) {
 		case placed.GetFetchingImage() != nil:
 			c.fetching = placed.FetchingImage
 			o.search.Fetching(o.Offer)
+		case placed.GetRefusal() == sandbox.TooManySiblings:
+			c.refusal = "no worker has room; the last refused because " + placed.Refusal
+			o.search.Crowded(o.Offer)
 		case placed.GetRefusal() != "":
 			c.refusal, c.behind = "no worker has room; the last refused because "+placed.Refusal, max(c.behind, resp.Behind)
 		default:

@@ -24,12 +24,8 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-const (
-	// collectorPatience is how long a read waits for one collector before it also asks the next.
-	collectorPatience = time.Second
-	// fetchTimeout is how long a read may stand still. One whose bytes are crossing a narrow link can take any time.
-	fetchTimeout = 8 * time.Second
-)
+// fetchTimeout is how long a read may stand still. One whose bytes are crossing a narrow link can take any time.
+const fetchTimeout = 8 * time.Second
 
 // Result reads the one result that an extent holds.
 func (r *Reader) Result(ctx context.Context, cell uint32, extent *nodev1.Extent) (*apiv1.Result, error) {
@@ -207,16 +203,30 @@ func (r *Reader) fetch(ctx context.Context, cell uint32, extent *nodev1.Extent, 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	addresses := inOrder(extent.Collector, r.collectors(cell))
+	addresses := r.inOrder(cell, extent.Collector)
 	replies := make(chan reply, len(addresses))
 	answered, failing, began := false, false, time.Now()
+	var stalled <-chan struct{}
 	for asked, ended := 0, 0; ended < len(addresses); {
 		if asked < len(addresses) {
-			go func(address string) {
-				read, err := nodev1.NewCollectorClient(r.peers.Conn(rpc.Target{Address: address, Cell: cell})).Read(ctx, rangeOf(extent))
+			collector := rpc.Target{Address: addresses[asked], Cell: cell}
+			patience, _ := r.paces.get(collector)
+			ctx, overdue, stop := watchAside(ctx, patience)
+			stalled = overdue
+			go func() {
+				defer stop()
+				sentAt := time.Now()
+				read, err := nodev1.NewCollectorClient(r.peers.Conn(collector)).Read(ctx, rangeOf(extent))
+				if err == nil {
+					r.paces.answered(collector, time.Since(sentAt))
+				}
 				replies <- reply{read, err}
-			}(addresses[asked])
+			}()
 			asked++
+		} else {
+			_, overdue, stop := watchAside(ctx, collectorPatience)
+			defer stop()
+			stalled = overdue
 		}
 		select {
 		case got := <-replies:
@@ -230,7 +240,7 @@ func (r *Reader) fetch(ctx context.Context, cell uint32, extent *nodev1.Extent, 
 			if status.Code(got.err) == codes.DataLoss {
 				failing, err = true, got.err
 			}
-		case <-time.After(collectorPatience):
+		case <-stalled:
 			if (answered || failing) && asked == len(addresses) {
 				ended = asked
 			}
@@ -246,17 +256,39 @@ func (r *Reader) fetch(ctx context.Context, cell uint32, extent *nodev1.Extent, 
 	return errUnread(cell, extent, why)
 }
 
-// inOrder puts the writer first, since it may have the extent in memory, or last if it has gone.
-func inOrder(writer string, live []string) []string {
-	others := slices.DeleteFunc(slices.Clone(live), func(address string) bool { return address == writer })
+// watchAside returns a context for a call, and a channel that is closed once that call has stood still for so long. The call goes on.
+func watchAside(ctx context.Context, patience time.Duration) (_ context.Context, stalled <-chan struct{}, stop func()) {
+	watched, stop := progress.Watch(context.Background(), env.Env{}, patience)
+	overdue := make(chan struct{})
+	context.AfterFunc(watched, func() {
+		if context.Cause(watched) == progress.ErrStalled {
+			close(overdue)
+		}
+	})
+	return progress.Listen(ctx, func() { progress.Note(watched) }), overdue, stop
+}
+
+// inOrder puts the writer first, since it may have the extent in memory, or last if it has gone. Any that is silent comes after the rest.
+func (r *Reader) inOrder(cell uint32, writer string) []string {
+	live := r.collectors(cell)
+	addresses := slices.DeleteFunc(slices.Clone(live), func(address string) bool { return address == writer })
 	switch {
 	case writer == "":
-		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-		return others
-	case len(others) == len(live):
-		return append(others, writer)
+		rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	case len(addresses) == len(live):
+		addresses = append(addresses, writer)
+	default:
+		addresses = slices.Insert(addresses, 0, writer)
 	}
-	return append([]string{writer}, others...)
+	var silent []string
+	addresses = slices.DeleteFunc(addresses, func(address string) bool {
+		_, isSilent := r.paces.get(rpc.Target{Address: address, Cell: cell})
+		if isSilent {
+			silent = append(silent, address)
+		}
+		return isSilent
+	})
+	return append(addresses, silent...)
 }
 
 // rangeOf leaves out what a collector does not need.

@@ -36,6 +36,7 @@ type Reader struct {
 	isAbsent    func(cell uint32) bool
 	tails       tails
 	couriers    couriers
+	paces       paces
 	smallPages  *rate.Limiter
 	emptyPages  *rate.Limiter
 	reads       atomic.Int32 // of shards, under way
@@ -52,9 +53,11 @@ type cellSet struct {
 
 // health keeps a cell that is down from slowing every page.
 type health struct {
-	suspect atomic.Bool  // pages do not wait for it
-	probing atomic.Bool  // a read of it is to outlive its page, to learn whether it is back
-	took    atomic.Int64 // how long the last read took that found something
+	suspect atomic.Bool                   // pages do not wait for it
+	probe   atomic.Pointer[chan struct{}] // closed at the end of a read that is to outlive its page, to learn whether it is back
+	took    atomic.Int64                  // how long the last read took that found something
+	// cutBytes is by how much less than pageBytes it may load at once.
+	cutBytes atomic.Int64
 }
 
 // New returns a Reader of the cells that the cluster was founded with. The functions give the addresses of a cell's live collectors, and whether its ledger is out of reach.
@@ -64,6 +67,7 @@ func New(cells ledgerclient.Cells, peers *rpc.Peers, collectors func(cell uint32
 		tails:      tails{watches: map[string]*watch{}},
 		smallPages: rate.NewLimiter(smallPagesPerS, smallPagesPerS/2), emptyPages: rate.NewLimiter(smallPagesPerS, smallPagesPerS/2),
 		couriers:    couriers{waiting: map[rpc.Target][]*recallRequest{}},
+		paces:       paces{of: map[rpc.Target]pace{}},
 		longStreams: semaphore.NewWeighted(maxLongStreams),
 	}
 	r.cells.Store(&cellSet{replaced: make(chan struct{})})

@@ -41,6 +41,7 @@ type cell struct {
 	failFrom, failThrough atomic.Uint64 // the positions that the store is failing
 	failing               sync.Map      // the positions of single results that the store is failing
 	writerLives           bool
+	recallHangs           atomic.Bool
 	beforeRead            atomic.Pointer[func(context.Context)]
 
 	mu       sync.Mutex
@@ -209,6 +210,10 @@ func (c *cell) Read(ctx context.Context, extent *nodev1.Extent) (*nodev1.ReadRes
 
 func (c *cell) Recall(ctx context.Context, req *nodev1.RecallRequest) (*nodev1.RecallResponse, error) {
 	c.recalls.Add(1)
+	if c.recallHangs.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	resp := &nodev1.RecallResponse{}
 	for _, extent := range req.Extents {
 		got, _ := c.Read(ctx, extent)

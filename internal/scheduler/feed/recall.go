@@ -2,8 +2,12 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"time"
 
+	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -24,6 +28,7 @@ type couriers struct {
 
 // A recallRequest is what one shard wants of one collector.
 type recallRequest struct {
+	ctx     context.Context
 	extents []*nodev1.Extent
 	entries []int // the index of each
 	bytes   int
@@ -37,7 +42,7 @@ func (r *Reader) recall(ctx context.Context, cell uint32, entries []*nodev1.Feed
 		if e := entry.Results; e.GetCollector() != "" && e.Length <= maxRecalledBytes {
 			to := recallRequests[e.Collector]
 			if to == nil {
-				to = &recallRequest{data: make(chan [][]byte, 1)}
+				to = &recallRequest{ctx: ctx, data: make(chan [][]byte, 1)}
 				recallRequests[e.Collector] = to
 			}
 			to.extents, to.entries, to.bytes = append(to.extents, rangeOf(e)), append(to.entries, i), to.bytes+int(e.Length)
@@ -67,30 +72,63 @@ func (r *Reader) recall(ctx context.Context, cell uint32, entries []*nodev1.Feed
 }
 
 func (r *Reader) runRecallRequests(collector rpc.Target) {
-	for failed := false; ; {
-		recallRequests := r.couriers.take(collector)
-		if recallRequests == nil {
+	for {
+		batch := r.couriers.take(collector)
+		if batch == nil {
 			return
 		}
-		req := &nodev1.RecallRequest{}
-		for _, e := range recallRequests {
-			req.Extents = append(req.Extents, e.extents...)
+		data := r.callRecall(collector, batch)
+		for _, e := range batch {
+			n := min(len(e.extents), len(data))
+			e.data <- data[:n]
+			data = data[n:]
 		}
-		var resp *nodev1.RecallResponse
-		if !failed { // after a failure, fail the requests that queued behind it, or they would wait twice
-			ctx, cancel := context.WithTimeout(context.Background(), collectorPatience)
-			resp, _ = nodev1.NewCollectorClient(r.peers.Conn(collector)).Recall(ctx, req)
-			cancel()
+	}
+}
+
+// callRecall returns nil if the collector is silent or fails. A call that is overdue goes on, to learn when the collector is back.
+func (r *Reader) callRecall(collector rpc.Target, batch []*recallRequest) [][]byte {
+	patience, silent := r.paces.get(collector)
+	if silent {
+		return nil
+	}
+	req := &nodev1.RecallRequest{}
+	for _, e := range batch {
+		req.Extents = append(req.Extents, e.extents...)
+	}
+	ctx, cancel := progress.Watch(context.Background(), env.Env{}, fetchTimeout)
+	ctx, stalled, stop := watchAside(progress.Listen(ctx, func() { r.couriers.noteProgress(collector, batch) }), patience)
+	defer stop()
+	answer, sentAt := make(chan *nodev1.RecallResponse, 1), time.Now()
+	go func() {
+		resp, _ := nodev1.NewCollectorClient(r.peers.Conn(collector)).Recall(ctx, req) // its readers go to the store
+		answer <- resp
+	}()
+	take := func(resp *nodev1.RecallResponse) [][]byte {
+		defer cancel()
+		if len(resp.GetData()) != len(req.Extents) {
+			return nil
 		}
-		data := resp.GetData()
-		failed = len(data) != len(req.Extents)
-		if failed {
-			data = make([][]byte, len(req.Extents))
-		}
-		for _, e := range recallRequests {
-			e.data <- data[:len(e.extents)]
-			data = data[len(e.extents):]
-		}
+		r.paces.answered(collector, time.Since(sentAt))
+		progress.Note(ctx)
+		return resp.Data
+	}
+	select {
+	case resp := <-answer:
+		return take(resp)
+	case <-stalled:
+		r.paces.fellSilent(collector)
+		go func() { take(<-answer) }()
+		return nil
+	}
+}
+
+// noteProgress keeps the shards of a batch, and those in line behind it, from giving up.
+func (c *couriers) noteProgress(collector rpc.Target, batch []*recallRequest) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, e := range slices.Concat(batch, c.waiting[collector]) {
+		progress.Note(e.ctx)
 	}
 }
 
@@ -98,7 +136,7 @@ func (r *Reader) runRecallRequests(collector rpc.Target) {
 func (c *couriers) take(collector rpc.Target) []*recallRequest {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	waiting, n := c.waiting[collector], 0
+	waiting, n := slices.DeleteFunc(c.waiting[collector], func(e *recallRequest) bool { return e.ctx.Err() != nil }), 0
 	if len(waiting) == 0 {
 		delete(c.waiting, collector)
 		return nil

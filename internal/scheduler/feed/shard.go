@@ -47,15 +47,29 @@ type report struct {
 func (p *page) read(pageCtx context.Context, index int, l shard, listing *nodev1.FeedResponse) {
 	defer p.reader.reads.Add(-1)
 	ctx, h := pageCtx, p.healthOf(l)
-	if h.suspect.Load() && h.probing.CompareAndSwap(false, true) {
-		defer h.probing.Store(false)
-		ctx = context.WithoutCancel(pageCtx)
+	var othersProbe *chan struct{}
+	if h.suspect.Load() {
+		if probe := make(chan struct{}); h.probe.CompareAndSwap(nil, &probe) {
+			defer close(probe)
+			defer h.probe.Store(nil)
+			ctx = context.WithoutCancel(pageCtx)
+		} else {
+			othersProbe = h.probe.Load()
+		}
 	}
 	got := report{index: index, final: true, shard: l}
 	defer func() { p.reports <- got }()
 	began := time.Now()
 	listing, got.err = p.list(ctx, listing, &got)
 	if got.err == nil && len(listing.Entries) > 0 {
+		if othersProbe != nil { // its page does not wait for it, so it would probably load these only to drop them
+			select {
+			case <-*othersProbe:
+			case <-time.After(cellPatience):
+			case <-ctx.Done():
+			}
+		}
+		listing = h.trim(listing)
 		bytes := min(sizeOf(listing.Entries), pageBytes)
 		if index == p.favoured {
 			bytes = 0
@@ -71,6 +85,9 @@ func (p *page) read(pageCtx context.Context, index int, l shard, listing *nodev1
 			began = time.Now()
 		}
 		p.load(ctx, listing, &got)
+		if took := time.Since(began); got.err == nil && ctx.Err() == nil || took > loadTarget {
+			h.noteLoad(sizeOf(listing.Entries), took)
+		}
 		if isEmpty(got.found) {
 			p.room.Release(bytes)
 		} else {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/async/backoff"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -142,6 +143,7 @@ func (t *tails) gaveOut(cell uint32, position uint64) {
 // follow polls a cell for as long as any run is watched there.
 func (t *tails) follow(ledgers ledgerclient.Cells, cell uint32) {
 	pause := min(max(time.Duration(len(ledgers))*time.Second/busyPollsPerS, minBusyPause), maxBusyPause)
+	afterFailure := backoff.Backoff{First: retryAfter, Longest: time.Second}
 	for req := t.request(cell); req != nil; req = t.request(cell) {
 		slices.Sort(req.Runs)
 		began, wait := time.Now(), time.Duration(req.WaitMs)*time.Millisecond
@@ -149,9 +151,10 @@ func (t *tails) follow(ledgers ledgerclient.Cells, cell uint32) {
 		resp, err := ledgerclient.Hedge(ctx, ledgers[cell], wait+ledgerclient.Patience, nodev1.LedgerClient.Tail, req)
 		cancel()
 		if err != nil {
-			time.Sleep(retryAfter)
+			time.Sleep(afterFailure.Next())
 			continue
 		}
+		afterFailure.Reset()
 		t.hear(cell, req, resp, began)
 		if !resp.More && !resp.Foreign && resp.Position >= req.After+busyItems {
 			time.Sleep(pause - time.Since(began))

@@ -66,7 +66,7 @@ func (bulkAPI) Wait(ctx context.Context, _ *apiv1.WaitRequest) (*apiv1.Sandbox, 
 // A deafPort never reads, sends or closes.
 type deafPort struct{ net.Conn }
 
-func dialDeafPort(context.Context, string, uint16) (tunnel.End, error) {
+func dialDeafPort(context.Context, string, string, uint16) (tunnel.End, error) {
 	ours, _ := net.Pipe()
 	return deafPort{ours}, nil
 }
@@ -212,7 +212,7 @@ func TestASandboxCannotTakeOverItsClientsConnection(t *testing.T) {
 			w.WriteHeader(http.StatusSwitchingProtocols)
 		}))
 		defer inside.Close()
-		address := serve(t, Config{DialPort: func(context.Context, string, uint16) (tunnel.End, error) {
+		address := serve(t, Config{DialPort: func(context.Context, string, string, uint16) (tunnel.End, error) {
 			conn, err := net.Dial("tcp", inside.Listener.Addr().String())
 			return conn.(*net.TCPConn), err
 		}})
@@ -338,7 +338,9 @@ func TestAWebSocketThatBreaksIsReset(t *testing.T) {
 		accept := sync.OnceFunc(func() {
 			go fmt.Fprint(program, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
 		})
-		address := serve(t, Config{DialPort: func(context.Context, string, uint16) (tunnel.End, error) { return breakingEnd{reader, accept}, nil }})
+		address := serve(t, Config{DialPort: func(context.Context, string, string, uint16) (tunnel.End, error) {
+			return breakingEnd{reader, accept}, nil
+		}})
 		response, err := http.DefaultClient.Do(&http.Request{
 			URL:    &url.URL{Scheme: "http", Host: address, Path: "/v1/sandboxes/a/ports/80/"},
 			Header: http.Header{"Upgrade": {"websocket"}, "Connection": {"Upgrade"}},

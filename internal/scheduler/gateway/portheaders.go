@@ -121,9 +121,11 @@ type confinedWriter struct{ http.ResponseWriter }
 func (w confinedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // WriteHeader drops interim answers, which some clients take for the final one. The server sends its own 100 Continue.
+// The final header goes out at once. If the body then breaks, a client with no header would blame the scheduler.
 func (w confinedWriter) WriteHeader(status int) {
 	if status >= http.StatusOK {
 		w.ResponseWriter.WriteHeader(status)
+		_ = http.NewResponseController(w.ResponseWriter).Flush() // the next write fails too
 	}
 }
 

@@ -25,7 +25,7 @@ import (
 func inSandbox(t *testing.T, handler http.HandlerFunc) PortDialer {
 	inside := httptest.NewServer(handler)
 	t.Cleanup(inside.Close)
-	return func(_ context.Context, id string, _ uint16) (tunnel.End, error) {
+	return func(_ context.Context, id, _ string, _ uint16) (tunnel.End, error) {
 		if id != "a" {
 			return nil, sandbox.Lost("it was lost")
 		}
@@ -151,5 +151,22 @@ func TestAnEscapedSlashStaysEscapedBesideARawCharacter(t *testing.T) {
 		response, body := send(t, http.DefaultClient, request)
 		require.Equal(t, want, body)
 		require.Equal(t, prefix+"/c%2Fd%7Ce?f=|#g", response.Header.Get("Location"))
+	}
+}
+
+// A client that got no answer at all would take it for the death of its scheduler.
+func TestAnAnswerWithAMalformedChunkStillComesFromTheSandbox(t *testing.T) {
+	address := serve(t, Config{DialPort: inSandbox(t, func(w http.ResponseWriter, _ *http.Request) {
+		conn, _, _ := http.NewResponseController(w).Hijack()
+		defer conn.Close()
+		_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n\r\n")
+	})})
+	for range 50 {
+		response, err := http.Get("http://" + address + "/v1/sandboxes/a/ports/80/")
+		require.NoError(t, err)
+		require.Equal(t, fromSandbox, response.Header.Get(sourceHeader))
+		_, err = io.ReadAll(response.Body)
+		require.Error(t, err)
+		response.Body.Close()
 	}
 }

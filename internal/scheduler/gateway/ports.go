@@ -36,8 +36,8 @@ const (
 	endWait = time.Second
 )
 
-// A PortDialer connects to a port inside a sandbox.
-type PortDialer func(ctx context.Context, id string, port uint16) (tunnel.End, error)
+// A PortDialer connects to a port inside a sandbox. The service is empty unless the port is named as SERVICE:PORT.
+type PortDialer func(ctx context.Context, id, service string, port uint16) (tunnel.End, error)
 
 // servePorts adds two routes. The port's own path upgrades to raw TCP, and those below it are proxied as HTTP.
 func (d door) servePorts(routes *http.ServeMux, dial PortDialer) {
@@ -77,9 +77,17 @@ func (d door) withoutTokens(next http.Handler) http.HandlerFunc {
 	}
 }
 
+// portOf divides the [SERVICE:]PORT of a request's path.
+func portOf(r *http.Request) (service, digits string) {
+	named := r.PathValue("port")
+	colon := strings.Index(named, ":")
+	return named[:max(colon, 0)], named[colon+1:]
+}
+
 func (d door) withTunnel(dial PortDialer, serve func(http.ResponseWriter, *http.Request, tunnel.End)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		number, err := strconv.ParseUint(r.PathValue("port"), 10, 16)
+		service, digits := portOf(r)
+		number, err := strconv.ParseUint(digits, 10, 16)
 		if err != nil || number == 0 {
 			writeError(w, sandbox.BadRequest("a port is a number from 1 to 65535"))
 			return
@@ -97,7 +105,7 @@ func (d door) withTunnel(dial PortDialer, serve func(http.ResponseWriter, *http.
 		defer hold.Close()
 		conn.SetBusy(true)
 		defer conn.SetBusy(false)
-		inside, err := dial(r.Context(), r.PathValue("id"), uint16(number))
+		inside, err := dial(r.Context(), r.PathValue("id"), service, uint16(number))
 		if err != nil {
 			writeError(w, err)
 			return
@@ -186,7 +194,8 @@ func proxyHTTP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 	asked, _ := url.ParseRequestURI(r.RequestURI) // as the server has
 	segments := strings.SplitN(sentPath(asked), "/", prefixSegments+1)
 	prefix := strings.Join(segments[:prefixSegments], "/")
-	target, err := url.Parse("http://localhost:" + r.PathValue("port") + "/" + segments[prefixSegments])
+	_, digits := portOf(r)
+	target, err := url.Parse("http://localhost:" + digits + "/" + segments[prefixSegments])
 	if err != nil {
 		writeError(w, sandbox.BadRequest("%v", err))
 		return

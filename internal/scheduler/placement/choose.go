@@ -21,6 +21,7 @@ type Search struct {
 	failed   []*worker
 	probed   bool
 	fetchers map[string]fetchers // by image
+	spreads  map[string]spread   // by snapshot
 	// sparesSilent is View.canSpareSilent for the spec that is being placed.
 	sparesSilent bool
 }
@@ -51,9 +52,9 @@ func (s *Search) Offers(now time.Time, specs []*sandbox.Spec) iter.Seq2[int, *Of
 	}
 }
 
-// Avoid keeps the search away from a worker that has refused or is slow. One that only lacked an image may take others.
+// Avoid keeps the search away from a worker that has refused or is slow. One that only lacked an image, or had enough of its forks, may take others.
 func (s *Search) Avoid(o *Offer) {
-	if !o.fetching {
+	if !o.fetching && !o.crowded {
 		s.failed = append(s.failed, o.worker)
 	}
 }
@@ -65,8 +66,8 @@ func (s *Search) next(now time.Time, specs []*sandbox.Spec) *Offer {
 	s.view.mu.Lock()
 	defer s.view.mu.Unlock()
 	s.sparesSilent = s.view.canSpareSilent(now, specs[0])
-	if offer := s.offerToParent(now, specs); offer != nil {
-		return offer
+	if sandbox.IsSnapshot(specs[0].Image) {
+		return s.nextForFork(now, specs)
 	}
 	if specs[0].Image != "" {
 		return s.nextOnArc(now, specs)
@@ -131,11 +132,11 @@ func (c *cell) offer(now time.Time, s *Search, specs []*sandbox.Spec, lastResort
 func (s *Search) weigh(now time.Time, c *cell, w *worker, spec *sandbox.Spec, lastResort bool) float64 {
 	shape := sandbox.Shape(spec)
 	room := w.spare(c.room(w), shape)
-	if !room.Fits(shape) || !w.suits(spec) || slices.Contains(s.failed, w) || s.sparesSilent && c.silent(now) {
+	if !room.Fits(shape) || !w.suits(spec) || slices.Contains(s.failed, w) || s.isCrowded(w, spec) || s.sparesSilent && c.silent(now) {
 		return 0
 	}
 	if trust := w.trust(now); trust == 1 || lastResort {
-		return float64(room.Holds(shape)) * balance(room, shape) * trust
+		return float64(room.Holds(shape)) * balance(room, shape) * trust * w.host.wait.odds(now)
 	}
 	return 0
 }
@@ -143,8 +144,8 @@ func (s *Search) weigh(now time.Time, c *cell, w *worker, spec *sandbox.Spec, la
 // balance is 1 if sandboxes of a shape would use up some room's CPU and memory together, and nearer 0 the more of one they
 // would leave unusable. Without it, shapes that need much memory strand the CPUs of the workers that have little.
 func balance(room, shape sandbox.Resources) float64 {
-	byCPU := min(float64(room.Slots), float64(room.CPUMillis)/float64(shape.CPUMillis))
-	byMemory := min(float64(room.Slots), float64(room.MemoryMiB)/float64(shape.MemoryMiB))
+	byCPU := min(float64(room.Slots)/float64(max(shape.Slots, 1)), float64(room.CPUMillis)/float64(shape.CPUMillis))
+	byMemory := min(float64(room.Slots)/float64(max(shape.Slots, 1)), float64(room.MemoryMiB)/float64(shape.MemoryMiB))
 	return min(byCPU, byMemory) / max(byCPU, byMemory)
 }
 

@@ -77,5 +77,5 @@ func (c *cell) holesFor(shape sandbox.Resources, enough int) (holes []hole) {
 
 // shapesIn is like room.Holds, with the fraction.
 func shapesIn(room, shape sandbox.Resources) float64 {
-	return min(float64(room.Slots), float64(room.CPUMillis)/float64(shape.CPUMillis), float64(room.MemoryMiB)/float64(shape.MemoryMiB))
+	return min(float64(room.Slots)/float64(max(shape.Slots, 1)), float64(room.CPUMillis)/float64(shape.CPUMillis), float64(room.MemoryMiB)/float64(shape.MemoryMiB))
 }

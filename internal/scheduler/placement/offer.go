@@ -20,6 +20,8 @@ type Offer struct {
 	FarAway bool
 	// Overdue says that its creates have long waited for a busy host, and will soon be refused.
 	Overdue bool
+	// Direct has the worker ask the witnesses itself.
+	Direct bool
 	// Linger is how long the worker may wait for its witnesses before it says that it has the offer.
 	Linger time.Duration
 
@@ -36,6 +38,10 @@ type Offer struct {
 	distance int     // of the worker along the image's arc
 	surplus  float64 // the arc's surplus when the offer was made
 	fetching bool    // the worker lacked the image
+
+	// For forks: see forks.go.
+	mostSiblings uint32
+	crowded      bool // the worker had that many
 }
 
 // sure returns how many sandboxes of a shape very likely fit in the room that the view shows.
@@ -77,7 +83,7 @@ func (o *Offer) Cell() uint32 { return o.cell.number }
 
 // Request is what to send the worker.
 func (o *Offer) Request(panel *nodev1.Panel) *nodev1.PlaceRequest {
-	return &nodev1.PlaceRequest{Specs: o.Specs, Panel: panel, LastResort: o.LastResort || o.FarAway, Overdue: o.Overdue, LingerMs: uint32(o.Linger.Milliseconds())}
+	return &nodev1.PlaceRequest{Specs: o.Specs, Panel: panel, LastResort: o.LastResort || o.FarAway, Overdue: o.Overdue, Direct: o.Direct, MostSiblings: o.mostSiblings, LingerMs: uint32(o.Linger.Milliseconds())}
 }
 
 // Distrust makes the offer's worker a last resort for a while, and perhaps its whole host.
@@ -86,6 +92,24 @@ func (o *Offer) Distrust(now time.Time, hostToo bool) {
 	defer o.cell.view.mu.Unlock()
 	o.distrust(now, hostToo)
 }
+
+// Unanswered notes that the worker has been silent for so long while others were quick. Its answer would say how long the offer
+// waited, but a hedge that wins cancels the call.
+func (o *Offer) Unanswered(now time.Time, age time.Duration) {
+	o.cell.view.mu.Lock()
+	defer o.cell.view.mu.Unlock()
+	o.worker.host.wait.note(now, 2*age) // on average it was halfway
+	o.noteSilent(true)
+}
+
+// KnownSilent reports whether the worker, or its whole host, has not responded since an earlier offer was Unanswered.
+func (o *Offer) KnownSilent() bool {
+	o.cell.view.mu.Lock()
+	defer o.cell.view.mu.Unlock()
+	return o.link.silent || o.worker.host.silent
+}
+
+func (o *Offer) noteSilent(silent bool) { o.link.silent, o.worker.host.silent = silent, silent }
 
 func (o *Offer) distrust(now time.Time, hostToo bool) {
 	o.link.until = now.Add(distrustFor)
@@ -99,6 +123,7 @@ func (o *Offer) Acknowledged() {
 	o.cell.view.mu.Lock()
 	defer o.cell.view.mu.Unlock()
 	o.reserved, o.link.reserved = o.shape, o.link.reserved.Plus(o.shape)
+	o.noteSilent(false)
 }
 
 // Answered ends the offer, with the worker's last response or with nil if there was none.
@@ -111,6 +136,8 @@ func (o *Offer) Answered(now time.Time, resp *nodev1.PlaceResponse) {
 	if resp == nil {
 		return
 	}
+	o.noteSilent(false)
+	o.worker.host.wait.note(now, time.Duration(resp.HostWaitUs)*time.Microsecond)
 	var taken sandbox.Resources
 	for i, placed := range resp.Placements {
 		if i < len(o.Specs) && placed.GetFresh() {
@@ -147,4 +174,6 @@ func (o *Offer) Answered(now time.Time, resp *nodev1.PlaceResponse) {
 	v.shortfall += (float64(max(missing, 0)) - v.shortfall) / 16
 }
 
-func refusedForRoom(p *nodev1.Placement) bool { return p.GetRefusal() != "" && p.FetchingImage == nil }
+func refusedForRoom(p *nodev1.Placement) bool {
+	return p.GetRefusal() != "" && p.FetchingImage == nil && p.Refusal != sandbox.TooManySiblings
+}

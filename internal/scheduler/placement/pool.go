@@ -36,6 +36,7 @@ type link struct {
 	free      sandbox.Resources
 	repliedAt time.Time
 	dropped   bool
+	silent    bool // it has left an offer unanswered, and has not responded since
 }
 
 // room is the best guess at what a worker would accept now: the later of its reply and its digest.

@@ -24,6 +24,8 @@ const (
 	minArc = 2
 	// shortArc is how much of an arc is looked at in full. The rest is sampled, ever more thinly.
 	shortArc = 16
+	// leanToRoom is a power of a worker's room, by which its odds are multiplied. A launch ends with its busiest worker.
+	leanToRoom = 7
 	// An arc's surplus is how many workers beyond minArc this scheduler wants on it. A refusal shows that other schedulers
 	// are filling the arc too, and doubles the surplus. It halves again in surplusHalfLife.
 	surplusHalfLife = 5 * time.Second
@@ -132,17 +134,15 @@ func (s *Search) offerOnArc(now time.Time, specs []*sandbox.Spec, lastResort boo
 	if point == 0 {
 		point = pointOf(arcName(spec))
 	}
-	start, _ := slices.BinarySearchFunc(v.ring, point, func(p ringPlace, point uint64) int { return cmp.Compare(p.point, point) })
-	limit := len(v.ring)
+	arc, limit := v.arcAt(point), len(v.ring)
 	fetching, narrowed := s.fetchers[spec.Image]
 	if narrowed {
 		limit = min(limit, max(fetching.nearest, minArc))
 	}
-	distance := func(w *worker) int { return (w.ringIndex - start + len(v.ring)) % len(v.ring) }
 	var lateHosts []*host
 	// own is how long the arc would be if no host were late. It goes further only to reach other hosts.
 	own := len(v.ring)
-	isBarred := func(w *worker) bool { return distance(w) >= own && slices.Contains(lateHosts, w.host) }
+	isBarred := func(w *worker) bool { return slices.Contains(lateHosts, w.host) && arc.distance(w) >= own }
 	weigh := func(c *cell, w *worker) float64 {
 		if slices.Contains(fetching.workers, w) || isBarred(w) || spec.Image == "" && now.Sub(c.heardAt) >= SilentAfter {
 			return 0
@@ -150,15 +150,18 @@ func (s *Search) offerOnArc(now time.Time, specs []*sandbox.Spec, lastResort boo
 		return s.weigh(now, c, w, spec, lastResort)
 	}
 
-	// Walk the arc, and draw from it in proportion to weight. Further on, one worker stands for a stretch of them.
+	// Walk the arc, and draw from it by weight. Further on, one worker stands for a stretch of them.
 	var drawn ringPlace
 	var total float64
 	surplus, length := v.surpluses[arcName(spec)].now(now), 0
 	for wanted, forHosts := minArc+int(surplus), 0; length < limit && wanted > 0; {
 		stretch := min(1+length/shortArc, limit-length)
-		place := v.ring[(start+length+v.random.IntN(stretch))%len(v.ring)]
+		place := arc.at(length + v.random.IntN(stretch))
 		w, c := place.worker, place.cell
 		weight := weigh(c, w) * float64(stretch)
+		if surplus < 1 { // so other schedulers are not known to be filling the same workers
+			weight *= math.Pow(float64(c.room(w).Holds(shape)), leanToRoom)
+		}
 		switch {
 		case weight > 0 && 2*c.room(w).Holds(shape) >= c.meanRoom().Holds(shape):
 			wanted -= stretch
@@ -178,7 +181,7 @@ func (s *Search) offerOnArc(now time.Time, specs []*sandbox.Spec, lastResort boo
 	}
 	if drawn.worker == nil && length > shortArc { // the walk may have stepped over the last room
 		for i := 0; i < length && drawn.worker == nil; i++ {
-			if place := v.ring[(start+i)%len(v.ring)]; weigh(place.cell, place.worker) > 0 {
+			if place := arc.at(i); weigh(place.cell, place.worker) > 0 {
 				drawn = place
 			}
 		}
@@ -191,7 +194,7 @@ func (s *Search) offerOnArc(now time.Time, specs []*sandbox.Spec, lastResort boo
 	w, c, home := drawn.worker, drawn.cell, v.cells[s.home]
 	if length > shortArc && (w.link == nil || c != home) {
 		near := v.draw(home.pool, func(w *worker) float64 {
-			if distance(w) >= length {
+			if arc.distance(w) >= length {
 				return 0
 			}
 			return weigh(home, w)
@@ -202,7 +205,7 @@ func (s *Search) offerOnArc(now time.Time, specs []*sandbox.Spec, lastResort boo
 	}
 	c.connect(w)
 	offer := c.take(w, specs, c.room(w), v.sure(c.room(w), shape))
-	offer.LastResort, offer.distance, offer.surplus = lastResort, distance(w), surplus
+	offer.LastResort, offer.distance, offer.surplus = lastResort, arc.distance(w), surplus
 	return offer, false
 }
 

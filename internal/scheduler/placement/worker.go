@@ -31,6 +31,8 @@ type host struct {
 	name    hostName
 	workers int
 	penalty time.Duration // how long it was last distrusted for; prompt answers wear it down
+	wait    hostWait
+	silent  bool // as of a link, for any of its workers
 }
 
 func (h *host) noteBehind(now time.Time) {

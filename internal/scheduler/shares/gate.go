@@ -120,7 +120,7 @@ func (g *Gate) account(tenant string) *account {
 
 // Admit returns a refusal, which is shared, or else nil. In that case Settle must follow.
 func (g *Gate) Admit(now time.Time, spec *sandbox.Spec) *apiv1.Error {
-	size := amountsOf(sandbox.Shape(spec))
+	size := amountsOf(sandbox.FullShape(spec))
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	a := g.account(sandbox.TenantOf(spec.Run))
@@ -159,7 +159,7 @@ func (g *Gate) IsLight(spec *sandbox.Spec) bool {
 
 // Settle takes the answer to a create that was admitted: a fresh sandbox, its key's earlier one, or an error. fresh is nil but for the first.
 func (g *Gate) Settle(now time.Time, spec *sandbox.Spec, fresh *sandbox.ID, err *apiv1.Error) {
-	size, mayHaveStarted := amountsOf(sandbox.Shape(spec)), fresh != nil || err.GetCode() == apiv1.Error_unavailable
+	size, mayHaveStarted := amountsOf(sandbox.FullShape(spec)), fresh != nil || err.GetCode() == apiv1.Error_unavailable
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	a := g.account(sandbox.TenantOf(spec.Run))

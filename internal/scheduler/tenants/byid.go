@@ -40,12 +40,29 @@ func (s scoped) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) (*ap
 	return s.next.WriteFile(ctx, req)
 }
 
+func (s scoped) StageFile(ctx context.Context, req *apiv1.StageFileRequest) (*apiv1.Empty, error) {
+	return s.next.StageFile(ctx, req)
+}
+
 func (s scoped) Inspect(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1.Details, error) {
 	return s.next.Inspect(ctx, req)
 }
 
+func (s scoped) GetStats(ctx context.Context, req *apiv1.GetStatsRequest) (*apiv1.Stats, error) {
+	return s.next.GetStats(ctx, req)
+}
+
+// ReadLogs takes only output from a result, which the scheduler also finds for its tenant alone.
+func (s scoped) ReadLogs(ctx context.Context, req *apiv1.ReadLogsRequest) (*apiv1.Logs, error) {
+	return s.next.ReadLogs(ctx, req)
+}
+
 func (s scoped) SetTimeout(ctx context.Context, req *apiv1.SetTimeoutRequest) (*apiv1.Details, error) {
 	return s.next.SetTimeout(ctx, req)
+}
+
+func (s scoped) SetCpuRequest(ctx context.Context, req *apiv1.SetCpuRequestRequest) (*apiv1.Details, error) {
+	return s.next.SetCpuRequest(ctx, req)
 }
 
 func (s scoped) SetNetwork(ctx context.Context, req *apiv1.SetNetworkRequest) (*apiv1.Network, error) {
@@ -54,4 +71,8 @@ func (s scoped) SetNetwork(ctx context.Context, req *apiv1.SetNetworkRequest) (*
 
 func (s scoped) AbandonCall(ctx context.Context, req *apiv1.AbandonCallRequest) (*apiv1.Empty, error) {
 	return s.next.AbandonCall(ctx, req)
+}
+
+func (s scoped) StopService(ctx context.Context, req *apiv1.StopServiceRequest) (*apiv1.ServiceStatus, error) {
+	return s.next.StopService(ctx, req)
 }

@@ -31,7 +31,7 @@ func unscopeRun(run *string) { _, *run = sandbox.Unscoped(*run) }
 // ScopeAuth makes an image's name the tenant's own, as credentials do.
 func ScopeAuth(tenant string, auth **apiv1.RegistryAuth) {
 	if *auth != nil || tenant != "" {
-		*auth = &apiv1.RegistryAuth{Username: (*auth).GetUsername(), Password: (*auth).GetPassword(), Tenant: tenant}
+		*auth = &apiv1.RegistryAuth{Username: (*auth).GetUsername(), Password: (*auth).GetPassword(), IfNeeded: (*auth).GetIfNeeded(), Tenant: tenant}
 	}
 }
 
@@ -39,8 +39,13 @@ func scopeCreates(ctx context.Context, creates ...*apiv1.CreateRequest) {
 	tenant := Of(ctx)
 	for _, c := range creates {
 		c.Run = sandbox.Scoped(tenant, cmp.Or(c.Run, sandbox.DefaultRun))
-		if c.Image != "" {
+		if c.Image != "" && c.Group == nil {
 			ScopeAuth(tenant, &c.RegistryAuth)
+		}
+		for _, service := range c.Group.GetServices() {
+			if service != nil {
+				ScopeAuth(tenant, &service.RegistryAuth)
+			}
 		}
 	}
 }
@@ -200,6 +205,11 @@ func (s scoped) Resume(ctx context.Context, req *apiv1.PauseRequest) (*apiv1.San
 func (s scoped) ResumeRun(ctx context.Context, req *apiv1.PauseRunRequest) (*apiv1.PauseRunResponse, error) {
 	scopeRun(ctx, &req.Run)
 	return s.next.ResumeRun(ctx, req)
+}
+
+func (s scoped) ReportUnscored(ctx context.Context, req *apiv1.ReportUnscoredRequest) (*apiv1.Empty, error) {
+	scopeRun(ctx, &req.Run)
+	return s.next.ReportUnscored(ctx, req)
 }
 
 func (s scoped) ReadFeed(ctx context.Context, req *apiv1.ReadFeedRequest) (*apiv1.ReadFeedResponse, error) {

@@ -128,7 +128,7 @@ func (t *Table) CheckCreate(spec *sandbox.Spec) *apiv1.Error {
 	switch tenant := t.Named(sandbox.TenantOf(spec.Run)); {
 	case tenant == nil: // its call is about to be ended
 		return apiv1.Errorf(apiv1.Error_forbidden, "tenant %s has been removed", sandbox.NameOfTenant(sandbox.TenantOf(spec.Run)))
-	case overCap(tenant, sandbox.Shape(spec)):
+	case overCap(tenant, sandbox.FullShape(spec)):
 		return sandbox.BadRequest("the sandbox alone is larger than tenant %s's cap on CPU or memory", sandbox.NameOfTenant(tenant.Name))
 	}
 	return nil
@@ -182,6 +182,9 @@ func Set(m *nodev1.ClusterMap, req *apiv1.SetTenantRequest) error {
 	}
 	t := m.Tenancy.Tenants[i]
 	t.Share, t.Cap, t.Reserve = cmp.Or(req.GetShare(), t.Share), cmp.Or(req.Cap, t.Cap), cmp.Or(req.Reserve, t.Reserve)
+	if req.Isolation != nil {
+		t.Isolation = *req.Isolation
+	}
 	if req.RevokeTokens {
 		t.TokenSha256 = nil
 	}
@@ -221,7 +224,7 @@ func checkRequest(req *apiv1.SetTenantRequest) error {
 	if hash, err := hex.DecodeString(req.TokenSha256); req.TokenSha256 != "" && (err != nil || len(hash) != sha256.Size) {
 		return sandbox.BadRequest("token_sha256 must be a token's SHA-256, in hexadecimal")
 	}
-	return checkName(req.Name)
+	return cmp.Or(checkName(req.Name), sandbox.CheckIsolation(req.GetIsolation()))
 }
 
 // Remove takes a tenant out of a map.
@@ -245,7 +248,7 @@ func Remove(m *nodev1.ClusterMap, name string) error {
 // Describe gives a tenant's settings as the API shows them.
 func Describe(t *nodev1.Tenancy_Tenant) *apiv1.Tenant {
 	return &apiv1.Tenant{
-		Name: sandbox.NameOfTenant(t.Name), Share: t.Share, Tokens: uint32(len(t.TokenSha256)),
+		Name: sandbox.NameOfTenant(t.Name), Share: t.Share, Tokens: uint32(len(t.TokenSha256)), Isolation: t.Isolation,
 		Cap: sandbox.ResourcesOf(t.Cap).Proto(), Reserve: sandbox.ResourcesOf(t.Reserve).Proto(),
 	}
 }
