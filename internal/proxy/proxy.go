@@ -32,6 +32,8 @@ type Config struct {
 	Client   *client.Client
 	// E2BBaseImage, if set, is the image for E2B's default template.
 	E2BBaseImage string
+	// E2BPack is as for sandbox.Pack.
+	E2BPack uint32
 	// RunCodePreload are the modules to preload for the Python of /run_code.
 	RunCodePreload []string
 	// Credentials, if set, are a scheduler's. They turn on TLS, and ask each caller for the cluster's token.
@@ -47,14 +49,14 @@ type connKey struct{}
 func Serve(ctx context.Context, config Config) error {
 	tokens := e2b.NewAccessTokens()
 	routes := http.NewServeMux()
-	for pattern, handler := range e2b.Routes(e2b.Config{Client: config.Client, BaseImage: config.E2BBaseImage, Tokens: tokens, HungUp: hungUp}) {
+	for pattern, handler := range e2b.Routes(e2b.Config{Client: config.Client, BaseImage: config.E2BBaseImage, Pack: config.E2BPack, Tokens: tokens, HungUp: hungUp}) {
 		routes.Handle(pattern, requireToken(config.Credentials, tokens, handler))
 	}
 	routes.Handle("POST "+runCodePath, requireToken(config.Credentials, nil, runcode.Handler(config.Client, config.Logger, config.RunCodePreload...)))
 
 	// No connection is closed for being idle, since its caller might be sending a call just then.
 	server := &http.Server{
-		Handler: refuseOtherSites(port.Site{Trusting: config.Credentials == nil}, routes),
+		Handler: refuseOtherSites(port.Site{Trusting: config.Credentials == nil}, e2b.RefuseOtherPorts(routes)),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
 		},

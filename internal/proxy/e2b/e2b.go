@@ -17,6 +17,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	maxJSONBytes = 2 * sandbox.MaxSpecBytes
 	// restTimeout is less than the minute after which the SDKs give up, on a call that does not say its deadline.
 	restTimeout = 50 * time.Second
+	// Each call for the inside of a sandbox names its port.
+	portHeader, daemonPort = "E2b-Sandbox-Port", "49983"
 )
 
 // Config is what the routes need.
@@ -31,7 +34,9 @@ type Config struct {
 	Client *client.Client
 	// BaseImage is E2B's default template. If it is empty, that is the workers' default root.
 	BaseImage string
-	Tokens    AccessTokens
+	// Pack is as for sandbox.Pack.
+	Pack   uint32
+	Tokens AccessTokens
 	// HungUp reports whether a request's caller has closed its connection by now.
 	HungUp func(*http.Request) bool
 }
@@ -39,22 +44,30 @@ type Config struct {
 type server struct {
 	client      *client.Client
 	baseImage   string
+	pack        uint32
 	tokens      AccessTokens
 	uploadBytes *semaphore.Weighted
 	templates   *templates
 	builds      *builds
 	kills       *ownKills
+	recent      *recent
+	// countSpoiled counts a command that gets the platform's error in place of its outcome.
+	countSpoiled func(apiv1.Unscored_Cause)
 }
 
 // Routes has a handler for each of E2B's paths, by its pattern for http.ServeMux. Those that are not served answer with an
 // error that says so.
 func Routes(config Config) map[string]http.Handler {
-	s := server{config.Client, config.BaseImage, config.Tokens, semaphore.NewWeighted(maxUploadingBytes), &templates{}, &builds{byID: map[string]*build{}}, &ownKills{}}
+	countSpoiled := func(cause apiv1.Unscored_Cause) {
+		config.Client.ReportUnscored(run, &apiv1.Unscored{Cause: cause, Spoiled: 1})
+	}
+	s := server{config.Client, config.BaseImage, config.Pack, config.Tokens, semaphore.NewWeighted(maxUploadingBytes), &templates{}, &builds{byID: map[string]*build{}}, &ownKills{}, &recent{}, countSpoiled}
 	routes := map[string]http.Handler{
 		"POST /sandboxes":                 rest(s.create),
 		"POST /v2/sandboxes":              rest(s.create),
 		"GET /v2/sandboxes":               rest(s.list),
 		"GET /sandboxes/{id}":             rest(s.get),
+		"GET /sandboxes/{id}/metrics":     rest(s.metrics),
 		"DELETE /sandboxes/{id}":          rest(s.kill),
 		"POST /sandboxes/{id}/timeout":    rest(s.setTimeout),
 		"PUT /sandboxes/{id}/network":     rest(s.updateNetwork),
@@ -103,6 +116,19 @@ func Routes(config Config) map[string]http.Handler {
 		routes[pattern] = http.HandlerFunc(notServed)
 	}
 	return routes
+}
+
+// RefuseOtherPorts answers the calls that E2B would pass on to a server inside a sandbox, such as e2b-code-interpreter's.
+func RefuseOtherPorts(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		port := r.Header.Get(portHeader)
+		if port == "" || port == daemonPort {
+			next.ServeHTTP(w, r)
+			return
+		}
+		writeJSON(w, http.StatusNotImplemented, failure{http.StatusNotImplemented, fmt.Sprintf("calls to a sandbox's port %.8q, such as those of "+
+			"e2b-code-interpreter, are not served by Swarmbox's proxy: use commands.run, or a scheduler's /v1/sandboxes/ID/ports/PORT/", port)})
+	})
 }
 
 func notServed(w http.ResponseWriter, r *http.Request) {

@@ -38,7 +38,7 @@ func over(t *testing.T, api apiv1.SwarmboxServer) server {
 	c, err := client.New(client.Config{URLs: []string{listener.Addr().String()}, RetryFor: 100 * time.Millisecond})
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
-	return server{client: c, kills: &ownKills{}}
+	return server{client: c, kills: &ownKills{}, recent: &recent{}, countSpoiled: func(apiv1.Unscored_Cause) {}}
 }
 
 // A cutWorker's command prints "abc". Each call gives one byte and breaks, unless it is to fail at once.
@@ -173,7 +173,10 @@ func TestAStartFailsAsThePlatformsBeforeTheSDKsGiveUpOnIt(t *testing.T) {
 			require.False(t, ctxtime.Sleep(ctx, requestTimeout))
 			return nil, ctx.Err()
 		}
-		require.Equal(t, errOutOfTime, server{kills: &ownKills{}}.relay(t.Context(), &client.Command{}, follow, nil, nil))
+		var counted apiv1.Unscored_Cause
+		s := server{kills: &ownKills{}, countSpoiled: func(cause apiv1.Unscored_Cause) { counted = cause }}
+		require.Equal(t, errOutOfTime, s.relay(t.Context(), &client.Command{}, follow, nil, nil))
+		require.Equal(t, apiv1.Unscored_waited, counted)
 	})
 }
 
@@ -245,7 +248,7 @@ func (l *staleLedger) List(context.Context, *apiv1.ListRequest) (*apiv1.ListResp
 }
 
 func TestAListThatMayLackSandboxesFails(t *testing.T) {
-	for stalePages, want := range map[int64]int{1: http.StatusOK, 1000: http.StatusServiceUnavailable} {
+	for stalePages, want := range map[int64]int{1: http.StatusOK, 1000: http.StatusInternalServerError} {
 		t.Run(http.StatusText(want), func(t *testing.T) {
 			w, api := httptest.NewRecorder(), &staleLedger{}
 			api.stalePages.Store(stalePages)

@@ -82,9 +82,12 @@ type failure struct {
 	Message string `json:"message"`
 }
 
+// platformStatus is for a fault of the platform. For a 503 the SDKs raise what is no SandboxException, and says that nothing was changed.
+const platformStatus = http.StatusInternalServerError
+
 // writeError answers a plain HTTP call. E2B's two APIs have different statuses for a sandbox that has ended.
 func writeError(w http.ResponseWriter, goneStatus int, err error) {
-	e, status := errorOf(err), http.StatusServiceUnavailable
+	e, status := errorOf(err), platformStatus
 	if _, gone := errors.AsType[goneError](err); gone {
 		status = goneStatus
 	} else if code, known := codes[e.Code]; known {
@@ -93,6 +96,8 @@ func writeError(w http.ResponseWriter, goneStatus int, err error) {
 	if status == http.StatusTooManyRequests {
 		w.Header().Set("Retry-After", fmt.Sprint(max(1, math.Ceil(e.RetryAfterS))))
 	}
+	// The Go client has retried. The SDK's own retry would outlast its timeout, whose error does not name the cause.
+	w.Header().Set("Should-Retry", "false")
 	writeJSON(w, status, failure{status, e.Message})
 }
 

@@ -14,8 +14,6 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -23,9 +21,6 @@ import (
 // A file that is larger than smallFileBytes waits its turn for all the room that it may need, out of maxUploadingBytes. That is
 // no more than one scheduler has room for.
 const smallFileBytes, maxUploadingBytes = 1 << 20, 256 << 20
-
-// writesAtOnce is for the files of one upload.
-const writesAtOnce = 8
 
 func fileTarget(r *http.Request) (target, error) {
 	to, err := targetOf(r.Header)
@@ -58,7 +53,8 @@ type writtenFile struct {
 	Path string `json:"path"`
 }
 
-// upload writes the body to a file or, if it is a form, each of its parts.
+// upload writes the body to a file or, if it is a form, each of its parts. Those are written in turn, since links can
+// give one file several names.
 func (s server) upload(w http.ResponseWriter, r *http.Request) error {
 	to, err := fileTarget(r)
 	if err != nil {
@@ -68,9 +64,8 @@ func (s server) upload(w http.ResponseWriter, r *http.Request) error {
 	if r.ContentLength >= 0 && r.Header.Get("Content-Encoding") == "" {
 		mostBytes = min(mostBytes, r.ContentLength)
 	}
-	writes, ctx := errgroup.WithContext(r.Context())
-	writes.SetLimit(writesAtOnce)
-	written, absolute, lastWrite := []writtenFile{}, s.resolver(ctx, to), map[string]chan struct{}{}
+	ctx := r.Context()
+	written, absolute := []writtenFile{}, s.resolver(ctx, to)
 	err = eachUpload(r, func(name string, body io.Reader) error {
 		name, err := absolute(name)
 		if err != nil {
@@ -80,20 +75,10 @@ func (s server) upload(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return err
 		}
+		defer release()
 		written = append(written, writtenFile{path.Base(name), "file", name})
-		if earlier := lastWrite[name]; earlier != nil {
-			<-earlier
-		}
-		done := make(chan struct{})
-		lastWrite[name] = done
-		writes.Go(func() error {
-			defer close(done)
-			defer release()
-			return s.client.WriteFileAs(ctx, to.id, to.user, file)
-		})
-		return ctx.Err()
+		return s.blame(ctx, to.id, s.client.WriteFileAs(ctx, to.id, to.user, file))
 	})
-	err = cmp.Or(s.blame(r.Context(), to.id, writes.Wait()), err)
 	if err != nil {
 		_, _ = io.Copy(io.Discard, r.Body) // a caller that is still sending would see a broken connection, and not the error
 		return err

@@ -98,10 +98,14 @@ func (s server) list(w http.ResponseWriter, r *http.Request) error {
 
 // running describes the live sandboxes that have these labels.
 func (s server) running(ctx context.Context, labels map[string]string) ([]info, error) {
+	fresh := s.recent.matching(labels) // first, so that the list has any that have been forgotten
 	matches, err := s.matches(ctx, labels)
 	if err != nil {
 		return nil, err
 	}
+	matches = append(matches, fresh...)
+	slices.SortFunc(matches, func(a, b *apiv1.Sandbox) int { return strings.Compare(a.Id, b.Id) })
+	matches = slices.CompactFunc(matches, func(a, b *apiv1.Sandbox) bool { return a.Id == b.Id })
 	infos := make([]info, len(matches))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inspectsAtOnce)

@@ -43,7 +43,7 @@ func (o *openCalls) inOrder(next http.Handler) http.Handler {
 		defer o.remove(id, call)
 		// If its caller is still there now, that caller's next call will find this one.
 		if o.hungUp(r) {
-			writeError(w, http.StatusServiceUnavailable, errHungUp)
+			writeError(w, platformStatus, errHungUp)
 			return
 		}
 		for _, other := range earlier {

@@ -83,9 +83,12 @@ type endEvent struct {
 func (s server) start(ctx context.Context, to target, request *startRequest, send func(*processResponse) error) error {
 	exec := &apiv1.ExecRequest{
 		Id: to.id, User: to.user, Env: request.Process.Envs, Follower: rand.Text(),
-		DropUnread: true, // E2B can only follow a command from now on, so nobody could read what it printed before
-		Command:    append([]string{request.Process.Cmd}, request.Process.Args...),
-		Terminal:   request.Pty.terminal(), OpenStdin: request.Pty == nil && (request.Stdin == nil || *request.Stdin),
+		KillScope: apiv1.ExecRequest_process,
+		// Any command may be a test runner that prints its failures, and E2B's callers cannot say which.
+		OutputIsVerdict: true,
+		DropUnread:      true, // E2B can only follow a command from now on, so nobody could read what it printed before
+		Command:         append([]string{request.Process.Cmd}, request.Process.Args...),
+		Terminal:        request.Pty.terminal(), OpenStdin: request.Pty == nil && (request.Stdin == nil || *request.Stdin),
 	}
 	if deadline, has := ctx.Deadline(); has {
 		exec.TimeoutS = max(time.Until(deadline), time.Millisecond).Seconds()
@@ -129,7 +132,7 @@ func (send output) Write(p []byte) (int, error) { return len(p), send(bytes.Clon
 
 // relay sends a command's output and exit as E2B's events, with keepalives between them. before is the command as it was
 // when the call began.
-func (s server) relay(ctx context.Context, command *client.Command, follow follower, before *apiv1.Details_Command, send func(*processResponse) error) error {
+func (s server) relay(call context.Context, command *client.Command, follow follower, before *apiv1.Details_Command, send func(*processResponse) error) error {
 	var mu sync.Mutex
 	sendEvent := func(event processEvent) error {
 		mu.Lock()
@@ -139,7 +142,7 @@ func (s server) relay(ctx context.Context, command *client.Command, follow follo
 	var background sync.WaitGroup
 	defer background.Wait()
 	attached := make(chan struct{})
-	ctx, stop := unlessOverrun(ctx, attached, s.stopwatchOf(command.ID, before))
+	ctx, stop := unlessOverrun(call, attached, s.stopwatchOf(command.ID, before))
 	defer stop()
 	ctx = unlessSlowToStart(ctx, attached)
 	command.Attached = func() error {
@@ -174,8 +177,13 @@ func (s server) relay(ctx context.Context, command *client.Command, follow follo
 	case err != nil && context.Cause(ctx) == errTimedOut:
 		return errTimedOut
 	case err != nil:
-		return s.blame(ctx, command.ID, explain(ctx, err))
+		err = s.blame(ctx, command.ID, explain(ctx, err))
+		if hungUp := context.Cause(call) == context.Canceled; isPlatforms(err) && !hungUp {
+			s.countSpoiled(cmp.Or(client.CauseOf(nil, err), apiv1.Unscored_waited))
+		}
+		return err
 	case sandbox.CheckScorable(exit) != nil:
+		s.countSpoiled(client.CauseOf(exit, nil))
 		return sandbox.Unavailable("the command's outcome says nothing about it: %v", sandbox.CheckScorable(exit))
 	case exit.Reason == apiv1.Reason_failed_to_start:
 		return sandbox.BadRequest("the command could not start: %s", lastStderr)
@@ -183,6 +191,9 @@ func (s server) relay(ctx context.Context, command *client.Command, follow follo
 		return errTimedOut
 	case exit.Reason == apiv1.Reason_killed && !killedHere.Load():
 		if err := s.checkKill(ctx, command.ID); err != nil {
+			if isPlatforms(err) {
+				s.countSpoiled(apiv1.Unscored_killed)
+			}
 			return err
 		}
 	}
@@ -265,6 +276,7 @@ func (s server) sendSignal(ctx context.Context, to target, request *processReque
 	return s.onCommand(ctx, to, request, func(c *client.Command) error {
 		if signal == syscall.SIGKILL {
 			s.kills.note(commandName{c.ID, c.Key})
+			return c.Cancel(ctx) // E2B's daemon kills only the first process
 		}
 		return c.Signal(ctx, signal)
 	})

@@ -117,6 +117,7 @@ func (s server) create(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	sandbox.Pack(spec, s.pack)
 	var started *info
 	request.Network.AllowInternet = request.AllowInternet
 	err = request.Network.apply(func(rules []string) (err error) {
@@ -135,23 +136,34 @@ func (s server) launch(ctx context.Context, spec *apiv1.CreateRequest) (*info, e
 	if err != nil {
 		return nil, err
 	}
-	// E2B's users expect to find a new sandbox in a list, which only has those that have been published.
-	unpublished := func() bool {
-		return box.State == apiv1.State_accepted || box.State == apiv1.State_running && box.Stale && box.Run == ""
-	}
-	for pause := firstStatusPause; unpublished() && pause <= lastStatusPause && ctxtime.Sleep(ctx, pause); pause *= 2 {
-		later, _ := s.client.Get(ctx, box.Id)
-		box = cmp.Or(later, box)
-	}
-	if box.Reason == apiv1.Reason_failed_to_start {
-		return nil, sandbox.BadRequest("sandbox %s could not start: its result says why", box.Id)
-	}
 	box.Labels = spec.Labels
-	return s.describe(ctx, box)
+	described, err := s.describe(ctx, box) // which waits for its start
+	if errors.Is(err, goneError{box.Id}) {
+		if ended, _ := s.client.Wait(ctx, box.Id); ended.GetReason() == apiv1.Reason_failed_to_start {
+			return nil, sandbox.BadRequest("sandbox %s could not start: its result says why", box.Id)
+		}
+	}
+	if err == nil {
+		s.recent.add(box)
+	}
+	return described, err
+}
+
+// labelled returns a sandbox's status. Of one that another proxy has just made, that has no labels until its worker has published it.
+func (s server) labelled(ctx context.Context, id string) (*apiv1.Sandbox, error) {
+	if box := s.recent.get(id); box != nil {
+		return box, nil
+	}
+	for pause := firstStatusPause; ; pause *= 2 {
+		box, err := s.client.Get(ctx, id)
+		if err != nil || box.Run != "" || box.State >= apiv1.State_exited || pause > lastStatusPause || !ctxtime.Sleep(ctx, pause) {
+			return box, err
+		}
+	}
 }
 
 func (s server) get(w http.ResponseWriter, r *http.Request) error {
-	box, err := s.client.Get(r.Context(), r.PathValue("id"))
+	box, err := s.labelled(r.Context(), r.PathValue("id"))
 	if err != nil {
 		return s.blame(r.Context(), r.PathValue("id"), err)
 	}
@@ -222,6 +234,7 @@ func (s server) kill(w http.ResponseWriter, r *http.Request) error {
 	if _, err := s.client.Kill(ctx, id); err != nil {
 		return err
 	}
+	s.recent.boxes.Delete(id)
 	// E2B's users expect it to have ended. If this fails, it is still being killed.
 	ctx, cancel = context.WithTimeout(ctx, killWait)
 	defer cancel()

@@ -103,7 +103,7 @@ func (s server) fork(w http.ResponseWriter, r *http.Request) error {
 		starts.Go(func() {
 			var err error
 			if results[i].Sandbox, err = s.launch(r.Context(), spec); err != nil {
-				results[i].Error = &failure{http.StatusServiceUnavailable, err.Error()}
+				results[i].Error = &failure{platformStatus, err.Error()}
 			}
 		})
 	}

@@ -43,7 +43,9 @@ type response struct {
 	RunResult       *commandResult `json:"-"`
 	ExecutorPodName string         `json:"executor_pod_name"`
 	files           map[string][]byte
+	spoiled         sandbox.Outcome // set with an error, if there was an outcome
 	outOfMemory     bool
+	onlyCut         bool // it would be a success, but that its output was cut
 }
 
 type commandResult struct {
@@ -66,25 +68,38 @@ func readRequest(body io.Reader) (request, error) {
 		return req, sandbox.BadRequest("code is missing")
 	case commands[req.Language] == nil:
 		return req, sandbox.BadRequest("language must be python or bash, not %.64q", req.Language)
+	case req.largestInputBytes() > sandbox.MaxFileBytes:
+		return req, sandbox.BadRequest("the code, stdin and each file may have %d MiB", sandbox.MaxFileBytes>>20)
 	case req.RunTimeout == 0 || sandbox.CheckTimeout(req.RunTimeout) != nil || sandbox.CheckTimeout(req.CompileTimeout) != nil:
 		return req, sandbox.BadRequest("run_timeout must be above 0, and each timeout from 0 to %.0f", sandbox.MaxTimeout.Seconds())
 	}
 	return req, nil
 }
 
+func (req request) largestInputBytes() int {
+	largest := max(len(*req.Code), len(req.Stdin))
+	for _, content := range req.Files {
+		largest = max(largest, len(content))
+	}
+	return largest
+}
+
 // spec has a new key each time: two equal requests are two runs of the code.
-func (req request) spec() (*sandbox.Spec, error) {
+func (req request) spec() *sandbox.Spec {
 	command := commands[req.Language]
 	spec := &sandbox.Spec{
-		Run:            runName,
-		Command:        command,
-		FirstAttempt:   true,
-		Stdin:          []byte(req.Stdin),
-		Files:          []*apiv1.File{{Path: command[len(command)-1], Content: []byte(*req.Code)}},
-		OutputFiles:    req.FetchFiles,
-		MemoryMib:      uint32(min(max(req.MemoryLimitMB, 0), math.MaxUint32)), // -1 asks for the default
-		TimeoutS:       req.RunTimeout,
-		MaxResultBytes: sandbox.MaxResultBytes, // SandboxFusion's requests have no limit of their own
+		Run:             runName,
+		Command:         command,
+		FirstAttempt:    true,
+		OutputIsVerdict: true,
+		Stdin:           []byte(req.Stdin),
+		Files:           []*apiv1.File{{Path: command[len(command)-1], Content: []byte(*req.Code)}},
+		OutputFiles:     req.FetchFiles,
+		TimeoutS:        req.RunTimeout,
+		MaxResultBytes:  sandbox.MaxResultBytes, // SandboxFusion's requests have no limit of their own
+	}
+	if req.MemoryLimitMB > 0 { // -1 asks for the default
+		spec.MemoryMib = uint32(min(max(req.MemoryLimitMB, sandbox.MinMemoryMiB), math.MaxInt32))
 	}
 	if req.Language == "python" {
 		spec.Preload = req.Preload
@@ -94,13 +109,13 @@ func (req request) spec() (*sandbox.Spec, error) {
 			spec.Files = append(spec.Files, &apiv1.File{Path: path, Content: content})
 		}
 	}
-	return spec, sandbox.Normalize(spec)
+	return spec
 }
 
 // respond fails if the result says nothing about the code.
 func respond(result *apiv1.Result, worker string) (response, error) {
 	if err := sandbox.CheckScorable(result); err != nil {
-		return response{}, fmt.Errorf("sandbox %s: %w", result.Id, err)
+		return response{spoiled: result}, fmt.Errorf("sandbox %s: %w", result.Id, err)
 	}
 	run := &commandResult{
 		Status:        "Finished",
@@ -124,7 +139,8 @@ func respond(result *apiv1.Result, worker string) (response, error) {
 	switch result.Reason {
 	case apiv1.Reason_completed:
 		// verl does not read the message, so an answer that lacks something is no success.
-		if result.ExitCode == 0 && !result.Truncated && len(result.UnreadFiles) == 0 {
+		passed := result.ExitCode == 0 && len(result.UnreadFiles) == 0
+		if answer.onlyCut = passed && result.Truncated; passed && !result.Truncated {
 			answer.Status = "Success"
 		}
 	case apiv1.Reason_timeout:
@@ -132,7 +148,7 @@ func respond(result *apiv1.Result, worker string) (response, error) {
 	case apiv1.Reason_out_of_memory:
 		answer.Message, answer.outOfMemory = "the program ran out of memory", true
 	default: // killed by an operator, or the interpreter never started: not the code's doing
-		return response{}, fmt.Errorf("sandbox %s ended as %s: %.1000s", result.Id, result.Reason, result.Stderr)
+		return response{spoiled: result}, fmt.Errorf("sandbox %s ended as %s: %.1000s", result.Id, result.Reason, result.Stderr)
 	}
 	return answer, nil
 }

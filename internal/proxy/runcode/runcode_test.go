@@ -3,6 +3,8 @@ package runcode
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -27,14 +29,21 @@ const hello = `{"code": "print(1)", "language": "python", "compile_timeout": 1, 
 
 // A scripted cluster gives its errors and results in turn, each after a delay, and then result for good.
 type scripted struct {
+	Cluster // only large runs use the rest
+
 	createErrors []error
 	first        []any
 	result       *apiv1.Result
 	delay        time.Duration
 
-	keys   []string
-	limits []uint32
-	killed atomic.Bool
+	keys     []string
+	limits   []uint32
+	killed   atomic.Bool
+	unscored []string
+}
+
+func (s *scripted) ReportUnscored(_ string, count *apiv1.Unscored) {
+	s.unscored = append(s.unscored, fmt.Sprint(count.Cause, count.Reruns, count.Spoiled))
 }
 
 func (s *scripted) Create(_ context.Context, spec *sandbox.Spec) (*apiv1.Sandbox, error) {
@@ -112,6 +121,10 @@ func TestNoFaultOfThePlatformIsScored(t *testing.T) {
 					"run_result": {"status": "Finished", "execution_time": 0.5, "return_code": 0, "stdout": "1\n", "stderr": ""}}`, w.Body.String())
 				require.Less(t, w.silence, verlWaits)
 				require.Len(t, slices.Compact(c.api.keys), c.runs)
+				require.Len(t, c.api.unscored, c.runs-1)
+				if name == "lost" || name == "frozen" || name == "killed" {
+					require.Equal(t, name+" 1 0", c.api.unscored[0])
+				}
 			})
 		})
 	}
@@ -121,6 +134,7 @@ func TestCodeThatNeverHasAnOutcomeIsGivenUpOn(t *testing.T) {
 	api := &scripted{result: &apiv1.Result{Reason: apiv1.Reason_failed_to_start}}
 	require.Equal(t, http.StatusGatewayTimeout, post(api, hello).Code)
 	require.Len(t, api.keys, maxRuns)
+	require.Equal(t, "not_started 0 1", api.unscored[maxRuns-1])
 }
 
 func TestACallerThatHangsUpFreesItsSandbox(t *testing.T) {
@@ -186,6 +200,16 @@ func (s *talker) Create(ctx context.Context, spec *sandbox.Spec) (*apiv1.Sandbox
 	return s.scripted.Create(ctx, spec)
 }
 
+// A flooder prints more than any answer may have.
+type flooder struct{ scripted }
+
+func (*flooder) WriteFile(context.Context, string, *apiv1.File) error { return nil }
+
+func (*flooder) Exec(_ context.Context, _ *apiv1.ExecRequest, stdout, _ io.Writer) (*apiv1.ExecEvent_Exit, error) {
+	_, err := stdout.Write(make([]byte, maxOutputBytes+1))
+	return &apiv1.ExecEvent_Exit{Reason: apiv1.Reason_completed}, err
+}
+
 func TestOnlyAWholeAnswerIsASuccess(t *testing.T) {
 	statusOf := func(api Cluster) string {
 		var answer struct{ Status string }
@@ -195,7 +219,11 @@ func TestOnlyAWholeAnswerIsASuccess(t *testing.T) {
 	talks := &talker{}
 	require.Equal(t, "Success", statusOf(talks))
 	require.False(t, talks.result.Truncated)
-	require.Equal(t, "Failed", statusOf(&scripted{result: &apiv1.Result{Reason: apiv1.Reason_completed, Truncated: true}}))
+	floods := &flooder{scripted{result: &apiv1.Result{Reason: apiv1.Reason_completed, Truncated: true}}}
+	cut, err := Handler(floods, slog.New(slog.DiscardHandler)).(*handler).score(t.Context(), request{Code: new(""), Language: "python"})
+	require.NoError(t, err)
+	require.Equal(t, "Failed", cut.Status)
+	require.Len(t, floods.keys, 2)
 	require.Equal(t, "Failed", statusOf(&scripted{result: &apiv1.Result{Reason: apiv1.Reason_completed, UnreadFiles: []*apiv1.UnreadFile{{Path: "a"}}}}))
 }
 
