@@ -40,8 +40,11 @@ type creation struct {
 // settle gives every creation its answer, and returns when no call is open.
 func (b *batch) settle(ctx context.Context) {
 	how := manner{creates: true}
+	if len(b.creations) > 0 {
+		how.kind = kindOf(b.creations[0].request)
+	}
 	if cells := int(b.client.cells.Load()); cells > 0 && cells <= topology.MinRanges && len(b.creations) == 1 {
-		how.preferred = b.client.forCell(int(sandbox.KeyOf(b.creations[0].request).Home(topology.FirstHomes(cells))), cells)
+		how.preferred, how.standIns = b.client.forCell(int(sandbox.KeyOf(b.creations[0].request).Home(topology.FirstHomes(cells))), cells)
 	}
 	e := b.client.persist(ctx, how, b.attempt)
 	open := slices.DeleteFunc(b.creations, func(c *creation) bool { return c.settled })
@@ -85,6 +88,9 @@ func (b *batch) attempt(ctx context.Context, s *scheduler, timeout time.Duration
 		}
 		if acceptedAny {
 			s.pool.accepted(record.Sent)
+			if len(req.Requests) == 1 {
+				s.acceptedOne(record.Sent)
+			}
 		}
 	}
 
@@ -180,12 +186,17 @@ func (b *batch) conclude(c *creation, answer *apiv1.Answer, latest bool) (again 
 		b.answered(c.index, Answer{Sandbox: answer.Sandbox})
 		return false
 	}
-	c.failure = errorOf(answer.Error)
-	if c.failure.Kind == ErrRefused {
+	failure := errorOf(answer.Error)
+	if failure.Kind == ErrRefused {
 		c.unknown--
 	}
-	if !c.failure.Retryable() || latest && b.client.retryFor(c.failure) < 0 {
-		b.fail(c, c.failure, nil)
+	if latest || c.failure == nil || c.failure.Kind != ErrRefused {
+		c.failure = failure
+	}
+	// A single create's first attempt may only have stalled, and persist then waits for its answer.
+	mayYetHear := failure.Kind == ErrRefused && c.unknown > 0 && len(b.creations) == 1
+	if !failure.Retryable() || latest && b.client.retryFor(failure) < 0 && !mayYetHear {
+		b.fail(c, failure, nil)
 	}
 	return !c.settled
 }

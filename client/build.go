@@ -33,6 +33,17 @@ func (e *BuildError) Error() string {
 	return fmt.Sprintf("line %d of the Dockerfile: %s", e.Line, e.Message)
 }
 
+// findDockerfile takes a file named dockerfile for a Dockerfile that is missing, as Docker does.
+func findDockerfile(name string) string {
+	dir, base := filepath.Split(name)
+	if _, err := os.Lstat(name); base == "Dockerfile" && errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Lstat(dir + "dockerfile"); err == nil {
+			return dir + "dockerfile"
+		}
+	}
+	return name
+}
+
 // Build makes an image from a directory, and returns its name. The empty dockerfile is the directory's Dockerfile.
 // options may be nil, and needs none of the fields that describe files. The steps and their output are copied to progress.
 func (c *Client) Build(ctx context.Context, dir, dockerfile string, options *apiv1.BuildRequest, progress io.Writer) (image string, _ error) {
@@ -42,8 +53,10 @@ func (c *Client) Build(ctx context.Context, dir, dockerfile string, options *api
 	}
 	defer root.Close()
 	b := &build{client: c, root: root, req: cmp.Or(options.CloneVT(), &apiv1.BuildRequest{}), progress: progress, began: time.Now()}
+	b.req.Isolation = cmp.Or(b.req.Isolation, c.config.Isolation)
+	b.req.AskForLogins = c.config.RegistryLogin != nil
 	b.req.Shown, b.files = map[string]uint64{}, map[string]*apiv1.ContextFile{}
-	dockerfile = cmp.Or(dockerfile, filepath.Join(dir, "Dockerfile"))
+	dockerfile = findDockerfile(cmp.Or(dockerfile, filepath.Join(dir, "Dockerfile")))
 	if b.req.Dockerfile, err = os.ReadFile(dockerfile); err != nil {
 		return "", err
 	}
@@ -111,6 +124,12 @@ func (b *build) call(ctx context.Context) (last *apiv1.BuildEvent, _ error) {
 }
 
 func (b *build) meet(ctx context.Context, need *apiv1.BuildNeed) error {
+	if registry := need.GetLogin(); registry != "" && b.req.AskForLogins {
+		if b.req.RegistryAuth == nil {
+			b.req.RegistryAuth = map[string]*apiv1.RegistryAuth{}
+		}
+		b.req.RegistryAuth[registry] = cmp.Or(b.client.config.RegistryLogin(registry), &apiv1.RegistryAuth{})
+	}
 	for _, dir := range need.GetList() {
 		if err := b.list(string(dir), need); err != nil {
 			return err

@@ -48,6 +48,11 @@ type Config struct {
 	RetryRefusedFor time.Duration
 	// ImageProgress, if set, is told how far an image has got while a call waits for it. Any goroutine may call it.
 	ImageProgress func(*apiv1.Image)
+	// RegistryLogin, if set, gives the credentials for a registry such as ghcr.io, or nil. It is asked for each create, pull,
+	// removal and build that has none of its own, from any goroutine. See the package dockerlogin.
+	RegistryLogin func(registry string) *apiv1.RegistryAuth
+	// Isolation is for each create and build that names none. See docs/gvisor.md.
+	Isolation string
 	// SilentAfter is the least time that a scheduler has to answer a probe, before its calls are sent to
 	// another too. By default that follows how long answers usually take.
 	SilentAfter time.Duration
@@ -73,7 +78,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{config: config, pool: &pool{silentAfter: config.SilentAfter, throttle: retry.Throttle{Reserve: retry.SharedReserve}}}
+	c := &Client{config: config, pool: &pool{silentAfter: config.SilentAfter, refused: newRefusedLines(), throttle: retry.Throttle{Reserve: retry.SharedReserve}}}
 	c.open, c.close = context.WithCancel(context.Background())
 	c.network, c.learnAt = rpc.Network{Client: secrets}, time.Now().Add(learnFirstAfter)
 	for _, u := range config.URLs {
@@ -104,7 +109,8 @@ func (c *Client) Connect(ctx context.Context) error {
 	c.learn(reply)
 	wanted := slices.Clone(c.preferred)
 	for home := range int(reply.Cells) {
-		wanted = append(wanted, c.forCell(home, int(reply.Cells))...)
+		preferred, standIns := c.forCell(home, int(reply.Cells))
+		wanted = slices.Concat(wanted, preferred, standIns)
 	}
 	var dialing sync.WaitGroup
 	for _, s := range wanted {

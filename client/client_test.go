@@ -31,6 +31,8 @@ type scripted struct {
 	apiv1.UnimplementedSwarmboxServer
 	// fail decides the fate of a key's nth arrival, counted from 1. Nil accepts it.
 	fail func(ctx context.Context, key string, nth int) *apiv1.Error
+	// cells is how many it says that the cluster has.
+	cells uint32
 
 	mu       sync.Mutex
 	arrivals map[string]int
@@ -80,7 +82,7 @@ func (s *scripted) GetBatch(_ context.Context, req *apiv1.GetBatchRequest) (*api
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.largest = max(s.largest, len(req.Ids))
-	resp := &apiv1.Answers{}
+	resp := &apiv1.Answers{Cells: s.cells}
 	for _, id := range req.Ids {
 		answer := &apiv1.Answer{Sandbox: &apiv1.Sandbox{Id: id}}
 		if id == "gone" {

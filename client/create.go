@@ -64,7 +64,7 @@ func (c *Client) CreateEach(ctx context.Context, requests []*apiv1.CreateRequest
 			batches.Go(func() error { full.settle(ctx); return nil })
 			b = &batch{client: c, answered: answered}
 		}
-		b.creations, b.bytes = append(b.creations, &creation{index: i, request: c.withPull(withKey(req))}), b.bytes+size
+		b.creations, b.bytes = append(b.creations, &creation{index: i, request: c.withServicesImages(c.withLogin(c.withPull(c.withIsolation(withKey(req)))))}), b.bytes+size
 	}
 	b.settle(ctx)
 	_ = batches.Wait() // the errors are in the answers
@@ -83,7 +83,15 @@ func (c *Client) Void(ctx context.Context, req *apiv1.CreateRequest) (*apiv1.San
 		}
 		return resp.Answers[0].Sandbox, nil
 	}
-	return call(ctx, c, void, req, manner{})
+	return call(ctx, c, void, c.withIsolation(req), manner{})
+}
+
+func (c *Client) withIsolation(req *apiv1.CreateRequest) *apiv1.CreateRequest {
+	if c.config.Isolation != "" && req.Isolation == "" {
+		req = req.CloneVT()
+		req.Isolation = c.config.Isolation
+	}
+	return req
 }
 
 func withKey(req *apiv1.CreateRequest) *apiv1.CreateRequest {

@@ -13,8 +13,8 @@ import (
 // runs on if Follow fails, so a caller that gives up on it calls Kill or Abandon.
 func (c *Client) NewCommand(req *apiv1.ExecRequest) *Command { return c.newCommand(req) }
 
-// Abandon is Kill, but it does not wait. The kill lands before this client's next call on the sandbox.
-func (c *Command) Abandon() { c.client.doubt(c.ID, c.sendKill) }
+// Abandon is Cancel, but it does not wait. The kill lands before this client's next call on the sandbox.
+func (c *Command) Abandon() { c.client.doubt(c.ID, c.sendCancel) }
 
 // FollowFromNow is Follow, but it skips what the command has printed so far.
 func (c *Command) FollowFromNow(ctx context.Context, stdout, stderr io.Writer) (*apiv1.ExecEvent_Exit, error) {

@@ -43,7 +43,7 @@ type Command struct {
 // once, and each byte is copied once, whichever schedulers fail meanwhile.
 //
 // If the request has a key and Exec fails, the command may run on, and the same request finds it again.
-// If it has none, Exec makes one up, and kills the command if it fails or the client is closed.
+// If it has none, Exec makes one up, and cancels the command if it fails or the client is closed.
 func (c *Client) Exec(ctx context.Context, req *apiv1.ExecRequest, stdout, stderr io.Writer) (*apiv1.ExecEvent_Exit, error) {
 	command := c.newCommand(req)
 	if command.minted {
@@ -59,14 +59,14 @@ func (c *Client) Exec(ctx context.Context, req *apiv1.ExecRequest, stdout, stder
 	if err != nil && req.Key == "" && (ctx.Err() != nil || !callFailed) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.config.AttemptTimeout)
 		defer cancel()
-		_ = command.Kill(ctx) // if this fails, it is sent again
+		_ = command.Cancel(ctx) // if this fails, it is sent again
 	} else if req.Key == "" && (isUnsettled(err) || errors.Is(err, ErrExpired)) {
-		c.doubt(req.Id, command.sendKill)
+		c.doubt(req.Id, command.sendCancel)
 	}
 	return exit, err
 }
 
-// StartExec returns once the command has started. If the request has no key, StartExec makes one up, and kills
+// StartExec returns once the command has started. If the request has no key, StartExec makes one up, and cancels
 // the command if it fails.
 func (c *Client) StartExec(ctx context.Context, req *apiv1.ExecRequest) (*Command, error) {
 	command := c.newCommand(req)
@@ -74,7 +74,7 @@ func (c *Client) StartExec(ctx context.Context, req *apiv1.ExecRequest) (*Comman
 	defer cancel()
 	if _, err := command.attach(ctx); err != nil {
 		if req.Key == "" && isUnsettled(err) {
-			c.doubt(req.Id, command.sendKill)
+			c.doubt(req.Id, command.sendCancel)
 		}
 		return nil, err
 	}
@@ -97,6 +97,10 @@ func (c *Client) newCommand(req *apiv1.ExecRequest) *Command {
 type attachment struct {
 	events grpc.ServerStreamingClient[apiv1.ExecEvent]
 	first  *apiv1.ExecEvent
+	via    *scheduler
+
+	answered chan error // says that first is set, or why it will not be
+	hangUp   func()
 }
 
 // attach opens a call that lasts until ctx ends. Only the wait for its first event is retried.
@@ -123,20 +127,23 @@ func (c *Command) open(ctx context.Context, start *apiv1.ExecRequest) (*attachme
 	open := func(s *scheduler, attempt context.Context, _ *apiv1.AttachExecRequest, _ ...grpc.CallOption) (_ *attachment, err error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer context.AfterFunc(attempt, cancel)()
-		a := &attachment{}
+		a := &attachment{via: s, answered: make(chan error, 1), hangUp: cancel}
 		if start != nil {
 			a.events, err = s.output.Exec(ctx, start)
 		} else {
 			a.events, err = s.output.AttachExec(ctx, again)
 		}
 		if err == nil {
-			a.first, err = a.events.Recv()
+			err = c.awaitFirstOrQueue(attempt, a)
 		}
 		return a, err
 	}
-	a, err := call(ctx, c.client, open, again, manner{wait: timeToSend(len(start.GetStdin()))})
-	if err != nil {
-		return nil, err
+	var a *attachment
+	for a == nil || !c.awaitTurn(ctx, a) {
+		var err error
+		if a, err = call(ctx, c.client, open, again, manner{wait: timeToSend(len(start.GetStdin()))}); err != nil {
+			return nil, err
+		}
 	}
 	c.start = nil
 	if c.fromEnd {
@@ -158,8 +165,8 @@ func (c *Command) Follow(ctx context.Context, stdout, stderr io.Writer) (*apiv1.
 	}
 }
 
-// followOnce returns nothing if the call breaks or falls quiet. A scheduler that has hung looks just like
-// a command that prints nothing, and a new call tells them apart.
+// followOnce returns nothing if the call breaks or falls quiet, or its scheduler is silent. One that is cut off from
+// the worker looks just like a command that prints nothing, and a new call tells them apart.
 func (c *Command) followOnce(ctx context.Context, stdout, stderr io.Writer) (*apiv1.ExecEvent_Exit, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -167,6 +174,7 @@ func (c *Command) followOnce(ctx context.Context, stdout, stderr io.Writer) (*ap
 	if err != nil {
 		return nil, err
 	}
+	defer a.via.follow(cancel)()
 	if attached := c.Attached; attached != nil {
 		c.Attached = nil
 		if err := attached(); err != nil {
@@ -175,10 +183,10 @@ func (c *Command) followOnce(ctx context.Context, stdout, stderr io.Writer) (*ap
 	}
 	for event := a.first; ; {
 		// Offset counts both streams, so nothing may be copied after a gap.
-		if err := c.copy(stdout, event.Stdout); err != nil {
+		if err := copyCounting(stdout, event.Stdout, &c.Offset); err != nil {
 			return nil, err
 		}
-		if err := c.copy(stderr, event.Stderr); err != nil {
+		if err := copyCounting(stderr, event.Stderr, &c.Offset); err != nil {
 			return nil, err
 		}
 		if event.Exit != nil {
@@ -193,15 +201,16 @@ func (c *Command) followOnce(ctx context.Context, stdout, stderr io.Writer) (*ap
 		if err != nil {
 			return nil, nil // if it is for good, the next call says so
 		}
+		a.via.following.hasOutput.Store(true)
 	}
 }
 
-func (c *Command) copy(to io.Writer, output []byte) error {
+func copyCounting[N uint32 | uint64](to io.Writer, output []byte, offset *N) error {
 	if len(output) == 0 {
 		return nil
 	}
 	written, err := to.Write(output)
-	c.Offset += uint64(written)
+	*offset += N(written)
 	return err
 }
 
@@ -238,17 +247,25 @@ func (c *Command) writeStdin(ctx context.Context, req *apiv1.WriteStdinRequest) 
 
 // Kill kills the command and every descendant, or keeps it from ever starting. If it fails with ErrUnavailable, the
 // kill is sent again before this client's next call on the sandbox.
-func (c *Command) Kill(ctx context.Context) error {
-	err := c.sendKill(ctx)
+func (c *Command) Kill(ctx context.Context) error { return c.ensure(ctx, c.sendKill) }
+
+// Cancel is Kill, but it kills only what the command's timeout would: by default, all but its daemons.
+func (c *Command) Cancel(ctx context.Context) error { return c.ensure(ctx, c.sendCancel) }
+
+func (c *Command) ensure(ctx context.Context, send func(context.Context) error) error {
+	err := send(ctx)
 	if isUnsettled(err) {
-		c.client.doubt(c.ID, c.sendKill)
+		c.client.doubt(c.ID, send)
 	}
 	return err
 }
 
-// sendKill needs no CallID, since a second kill does nothing.
-func (c *Command) sendKill(ctx context.Context) error {
-	req := &apiv1.SignalExecRequest{Id: c.ID, Key: c.Key, Signal: sandbox.SIGKILL}
+func (c *Command) sendKill(ctx context.Context) error   { return c.sendSignal9(ctx, false) }
+func (c *Command) sendCancel(ctx context.Context) error { return c.sendSignal9(ctx, true) }
+
+// sendSignal9 needs no CallID, since a second kill does nothing.
+func (c *Command) sendSignal9(ctx context.Context, cancel bool) error {
+	req := &apiv1.SignalExecRequest{Id: c.ID, Key: c.Key, Signal: sandbox.SIGKILL, Cancel: cancel}
 	_, err := call(ctx, c.client, (*scheduler).SignalExec, req, manner{})
 	return err
 }

@@ -63,7 +63,7 @@ func (c *Client) pages(ctx context.Context, feed Feed, wait time.Duration) iter.
 		}
 		var outage, failingObject patience
 		timeout, more := c.config.AttemptTimeout, true
-		s, answering := c.pick(nil, nil)
+		s, answering := c.pick(manner{}, nil)
 		for since, bytes := time.Now(), 0; ; {
 			began, missed := time.Now(), false
 			err := s.readFeed(ctx, answering, req, wait, timeout, func(page *apiv1.ReadFeedResponse) bool {
@@ -90,7 +90,7 @@ func (c *Client) pages(ctx context.Context, feed Feed, wait time.Duration) iter.
 				}
 			}
 			if stayed := time.Since(since); err != nil || missed || answering.Err() != nil || stayed > lightFeedStay || stayed > feedStay && bytes > lightFeedBytes {
-				s, answering = c.pick(nil, s)
+				s, answering = c.pick(manner{}, s)
 				since, bytes = time.Now(), 0
 			}
 		}

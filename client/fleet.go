@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -19,9 +20,11 @@ func (c *Client) Cells(ctx context.Context) ([]*apiv1.Fleet_Cell, error) {
 
 // Drain tells a worker to accept nothing more, finish its work, hand on its duties and exit. It
 // does not wait for that.
-func (c *Client) Drain(ctx context.Context, worker string) error {
+func (c *Client) Drain(ctx context.Context, worker string) error { return c.drain(ctx, worker, 0) }
+
+func (c *Client) drain(ctx context.Context, worker string, within time.Duration) error {
 	return untilNotOvertaken(func(beganUs int64) error {
-		_, err := call(ctx, c, (*scheduler).Drain, &apiv1.DrainRequest{Worker: worker, BeganUs: beganUs}, manner{})
+		_, err := call(ctx, c, (*scheduler).Drain, &apiv1.DrainRequest{Worker: worker, BeganUs: beganUs, WithinS: within.Seconds()}, manner{})
 		return err
 	})
 }

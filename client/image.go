@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -19,6 +20,7 @@ const storeWait = 30 * time.Second
 // PrepareImage returns once sandboxes can be created in an image. A create waits for its image by itself,
 // so this is for getting ahead, or for seeing a tag that has just been pushed: this client's later creates get no earlier image. auth may be nil.
 func (c *Client) PrepareImage(ctx context.Context, name string, auth *apiv1.RegistryAuth) (*apiv1.Image, error) {
+	auth = c.authFor(name, auth)
 	for began := time.Now(); ; {
 		req := &apiv1.PrepareImageRequest{Image: name, RegistryAuth: auth, WaitS: progressEvery.Seconds(), WaitedS: new(time.Since(began).Seconds())}
 		image, err := call(ctx, c, (*scheduler).PrepareImage, req, manner{wait: progressEvery})
@@ -41,7 +43,26 @@ func (c *Client) withPull(req *apiv1.CreateRequest) *apiv1.CreateRequest {
 	return req
 }
 
-// ListImages returns the names that have been pulled, in order. A pull of a tag also adds its repository with its digest.
+// authFor returns the given credentials, or else the login for an image's registry.
+func (c *Client) authFor(image string, given *apiv1.RegistryAuth) *apiv1.RegistryAuth {
+	if given != nil || image == "" || c.config.RegistryLogin == nil {
+		return given
+	}
+	if registry := sandbox.RegistryOf(image); registry != "" {
+		return c.config.RegistryLogin(registry)
+	}
+	return nil
+}
+
+func (c *Client) withLogin(req *apiv1.CreateRequest) *apiv1.CreateRequest {
+	if auth := c.authFor(req.GetImage(), req.GetRegistryAuth()); auth != req.GetRegistryAuth() {
+		req = req.CloneVT()
+		req.RegistryAuth = auth
+	}
+	return req
+}
+
+// ListImages returns the names that have been pulled or built, in order. A pull of a tag also adds its repository with its digest.
 func (c *Client) ListImages(ctx context.Context) (images []*apiv1.StoredImage, err error) {
 	for token := ""; ; {
 		page, err := call(ctx, c, (*scheduler).ListImages, &apiv1.ListImagesRequest{PageToken: token}, manner{wait: storeWait})
@@ -57,8 +78,11 @@ func (c *Client) ListImages(ctx context.Context) (images []*apiv1.StoredImage, e
 
 // RemoveImage forgets a name that was pulled with some credentials, which may be nil. Its sandboxes go on.
 func (c *Client) RemoveImage(ctx context.Context, name string, auth *apiv1.RegistryAuth) error {
-	_, err := call(ctx, c, (*scheduler).RemoveImage, &apiv1.RemoveImageRequest{Image: name, RegistryAuth: auth, Key: rand.Text()}, manner{wait: storeWait})
-	return err
+	auth, key := c.authFor(name, auth), rand.Text()
+	return untilNotOvertaken(func(beganUs int64) error {
+		_, err := call(ctx, c, (*scheduler).RemoveImage, &apiv1.RemoveImageRequest{Image: name, RegistryAuth: auth, Key: key, BeganUs: beganUs}, manner{wait: storeWait})
+		return err
+	})
 }
 
 func (c *Client) showImage(image *apiv1.Image) {

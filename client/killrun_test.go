@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,4 +40,24 @@ func (*overtaker) KillRun(_ context.Context, req *apiv1.KillRunRequest) (*apiv1.
 
 func TestAKillThatSeemsOvertakenIsDatedAgain(t *testing.T) {
 	require.NoError(t, connectTo(t, &overtaker{}).KillRun(t.Context(), "run"))
+}
+
+// A flincher fails each kill's first attempt, and takes only a retry that does not claim to be one.
+type flincher struct {
+	holder
+	firsts atomic.Int32
+}
+
+func (f *flincher) KillRun(_ context.Context, req *apiv1.KillRunRequest) (*apiv1.KillRunResponse, error) {
+	if req.FirstAttempt {
+		f.firsts.Add(1)
+		return nil, sandbox.CheckNotOvertaken(req.BeganUs, req.BeganUs+1, time.Now())
+	}
+	return &apiv1.KillRunResponse{}, nil
+}
+
+func TestOnlyOneAttemptOfAKillIsItsFirst(t *testing.T) {
+	f := &flincher{}
+	require.NoError(t, connectTo(t, f).KillRun(t.Context(), "run"))
+	require.EqualValues(t, 1, f.firsts.Load())
 }

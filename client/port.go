@@ -33,6 +33,15 @@ func (c portConn) Abort() error { return c.Socket.Close() }
 
 // DialPort connects to a port on a live sandbox's loopback. It gives ErrNotFound if nothing listens there.
 func (c *Client) DialPort(ctx context.Context, id string, port uint16) (PortConn, error) {
+	return c.Service(id, "").DialPort(ctx, port)
+}
+
+// DialPort is the client's, in this service.
+func (s Service) DialPort(ctx context.Context, port uint16) (PortConn, error) {
+	c, id, target := s.client, s.ID, fmt.Sprint(port)
+	if s.Name != "" {
+		target = url.PathEscape(s.Name) + ":" + target
+	}
 	if err := c.settle(ctx, id); err != nil {
 		return nil, err
 	}
@@ -40,7 +49,7 @@ func (c *Client) DialPort(ctx context.Context, id string, port uint16) (PortConn
 	if err != nil {
 		return nil, err
 	}
-	path := fmt.Sprintf("/v1/sandboxes/%s/ports/%d", url.PathEscape(id), port)
+	path := fmt.Sprintf("/v1/sandboxes/%s/ports/%s", url.PathEscape(id), target)
 	dial := func(s *scheduler, ctx context.Context, path string, _ ...grpc.CallOption) (PortConn, error) {
 		address, _ := addressOf(s.url) // New has checked it
 		return upgrade(ctx, secrets, address+path)

@@ -3,20 +3,24 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/async/backoff"
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/async/env"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-const firstPause, longestPause = 20 * time.Millisecond, time.Second
+var retryPauses = backoff.Backoff{First: 30 * time.Millisecond, Longest: time.Second}
 
 // patience paces the retries of one request.
 type patience struct {
-	pauses                     int
+	pauses                     backoff.Backoff
+	hasPaused                  bool
 	firstUnknown, firstRefusal time.Time
 }
 
@@ -29,14 +33,18 @@ func (c *Client) pause(ctx context.Context, p *patience, e *Error) bool {
 	if first.IsZero() || e.Image != nil { // a wait for an image ends by itself
 		*first = time.Now()
 	}
-	pause := e.RetryAfter
-	if pause == 0 && (p.pauses > 0 || e.Kind == ErrRefused) { // another scheduler may well do better at once
-		pause = min(firstPause<<min(p.pauses, 10), longestPause) / 2
+	if !p.hasPaused {
+		p.pauses = retryPauses
 	}
-	p.pauses++
+	pause := p.pauses.Next()
+	if e.RetryAfter > 0 { // jitter keeps clients that were refused together from coming back together
+		pause = e.RetryAfter + rand.N(e.RetryAfter)
+	} else if !p.hasPaused && e.Kind != ErrRefused { // another scheduler may well do better at once
+		pause = 0
+	}
+	p.hasPaused = true
 	patient := time.Since(*first)+e.RetryAfter < c.retryFor(e) || e.Image != nil && c.retryFor(e) >= 0
-	// Jitter keeps clients that failed together from coming back together.
-	ok := patient && c.open.Err() == nil && ctxtime.Sleep(ctx, pause+rand.N(pause+1))
+	ok := patient && c.open.Err() == nil && ctxtime.Sleep(ctx, pause)
 	e.cause = ctx.Err()
 	return ok
 }
@@ -59,8 +67,13 @@ type manner struct {
 	// inTurn is for a call that is too costly to make twice at once. Its attempts never overlap.
 	inTurn bool
 	// creates is for a call that a full fleet refuses.
-	creates   bool
-	preferred []*scheduler
+	creates bool
+	// kind is that of its first create.
+	kind createKind
+	// sandbox is the ID of the one that it goes to, if any.
+	sandbox string
+	// standIns are for when none of preferred will do.
+	preferred, standIns []*scheduler
 }
 
 // An attempt is one try of a call on one scheduler. It may have done a part of the work, and failed.
@@ -71,7 +84,7 @@ type attempt func(ctx context.Context, s *scheduler, timeout time.Duration) (did
 //
 // A retry adds to the cluster's work, so it takes a token from the throttle, which is refunded if the retry makes
 // progress. No token is needed to leave a silent scheduler, to renew a long poll, or to wait for an image.
-// A refused create takes only a spare token, since on a full fleet such creates would take them all.
+// A refused create waits in line for a spare token: see refused.go.
 func (c *Client) persist(ctx context.Context, how manner, try attempt) *Error {
 	var attempts sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
@@ -79,37 +92,46 @@ func (c *Client) persist(ctx context.Context, how manner, try attempt) *Error {
 	defer attempts.Wait()
 	var p patience
 	var last *scheduler
-	for timeout, paid := c.config.AttemptTimeout, false; ; {
+	awaitStalled := func() {}
+	for timeout, paid, wasRefused := c.config.AttemptTimeout, false, false; ; {
 		began := time.Now()
-		s, answering := c.pick(how.preferred, last)
+		s, answering := c.pick(how, last)
 		silent, ended := answering.Done(), make(chan error, 1)
-		allowed, refund := timeout, paid // the attempt can outlast this turn, which changes both
+		allowed, refund, findsRoom := timeout, paid, wasRefused // the attempt can outlast this turn, which changes them
 		if how.inTurn {
 			silent = nil
 		}
 		attempts.Go(func() {
 			didPart, err := try(ctx, s, allowed)
 			if didPart || err == nil {
-				c.succeeded(refund)
+				c.succeeded(refund, findsRoom)
 			}
 			ended <- err
 		})
-		var err error = errNoAnswer
-		select {
-		case err = <-ended:
-		case <-silent:
-		}
+		stalled, err := c.await(s, ended, silent, last == nil && how.standIns != nil && !slices.Contains(how.standIns, s))
 		if err == nil {
 			return nil
 		}
 
+		if stalled { // the other preferred ones are its neighbours, and may share its machine
+			how.preferred, how.standIns = how.standIns, how.preferred
+			awaitStalled = func() {
+				select {
+				case <-ended:
+				case <-silent:
+				}
+			}
+		}
 		timeout = c.longer(timeout, time.Since(began))
 		e := errorOf(err)
-		last, paid = s, how.wait == 0 && answering.Err() == nil && !connectionFailed(err) && e.Image == nil
+		last, paid = s, !stalled && how.wait == 0 && answering.Err() == nil && !connectionFailed(err) && e.Image == nil
 		c.showImage(e.Image)
-		onlySpare := how.creates && e.Kind == ErrRefused
-		for ready := false; !ready; ready = !paid || c.takeToken(onlySpare) {
-			if !c.pause(ctx, &p, e) {
+		wasRefused = paid && how.creates && e.Kind == ErrRefused
+		for ready := false; !ready; ready = !paid || wasRefused || c.takeToken(false) {
+			if !c.pause(ctx, &p, e) || wasRefused && !c.awaitSpareToken(ctx, how.kind, p.firstRefusal, e) {
+				if e.Kind == ErrRefused { // which covers only the stand-in's attempt
+					awaitStalled()
+				}
 				cancel()
 				return e
 			}
@@ -117,13 +139,39 @@ func (c *Client) persist(ctx context.Context, how manner, try attempt) *Error {
 	}
 }
 
-func (p *pool) succeeded(refund bool) {
+// await returns an attempt's error, or errNoAnswer once the next is to begin beside it. It has paid for that if s has only stalled.
+func (c *Client) await(s *scheduler, ended <-chan error, silent <-chan struct{}, hasStandIn bool) (stalled bool, _ error) {
+	var stall <-chan struct{}
+	if hasStandIn && c.config.RetryFor >= 0 {
+		var stop func() bool
+		stall, stop = s.watchForStall()
+		defer stop()
+	}
+	for {
+		select {
+		case err := <-ended:
+			return false, err
+		case <-silent:
+			return false, errNoAnswer
+		case <-stall:
+			if stall = nil; c.takeToken(true) {
+				return true, errNoAnswer
+			}
+		}
+	}
+}
+
+func (p *pool) succeeded(refund, foundRoom bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.throttle.Earn(time.Now(), 1)
 	if refund {
 		p.throttle.Refund()
 	}
+	if foundRoom {
+		p.throttle.Earn(time.Now(), successesForRoom)
+	}
+	env.Wake(p.refused.earned)
 }
 
 func (p *pool) takeToken(onlySpare bool) bool {
@@ -151,12 +199,15 @@ func call[Request, Response any](ctx context.Context, c *Client, m method[Reques
 	defer cancel()
 	var once sync.Once
 	answered := false
+	if about, ok := any(req).(interface{ GetId() string }); ok {
+		how.sandbox = about.GetId()
+	}
 	e := c.persist(ctx, how, func(ctx context.Context, s *scheduler, timeout time.Duration) (_ bool, err error) {
 		var resp Response
 		attempt := Attempt{URL: s.url, Sent: time.Now()}
 		err = s.watch(ctx, how.wait, timeout, func(ctx context.Context) (err error) {
-			if about, ok := any(req).(interface{ GetId() string }); ok {
-				defer time.AfterFunc(how.wait+reachWithin, func() { s.watchReach(ctx, about.GetId()) }).Stop()
+			if how.sandbox != "" {
+				defer time.AfterFunc(how.wait+reachWithin, func() { s.watchReach(ctx, how.sandbox) }).Stop()
 			}
 			resp, err = m(s, ctx, req)
 			return err

@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"iter"
+	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -93,9 +95,27 @@ func (c *Client) KillRunPartial(ctx context.Context, run string) (*apiv1.Missing
 func (c *Client) killRun(ctx context.Context, run string, partial bool) (missing *apiv1.Missing, err error) {
 	err = c.pauses.around(pauseSubject{run: run}, func(key string, abandoned []string, beganUs int64) error {
 		req := &apiv1.KillRunRequest{Run: run, Key: key, AbandonedKeys: abandoned, BeganUs: beganUs, Partial: partial}
-		resp, err := call(ctx, c, (*scheduler).KillRun, req, manner{inTurn: true})
+		resp, err := call(ctx, c, datedKills(), req, manner{inTurn: true})
 		missing = resp.GetMissing()
 		return err
 	})
 	return missing, err
+}
+
+// datedKills sends the attempts of one kill, in turn. Each is dated afresh, since an old date expires.
+func datedKills() method[*apiv1.KillRunRequest, *apiv1.KillRunResponse] {
+	first, latestUs := true, int64(0)
+	return func(s *scheduler, ctx context.Context, req *apiv1.KillRunRequest, options ...grpc.CallOption) (*apiv1.KillRunResponse, error) {
+		for {
+			attempt := req.CloneVT()
+			latestUs = max(latestUs, req.BeganUs, time.Now().UnixMicro())
+			attempt.BeganUs, attempt.FirstAttempt, first = latestUs, first, false
+			resp, err := s.KillRun(ctx, attempt, options...)
+			refusal := apiv1.ErrorOf(err)
+			if refusal.GetCode() != apiv1.Error_conflict || refusal.GetSchedulerTimeUs() <= latestUs {
+				return resp, err
+			}
+			latestUs = refusal.GetSchedulerTimeUs()
+		}
+	}
 }

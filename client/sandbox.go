@@ -1,12 +1,15 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -75,6 +78,9 @@ func (c *Client) WaitResult(ctx context.Context, id string) (*apiv1.Result, erro
 		if err != nil {
 			return nil, err
 		}
+		if sb.Notice != nil {
+			return nil, &Error{Kind: ErrLost, Message: sb.Notice.Describe()}
+		}
 		if sb.Eviction != nil {
 			return nil, &Error{Kind: ErrLost, Message: "it was evicted, since it used more " + sb.Eviction.ShortOf.String() + " than it requested while its host was short"}
 		}
@@ -96,17 +102,22 @@ func (c *Client) result(ctx context.Context, id string, wait time.Duration) (*ap
 	return call(ctx, c, bulk(apiv1.SwarmboxClient.GetResult), req, manner{wait: wait})
 }
 
-// ReadFile reads a file of a live sandbox.
+// ReadFile reads a file of a live sandbox, of up to 100 MiB. Download has no limit.
 func (c *Client) ReadFile(ctx context.Context, id, path string) (*apiv1.File, error) {
 	return c.ReadFileAs(ctx, id, "", path)
 }
 
 // ReadFileAs is ReadFile for one of an image's users. The empty name is the sandbox's own.
 func (c *Client) ReadFileAs(ctx context.Context, id, user, path string) (*apiv1.File, error) {
-	if err := c.settle(ctx, id); err != nil {
+	return Service{ID: id, User: user, client: c}.ReadFile(ctx, path)
+}
+
+// ReadFile is the client's, in this service.
+func (s Service) ReadFile(ctx context.Context, path string) (*apiv1.File, error) {
+	if err := s.client.settle(ctx, s.ID); err != nil {
 		return nil, err
 	}
-	return call(ctx, c, bulk(apiv1.SwarmboxClient.ReadFile), &apiv1.ReadFileRequest{Id: id, User: user, Path: path}, manner{})
+	return call(ctx, s.client, bulk(apiv1.SwarmboxClient.ReadFile), &apiv1.ReadFileRequest{Id: s.ID, Service: s.Name, User: s.User, Path: path}, manner{})
 }
 
 // WriteFile writes a file in a live sandbox, making its parent directories. If it fails with ErrUnavailable the file
@@ -117,9 +128,25 @@ func (c *Client) WriteFile(ctx context.Context, id string, file *apiv1.File) err
 
 // WriteFileAs is WriteFile for one of an image's users. The empty name is the sandbox's own.
 func (c *Client) WriteFileAs(ctx context.Context, id, user string, file *apiv1.File) error {
-	return c.change(ctx, id, func(callID *apiv1.CallID) error {
-		req := &apiv1.WriteFileRequest{Id: id, User: user, File: file, Call: callID}
-		_, err := call(ctx, c, bulk(apiv1.SwarmboxClient.WriteFile), req, manner{wait: timeToSend(file.SizeVT()), inTurn: true})
+	return Service{ID: id, User: user, client: c}.WriteFile(ctx, file)
+}
+
+// WriteFile is the client's, in this service.
+func (s Service) WriteFile(ctx context.Context, file *apiv1.File) error {
+	if size := int64(len(file.GetContent())); size > pieceBytes {
+		return s.Upload(ctx, file.Path, file.Executable, io.NewSectionReader(bytes.NewReader(file.Content), 0, size))
+	}
+	return s.write(ctx, file, nil)
+}
+
+func (s Service) write(ctx context.Context, file *apiv1.File, staged *apiv1.StagedFile) error {
+	wait := timeToSend(file.SizeVT())
+	if staged != nil {
+		wait = time.Duration(sandbox.WriteTimes(staged.Size)) * time.Minute
+	}
+	return s.client.change(ctx, s.ID, func(callID *apiv1.CallID) error {
+		req := &apiv1.WriteFileRequest{Id: s.ID, Service: s.Name, User: s.User, File: file, Staged: staged, Call: callID}
+		_, err := call(ctx, s.client, bulk(apiv1.SwarmboxClient.WriteFile), req, manner{wait: wait, inTurn: true})
 		return err
 	})
 }

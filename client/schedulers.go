@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/swarmbox/swarmbox/internal/async/backoff"
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/async/retry"
 	"github.com/swarmbox/swarmbox/internal/rpc"
@@ -30,6 +31,8 @@ const overtakenBy = 250 * time.Millisecond
 
 // A pool is what a client shares with those that are made from it.
 type pool struct {
+	unreported unreported
+
 	schedulers  []*scheduler  // in the same order in every client
 	cells       atomic.Uint32 // zero until a scheduler has said
 	silentAfter time.Duration
@@ -39,6 +42,7 @@ type pool struct {
 	changes     changes
 	pulls       sync.Map // by tag, its last *apiv1.Pull
 	pauses      abandonedPauses
+	refused     refusedLines
 
 	mu           sync.Mutex   // guards the schedulers too
 	learned      []*scheduler // those that the cluster has named
@@ -46,9 +50,11 @@ type pool struct {
 	turn         int
 	latency      retry.Latency
 	throttle     retry.Throttle
-	lastAccepted time.Time // when the latest of the creates that were accepted was sent
-	lastCreate   time.Time // when the latest was sent
-	comparedAt   time.Time // when a slow create last led to questions about workers
+	quickCreates quartile
+	cuts         map[cut]time.Time // until when
+	lastAccepted time.Time         // when the latest of the creates that were accepted was sent
+	lastCreate   time.Time         // when the latest was sent
+	comparedAt   time.Time         // when a slow create last led to questions about workers
 }
 
 type scheduler struct {
@@ -63,12 +69,16 @@ type scheduler struct {
 	pool         *pool
 	clock        clock
 
+	pace     pace
+	stall    stall
 	heardAt  time.Time
 	probedAt time.Time // zero unless it is being probed
 	askedAt  time.Time // about its workers
 
 	checkingReach sync.Mutex // held during a check, and for a while after
 	shunnedUntil  time.Time
+	cutUntil      time.Time // the latest of its cuts
+	following     following
 	// answering ends when the scheduler is found silent, and is replaced when it is back.
 	answering context.Context
 	silence   func()
@@ -81,6 +91,7 @@ func (p *pool) dial(url, address string) *scheduler {
 	}}
 	s.SwarmboxClient, s.bulk, s.output = apiv1.NewSwarmboxClient(s.conns[0]), apiv1.NewSwarmboxClient(s.conns[1]), apiv1.NewSwarmboxClient(s.conns[2])
 	s.answering, s.silence = context.WithCancel(context.Background())
+	s.stall.begun = make(chan struct{})
 	return s
 }
 
@@ -91,17 +102,25 @@ func (s *scheduler) hangUp() {
 	}
 }
 
-// pick chooses a scheduler, round robin: among those that the call prefers, or else those that the client prefers, or else
-// all. It skips the last one tried and any that are silent. The context ends if the chosen one falls silent, unless there
-// is no better one.
-func (c *Client) pick(preferred []*scheduler, last *scheduler) (*scheduler, context.Context) {
+// pick chooses a scheduler, round robin: among those that the call prefers, or else their stand-ins, or else those that the client
+// prefers, or else all. It skips the last one tried and any that are silent, and a slow one if its like is quick. The context ends
+// if the chosen one falls silent, unless there is no better one.
+func (c *Client) pick(how manner, last *scheduler) (*scheduler, context.Context) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for i, choices := range [][]*scheduler{preferred, c.inUse(), c.schedulers, c.learned, {last}} {
+	const tiersIfQuick = 2
+	now, inUse := time.Now(), c.inUse()
+	tiers := [...][]*scheduler{how.preferred, how.standIns, how.preferred, how.standIns, inUse, c.schedulers, c.learned, {last}}
+	if how.preferred == nil {
+		tiers[0] = inUse
+	}
+	for i, choices := range tiers {
 		for range choices {
 			c.turn++
 			switch s := choices[c.turn%len(choices)]; {
-			case s == nil || s.answering.Err() != nil || s == last && i < 4:
+			case s == nil || s.answering.Err() != nil || s == last && i < len(tiers)-1 || i < tiersIfQuick && now.Before(s.pace.slowUntil):
+			case i < tiersIfQuick && how.standIns != nil && s.stall.lasts():
+			case s.isCutFrom(how.sandbox, now):
 			case c.config.RetryFor < 0 || len(c.schedulers)+len(c.learned) == 1:
 				return s, context.Background()
 			default:
@@ -238,7 +257,8 @@ func (s *scheduler) probe() {
 	s.probedAt = time.Now()
 	s.pool.latency.Sent(s.probedAt)
 	go func() {
-		for !s.hungUp.Load() && !s.answers() && ctxtime.Sleep(s.pool.open, timing.RedialEvery) {
+		pauses := backoff.Backoff{First: timing.RedialEvery, Urgent: timing.RedialEvery, Longest: time.Second}
+		for !s.hungUp.Load() && !s.answers() && pauses.Wait(s.pool.open) {
 		}
 	}()
 }
@@ -280,16 +300,4 @@ func (p *pool) learn(reply *apiv1.Answers) {
 	if reply.GetCells() > 0 {
 		p.cells.Store(reply.Cells)
 	}
-}
-
-// forCell returns the schedulers that all clients prefer for one home cell's single creates. Creates that meet there share
-// their messages to workers and witnesses. With only one cell there is no preference.
-func (c *Client) forCell(home, cells int) []*scheduler {
-	if cells < 2 || c.chosen {
-		return nil
-	}
-	n := len(c.schedulers)
-	count := min(n, (schedulersInUse+cells-1)/cells)
-	first := min(home*n/cells, n-count)
-	return c.schedulers[first : first+count]
 }

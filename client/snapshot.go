@@ -17,6 +17,11 @@ func (c *Client) Snapshot(ctx context.Context, id, key string, keep time.Duratio
 	return c.CreateSnapshot(ctx, &apiv1.CreateSnapshotRequest{Id: id, Key: key, KeepS: keep.Seconds()})
 }
 
+// SnapshotAndEnd is Snapshot, but kills the sandbox at that same instant, so its files need no copy. If it fails for good, the sandbox runs on.
+func (c *Client) SnapshotAndEnd(ctx context.Context, id, key string, keep time.Duration) (*apiv1.Snapshot, error) {
+	return c.CreateSnapshot(ctx, &apiv1.CreateSnapshotRequest{Id: id, Key: key, KeepS: keep.Seconds(), End: true})
+}
+
 // CreateSnapshot is Snapshot, with every field of the request.
 func (c *Client) CreateSnapshot(ctx context.Context, req *apiv1.CreateSnapshotRequest) (*apiv1.Snapshot, error) {
 	if err := c.settle(ctx, req.Id); err != nil {
@@ -59,12 +64,21 @@ func (c *Client) ListSnapshots(ctx context.Context, id string) (snapshots []*api
 // Fork takes a snapshot, and creates so many idle sandboxes in it, with their parent's run, limits, environment, user, labels and network.
 // While the parent lives, the same key gives the same sandboxes.
 func (c *Client) Fork(ctx context.Context, id, key string, count int) ([]Answer, error) {
-	snapshot, err := c.Snapshot(ctx, id, key, 0)
+	return c.fork(ctx, &apiv1.CreateSnapshotRequest{Id: id, Key: key}, count)
+}
+
+// ForkAndEnd is Fork with SnapshotAndEnd. The same key gives the same sandboxes while their parent's worker remembers the snapshot.
+func (c *Client) ForkAndEnd(ctx context.Context, id, key string, count int) ([]Answer, error) {
+	return c.fork(ctx, &apiv1.CreateSnapshotRequest{Id: id, Key: key, End: true}, count)
+}
+
+func (c *Client) fork(ctx context.Context, of *apiv1.CreateSnapshotRequest, count int) ([]Answer, error) {
+	snapshot, err := c.CreateSnapshot(ctx, of)
 	if err != nil {
 		return nil, err
 	}
 	if snapshot.Fork == nil {
-		return nil, &Error{Kind: ErrConflict, Message: "sandbox " + id + " has ended, and its files are in " + snapshot.Image}
+		return nil, &Error{Kind: ErrConflict, Message: "sandbox " + of.Id + " has ended, and its files are in " + snapshot.Image}
 	}
 	var requests []*apiv1.CreateRequest
 	for i := range count {
