@@ -1,16 +1,21 @@
+//go:build linux
+
 package main
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/pflag"
 
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/process/metrics"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
+	"github.com/swarmbox/swarmbox/internal/succession"
 )
 
 // accessFlags say who may reach a node, and where it can be watched.
@@ -18,6 +23,7 @@ type accessFlags struct {
 	credentialsDir string
 	insecure       bool
 	metricsListen  string
+	generation     *succession.Member // nil unless it is a worker that can be upgraded
 }
 
 func (a *accessFlags) register(flags *pflag.FlagSet) {
@@ -42,19 +48,33 @@ func (a *accessFlags) open(role credentials.Role, name, listen string, logger *s
 		network.Observe = metrics.ObserveCall
 	}
 	if a.metricsListen != "" {
-		listener, err := network.Listen(a.metricsListen)
-		if err != nil {
-			return network, fmt.Errorf("--metrics-listen: %w", err)
-		}
-		logger.Info("serving metrics", "address", listener.Addr().String())
-		go func() {
-			// A node is worth more than its metrics, so it goes on.
-			if err := metrics.Serve(context.Background(), listener, role, network.Node, logger); err != nil {
-				logger.Error("metrics have stopped", "error", err)
-			}
-		}()
+		err = a.serveMetrics(network, role, logger)
 	}
-	return network, nil
+	return network, err
+}
+
+// serveMetrics keeps to one port through upgrades: a worker gives it up when it is retired, and its successor waits for that.
+func (a *accessFlags) serveMetrics(network rpc.Network, role credentials.Role, logger *slog.Logger) error {
+	generation := cmp.Or(a.generation, succession.Alone())
+	listener, err := network.Listen(a.metricsListen)
+	if err != nil && !generation.HasCompany() && !generation.IsRetired() {
+		return fmt.Errorf("--metrics-listen: %w", err)
+	}
+	if err == nil {
+		logger.Info("serving metrics", "address", listener.Addr().String())
+	}
+	go func() {
+		for ; err != nil; listener, err = network.Listen(a.metricsListen) {
+			if !ctxtime.Sleep(generation.Serving, 100*time.Millisecond) {
+				return
+			}
+		}
+		// A node is worth more than its metrics, so it goes on.
+		if err := metrics.Serve(generation.Serving, listener, role, network.Node, logger); err != nil {
+			logger.Error("metrics have stopped", "error", err)
+		}
+	}()
+	return nil
 }
 
 func (a *accessFlags) checkUnguarded(address string) error {

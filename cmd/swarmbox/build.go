@@ -52,7 +52,7 @@ The steps and their output go to standard error. The exit code is 1 if the Docke
 	flags.StringVar(&host, "registry", "", "the registry that --registry-user is for, such as ghcr.io or docker.io")
 	registry.add(flags)
 	cmd.MarkFlagsRequiredTogether("registry", "registry-user")
-	return withSession(cmd, func(ctx context.Context, s session, args []string) error {
+	return withSession(withIsolation(cmd), func(ctx context.Context, s session, args []string) error {
 		for _, arg := range buildArgs {
 			name, value, given := strings.Cut(arg, "=")
 			if !given {

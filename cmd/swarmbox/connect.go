@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/client/dockerlogin"
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/cli/console"
 )
@@ -45,13 +46,14 @@ func withSession(cmd *cobra.Command, action func(context.Context, session, []str
 			config.RetryFor = -1 // to the client, zero is its default
 		}
 		config.RetryRefusedFor = config.RetryFor
-		asJSON, _ := flags.GetBool("json") // false if the command has no such flag
+		asJSON, _ := flags.GetBool("json")                 // false if the command has no such flag
+		config.Isolation, _ = flags.GetString("isolation") // likewise
 		ctx, stop := context.WithCancel(cmd.Context())
 		defer stop()
 		out := &console.CheckedWriter{To: cmd.OutOrStdout(), OnError: stop}
 		show := console.Console{Out: out, Err: cmd.ErrOrStderr(), JSON: asJSON}
 		progress := show.ImageProgress()
-		config.ImageProgress = progress.Show
+		config.ImageProgress, config.RegistryLogin = progress.Show, new(dockerlogin.Logins).Of
 		c, err := client.New(config)
 		if err != nil {
 			return err
@@ -78,6 +80,11 @@ func findLocal(dir string, config *client.Config) (err error) {
 		config.Token = cmp.Or(config.Token, operators)
 	}
 	return err
+}
+
+func withIsolation(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().String("isolation", "", "gvisor, to give each sandbox a kernel of its own")
+	return cmd
 }
 
 func withJSON(cmd *cobra.Command) *cobra.Command {

@@ -21,6 +21,7 @@ type execFlags struct {
 	programFlags
 	request          apiv1.ExecRequest
 	terminal, detach bool
+	killScope        string
 }
 
 func execCommand() *cobra.Command {
@@ -44,8 +45,10 @@ exec with the same --key fails if the command has had input: use attach to add m
 	flags.BoolVarP(&e.terminal, "terminal", "t", false, "give the command a terminal, and connect this one to it")
 	flags.StringVar(&e.request.Cwd, "cwd", "", "the directory to run in (default: the sandbox's working directory)")
 	flags.StringVarP(&e.request.User, "user", "u", "", "whom to run as, in a sandbox that has an image")
+	flags.StringVarP(&e.request.Service, "service", "s", "", "in a group, the service to run it in (default: the main one)")
 	flags.StringVar(&e.request.Key, "key", "", "names the command: the same key gives the same execution")
 	flags.BoolVarP(&e.detach, "detach", "d", false, "print the command's key, and do not wait")
+	flags.StringVar(&e.killScope, "kill-scope", "session", "what a timeout or Ctrl-C kills: session (all but daemons), process (only the first) or descendants")
 	// Flags may follow the ID, but those after the command's name are the command's.
 	flags.SetInterspersed(false)
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
@@ -61,7 +64,13 @@ exec with the same --key fails if the command has had input: use attach to add m
 func (e *execFlags) run(ctx context.Context, s session, args []string) (err error) {
 	req := &e.request
 	req.Id, req.TimeoutS, req.OpenStdin = args[0], e.timeout.Seconds(), e.stdin
-	req.CpuTimeS = e.cpuTime.Seconds()
+	req.Background = e.detach || e.terminal
+	req.CpuTimeS, req.OutputIsVerdict = e.cpuTime.Seconds(), e.outputIsVerdict
+	scope, known := apiv1.ExecRequest_KillScope_value[e.killScope]
+	if !known {
+		return fmt.Errorf("--kill-scope %q must be session, process or descendants", e.killScope)
+	}
+	req.KillScope = apiv1.ExecRequest_KillScope(scope)
 	req.Env, err = namedValues("env", e.env)
 	if err != nil {
 		return err
@@ -80,7 +89,7 @@ func (e *execFlags) run(ctx context.Context, s session, args []string) (err erro
 	interrupted := ctx.Err() != nil
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), client.DefaultAttemptTimeout)
 	defer cancel()
-	killErr := s.Command(req.Id, req.Key).Kill(ctx)
+	killErr := s.Command(req.Id, req.Key).Cancel(ctx)
 	switch {
 	case interrupted:
 		return cmp.Or(killErr, errors.New("interrupted, and killed"))
@@ -148,22 +157,33 @@ func signalCommand() *cobra.Command {
 func inspectCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "inspect [flags] ID",
-		Short:   "Show a live sandbox's deadline and commands, or move the deadline",
+		Short:   "Show a live sandbox's deadline and commands, or change its deadline or its CPU request",
 		Example: "  swarmbox inspect --set-timeout 30m $id",
 		Args:    cobra.ExactArgs(1),
 	}
 	var timeout time.Duration
 	cmd.Flags().DurationVar(&timeout, "set-timeout", 0, "first move the deadline to this long from now")
+	cpuRequest := cmd.Flags().Uint32("set-cpu-request-millis", 0, "first change the CPU that is reserved for it, and wait until it has that")
 	return withSession(withJSON(cmd), func(ctx context.Context, s session, args []string) (err error) {
 		var details *apiv1.Details
+		if cmd.Flags().Changed("set-cpu-request-millis") {
+			if _, err = s.SetCPURequest(ctx, args[0], *cpuRequest); err != nil {
+				return err
+			}
+		}
 		if cmd.Flags().Changed("set-timeout") {
 			details, err = s.SetTimeout(ctx, args[0], timeout)
 		} else {
 			details, err = s.Inspect(ctx, args[0])
 		}
-		if err == nil {
-			s.show.Details(details)
+		if err != nil {
+			return err
 		}
-		return err
+		if details.Usage != nil && s.show.JSON && len(details.Services) == 0 {
+			stats, _ := s.Stats(ctx, args[0], 0) // which a worker with no cgroups lacks
+			details.Usage.CpuS, details.Usage.PeakMemoryMib = stats.GetCpuS(), stats.GetPeakMemoryMib()
+		}
+		s.show.Details(details)
+		return nil
 	})
 }

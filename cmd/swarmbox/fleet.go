@@ -1,3 +1,5 @@
+//go:build linux
+
 package main
 
 import (
@@ -25,6 +27,9 @@ does, stays down until this command is next run.
 
 SIGTERM stops them all. Workers and schedulers drain first, each for at most its --drain-timeout, and the exit code is 0 only
 if they all did. Another SIGTERM changes nothing. SIGINT stops workers at once, and their sandboxes are lost.
+
+To upgrade workers, run the same command again with the new binary and --upgrade. New workers then start beside
+the old ones, which keep their sandboxes until those end. It returns once the new ones take sandboxes.
 
 Ledgers need no count or port: they are the addresses in --ledgers whose host is --advertise-host.
 List three for each cell to survive losing one, or five to survive losing two.
@@ -59,12 +64,21 @@ Disks, logs and a cluster.json with the pids are in DIR/ROLE.`,
 	flags.IntVar(&fleet.MetricsBasePort, "metrics-base-port", 0, "node i serves metrics on this port + i (default: off)")
 	flags.IntVar(&fleet.CellOffset, "cell-offset", 0, "node i is in cell (offset + i) mod cells; use the number of such nodes on the machines before this one")
 	flags.IntSliceVar(&fleet.InCells, "in-cells", nil, "the cells that its workers or collectors go to in turn (default: those of --ledgers)")
+	upgrade := flags.Bool("upgrade", false, "have the fleet that is running in --dir replace its workers, with this binary, these flags and this environment")
+	notice := flags.Duration("notice", 0, "tell the workers that are running in --dir that this machine will be taken away so soon; it needs no other flag")
+	cmd.MarkFlagsMutuallyExclusive("upgrade", "notice")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		fleet.Role, fleet.Flags = cluster.Role(args[0]), args[1:]
 		fleet.Binary, err = os.Executable()
 		if err != nil {
 			return err
+		}
+		if cmd.Flags().Changed("notice") {
+			return fleet.GiveNotice(cmd.Context(), *notice)
+		}
+		if *upgrade {
+			return fleet.Upgrade(cmd.Context())
 		}
 		fleet.Terminated = cmd.Context().Done()
 		return fleet.Run(interrupted, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))

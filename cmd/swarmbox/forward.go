@@ -1,3 +1,5 @@
+//go:build linux
+
 package main
 
 import (
@@ -5,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +20,7 @@ func init() { root.AddCommand(forwardCommand()) }
 
 func forwardCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "forward [flags] ID PORT",
+		Use:     "forward [flags] ID [SERVICE:]PORT",
 		Short:   "Reach a port inside a live sandbox from this machine",
 		Long:    "Listen here, print the address, and pass each connection to a port inside a sandbox, until Ctrl-C.\nOn loopback, only this user and root can connect.",
 		Example: "  swarmbox forward --listen 127.0.0.1:8000 $id 8000",
@@ -25,7 +28,9 @@ func forwardCommand() *cobra.Command {
 	}
 	listen := cmd.Flags().String("listen", "127.0.0.1:0", "HOST:PORT to listen on; port 0 is any that is free")
 	return withSession(cmd, func(ctx context.Context, s session, args []string) error {
-		number, err := strconv.ParseUint(args[1], 10, 16)
+		colon := strings.Index(args[1], ":")
+		service := s.Service(args[0], args[1][:max(colon, 0)])
+		number, err := strconv.ParseUint(args[1][colon+1:], 10, 16)
 		if err != nil {
 			return fmt.Errorf("%q is not a port", args[1])
 		}
@@ -45,15 +50,15 @@ func forwardCommand() *cobra.Command {
 			} else if err != nil {
 				return err
 			}
-			go forward(ctx, s, conn.(*net.TCPConn), args[0], uint16(number))
+			go forward(ctx, s, conn.(*net.TCPConn), service, uint16(number))
 		}
 	})
 }
 
-func forward(ctx context.Context, s session, conn *net.TCPConn, id string, port uint16) {
+func forward(ctx context.Context, s session, conn *net.TCPConn, service client.Service, port uint16) {
 	outside := tunnel.NewSocket(conn, conn)
 	defer outside.Close()
-	inside, err := s.DialPort(ctx, id, port)
+	inside, err := service.DialPort(ctx, port)
 	if err != nil {
 		s.show.Note("%v", err)
 		return

@@ -17,7 +17,7 @@ func init() { root.AddCommand(pullCommand(), imagesCommand()) }
 type registryFlags struct{ username string }
 
 func (r *registryFlags) add(flags *pflag.FlagSet) {
-	flags.StringVar(&r.username, "registry-user", "", "the user of the image's registry; the password is in SWARMBOX_REGISTRY_PASSWORD")
+	flags.StringVar(&r.username, "registry-user", "", "the user of the image's registry; the password is in SWARMBOX_REGISTRY_PASSWORD (default: what docker login has saved)")
 }
 
 func (r *registryFlags) auth() *apiv1.RegistryAuth {
@@ -28,7 +28,7 @@ func (r *registryFlags) auth() *apiv1.RegistryAuth {
 }
 
 func imagesCommand() *cobra.Command {
-	list := &cobra.Command{Use: "images", Short: "List the images that have been pulled, or remove some", Args: cobra.NoArgs}
+	list := &cobra.Command{Use: "images", Short: "List the images that have been pulled or built, or remove some", Args: cobra.NoArgs}
 	remove := &cobra.Command{
 		Use:   "rm [flags] IMAGE...",
 		Short: "Forget images, or delete snapshots",

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -34,13 +35,23 @@ func drainCommand() *cobra.Command {
 		Long: `Tell workers to accept nothing more. Each lets its sandboxes finish, ships their results, hands on
 its keys if it is a witness, and exits with code 0. Its disk is not needed after that.
 
+With --within this is a notice that their machines will be taken away. Before then each stores a snapshot of every
+sandbox that has an image, and reports the sandboxes that are left as lost.
+
 This command does not wait.`,
-		Example: "  swarmbox drain worker-3",
+		Example: "  swarmbox drain worker-3\n  swarmbox drain --within 30s m1-0 m1-1",
 		Args:    cobra.MinimumNArgs(1),
 	}
+	within := cmd.Flags().Duration("within", 0, "how soon their machines will be taken away")
 	return withSession(cmd, func(ctx context.Context, s session, workers []string) error {
+		drain := s.Drain
+		if ends := time.Now().Add(*within); cmd.Flags().Changed("within") {
+			drain = func(ctx context.Context, worker string) error {
+				return s.GiveNotice(ctx, worker, min(*within, max(time.Until(ends), time.Millisecond)))
+			}
+		}
 		for _, worker := range workers {
-			if err := s.Drain(ctx, worker); err != nil {
+			if err := drain(ctx, worker); err != nil {
 				return err
 			}
 			s.show.Note("%s is draining, and will exit when its work is done", worker)

@@ -1,3 +1,5 @@
+//go:build linux
+
 package main
 
 import (
@@ -27,6 +29,7 @@ func init() { root.AddCommand(proxyCommand(), keeperCommand()) }
 func addProxyFlags(flags *pflag.FlagSet) *proxy.Config {
 	config := &proxy.Config{}
 	flags.StringVar(&config.E2BBaseImage, "e2b-base-image", "", "the image for E2B's default template (default: the workers' default root)")
+	flags.Uint32Var(&config.E2BPack, "pack", 0, "reserve the CPU of E2B's sandboxes only while they run commands, and 1/`N` of their memory and disk")
 	flags.Func("run-code-preload", "Python `modules` to preload for /run_code, such as numpy,sympy", func(list string) error {
 		config.RunCodePreload = append(config.RunCodePreload, strings.Split(list, ",")...)
 		return sandbox.CheckModules(config.RunCodePreload)
@@ -52,7 +55,7 @@ reason, the command and all its descendants are killed first.`,
 	cmd.Flags().SetInterspersed(false)
 	listen := cmd.Flags().String("listen", "127.0.0.1:0", "a loopback HOST:PORT to serve on; port 0 is any that is free")
 	config := addProxyFlags(cmd.Flags())
-	withSession(cmd, func(ctx context.Context, s session, command []string) error {
+	withSession(withIsolation(cmd), func(ctx context.Context, s session, command []string) error {
 		if !rpc.IsLoopback(*listen) {
 			return fmt.Errorf("--listen must be a loopback HOST:PORT, and %s is not: run a proxy on each machine that calls one", *listen)
 		}

@@ -1,3 +1,5 @@
+//go:build linux
+
 package main
 
 import (
@@ -28,10 +30,14 @@ import (
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler"
 	"github.com/swarmbox/swarmbox/internal/scheduler/gateway"
+	"github.com/swarmbox/swarmbox/internal/succession"
 	"github.com/swarmbox/swarmbox/internal/topology"
 	"github.com/swarmbox/swarmbox/internal/worker"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/gvisor"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/hostlimits"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/supplies"
 )
 
 func init() {
@@ -144,7 +150,7 @@ const permitNetworkHelp = "what sandboxes may ask to reach (repeatable): " + san
 func schedulerCommand() *cobra.Command {
 	var n node
 	var viewDelay time.Duration
-	var clientHost string
+	var clientHost, isolation string
 	var permitted, forBuilds sandbox.NetworkPolicy
 	var memoryMiB int64
 	var drainTimeout time.Duration
@@ -161,7 +167,10 @@ func schedulerCommand() *cobra.Command {
 		if err := permitted.Permit(forBuilds.Texts()); err != nil {
 			return fmt.Errorf("--build-network: %w", err)
 		}
-		api := scheduler.New(scheduler.Config{Ledgers: n.allLedgers(), AddedCells: len(n.addedLedgers), ClientAddress: clientAddress, ViewDelay: viewDelay, PermitNetwork: permitted, BuildNetwork: forBuilds, Network: n.network, Logger: n.logger})
+		if err := sandbox.CheckIsolation(isolation); err != nil {
+			return fmt.Errorf("--require-isolation: %w", err)
+		}
+		api := scheduler.New(scheduler.Config{Ledgers: n.allLedgers(), AddedCells: len(n.addedLedgers), ClientAddress: clientAddress, ViewDelay: viewDelay, PermitNetwork: permitted, BuildNetwork: forBuilds, RequireIsolation: isolation, Network: n.network, Logger: n.logger})
 		terminated := ctx
 		ctx, stop := context.WithCancel(interrupted)
 		defer stop()
@@ -181,6 +190,7 @@ func schedulerCommand() *cobra.Command {
 		return group.Wait()
 	})
 	cmd.Flags().Int64Var(&memoryMiB, "memory-budget-mib", gateway.DefaultMemoryBytes>>20, "the memory to stay within, whatever clients do")
+	cmd.Flags().StringVar(&isolation, "require-isolation", "", requireIsolationHelp+"; give every scheduler the same")
 	cmd.Flags().Var(&forBuilds, "build-network", buildNetworkHelp)
 	cmd.Flags().Var(&permitted, "permit-network", permitNetworkHelp+"; give every scheduler the same")
 	cmd.Flags().DurationVar(&drainTimeout, "drain-timeout", 10*time.Minute, "how long it waits after SIGTERM for commands that have no key, before it stops and they fail")
@@ -194,7 +204,7 @@ const minSpoolMiB = sandbox.MaxResultBytes >> 20
 func workerCommand() *cobra.Command {
 	var n node
 	var cfg worker.Config
-	var runtimeName string
+	var runtimeName, gvisorDir string
 	var sandboxes linux.Config
 	var spoolMiB, imageCacheMiB int64
 	var killTime time.Duration
@@ -202,11 +212,11 @@ func workerCommand() *cobra.Command {
 		c := &cfg.Capacity
 		cpuMillis, memoryMiB := c.Slots*sandbox.DefaultCPUMillis, c.Slots*sandbox.DefaultMemoryMiB
 		if runtimeName == "linux" && c.CPUMillis == 0 {
-			sandboxes.CPUMillis = linux.CPUMillis()
+			sandboxes.CPUMillis = hostlimits.CPUMillis()
 			cpuMillis = min(cpuMillis, sandboxes.CPUMillis)
 		}
 		if runtimeName == "linux" && c.MemoryMiB == 0 {
-			sandboxes.MemoryMiB = max(linux.MemoryMiB(), 1)
+			sandboxes.MemoryMiB = max(supplies.MemoryMiB(), 1)
 			memoryMiB = min(memoryMiB, sandboxes.MemoryMiB)
 		}
 		c.CPUMillis, c.MemoryMiB = cmp.Or(c.CPUMillis, cpuMillis), cmp.Or(c.MemoryMiB, memoryMiB)
@@ -218,6 +228,11 @@ func workerCommand() *cobra.Command {
 		}
 		cfg.Name, cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.name, n.listener, n.allLedgers(), n.cell, n.network, n.logger
 		cfg.Advertise, cfg.SpoolBytes, cfg.ImageCacheBytes = n.advertised(cfg.Advertise), spoolMiB<<20, imageCacheMiB<<20
+		if kernel, err := gvisor.Open(cmp.Or(gvisorDir, gvisor.Beside())); err == nil {
+			sandboxes.Kernels = append(sandboxes.Kernels, kernel)
+		} else if gvisorDir != "" || !errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("gVisor cannot be used: %w", err)
+		}
 		cfg.OpenRuntime = func(dir string) (runtime.Runtime, error) {
 			sandboxes.Dir, sandboxes.Slots, sandboxes.Logger = dir, int(c.Slots), n.logger
 			sandboxes.CapacityMiB, sandboxes.OwnsProcess = c.MemoryMiB, true
@@ -228,6 +243,17 @@ func workerCommand() *cobra.Command {
 		cfg.Zone, cfg.AddedCells = n.zone, len(n.addedLedgers)
 		return worker.Run(interrupted, cfg)
 	})
+	var generation int
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if cmd.Flags().Changed("generation") {
+			cfg.Generation, err = succession.Inherit(succession.TableFD, generation)
+			n.access.generation = cfg.Generation
+		}
+		return err
+	}
+	cmd.Flags().IntVar(&generation, "generation", 0, "for 'swarmbox fleet': its row in the table that it is passed")
+	cmd.Flags().StringVar(&cfg.ImagesFrom, "images-from", "", "for 'swarmbox fleet': the directory of the worker that it replaces")
+	_, _ = cmd.Flags().MarkHidden("generation"), cmd.Flags().MarkHidden("images-from") // they exist
 	cmd.Long = `Run sandboxes.
 
 SIGTERM drains the worker: it accepts no more, and exits with code 0 once its sandboxes have ended and their
@@ -236,7 +262,7 @@ results are stored. Another SIGTERM changes nothing. SIGINT stops it at once, an
 	flags.StringVar(&cfg.Dir, "dir", "", "where to keep unshipped results and keys")
 	flags.StringVar(&cfg.Advertise, "advertise", "", advertiseHelp)
 	flags.StringVar(&cfg.Host, "host", hostname(), "what this worker fails together with; witnesses are spread over hosts")
-	flags.Int64Var(&cfg.Capacity.Slots, "slots", int64(linux.DefaultSlots(1, 70)), "how many sandboxes it holds; by default 16 for each core, and at least 70")
+	flags.Int64Var(&cfg.Capacity.Slots, "slots", int64(supplies.DefaultSlots(1, 70)), "how many sandboxes it holds; by default 16 for each core, and at least 70")
 	flags.Int64Var(&cfg.Capacity.CPUMillis, "cpu-millis", 0, "CPU that sandboxes' requests may add up to; more than the host has oversells it (default: a core for each slot, but no more than its host and its cgroup have, shared with the host's other workers)")
 	flags.Int64Var(&cfg.Capacity.MemoryMiB, "memory-mib", 0, "memory that it declares (default: 512 for each slot, likewise)")
 	flags.Int64Var(&spoolMiB, "spool-mib", 0, "disk for results, reserved at admission; at least 16 (default: 1 for each slot, and 4096 more)")
@@ -246,8 +272,10 @@ results are stored. Another SIGTERM changes nothing. SIGINT stops it at once, an
 	flags.BoolVar(&cfg.PreferredWitness, "preferred-witness", false, "mark this worker as a stable one, to be preferred as a witness")
 	flags.StringVar(&runtimeName, "runtime", "linux", "linux, or simulated to run timers in place of processes")
 	flags.DurationVar(&killTime, "simulated-kill-time", 0, "how long each simulated sandbox takes to die; they die one after another")
-	flags.BoolVar(&sandboxes.NewInits, "new-inits", false, "never start a sandbox in namespaces that an earlier one of its run has used, at a cost in speed; see docs/security.md")
-	flags.DurationVar(&sandboxes.SpareWait, "spare-wait", linux.DefaultSpareWait, "the longest that a new worker makes spare slots before it joins; it makes the rest afterwards")
+	flags.StringVar(&gvisorDir, "gvisor-dir", "", "what make gvisor builds (default: "+gvisor.DirName+" beside this program, if it is there)")
+	flags.BoolVar(&sandboxes.NewInits, "new-inits", false, "never start a sandbox in namespaces that an earlier one has used, at a cost in speed; see docs/security.md")
+	flags.DurationVar(&sandboxes.SpareWait, "spare-wait", linux.DefaultSpareWait, "the longest that a new worker makes spare slots before it joins; it offers no room until it has made the rest")
+	flags.IntVar(&sandboxes.ImageSpares, "spare-image-slots", 0, "slots to keep ready or in use for a burst in images, from its first sandbox in one on; each takes about 2 MiB (default: it prepares only while such sandboxes are being started)")
 	flags.IntVar(&sandboxes.Spares, "spare-slots", 0, "unused slots to keep ready, made before it first joins (default: the cgroups of 128, and the network namespaces of 16)")
 	flags.Int64Var(&sandboxes.SharedCPUMillis, "shared-cpu-millis", 0, "one CPU limit for all sandboxes that ask for at least this, until they need more between them; for hosts with over 10,000. A busy sandbox can starve its neighbours for a second or two, which can change their results")
 	flags.BoolVar(&sandboxes.Lean, "lean", false, "give sandboxes no /proc, sockets or System V IPC, so that many more fit on a host")
@@ -303,10 +331,14 @@ func ledgerCommand() *cobra.Command {
 func collectorCommand() *cobra.Command {
 	var n node
 	var cfg collector.Config
-	var maxImageMiB uint32
-	cmd := n.command("collector", "Pack a cell's results into the store", func(ctx context.Context) error {
+	var maxImageMiB, cacheMiB uint32
+	var cmd *cobra.Command
+	cmd = n.command("collector", "Pack a cell's results into the store, and convert and serve images", func(ctx context.Context) error {
 		cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.listener, n.allLedgers(), n.cell, n.network, n.logger
 		cfg.Advertise, cfg.Images.MaxBytes = n.advertised(cfg.Advertise), int64(maxImageMiB)<<20
+		if cfg.Images.CacheBytes = int64(cacheMiB) << 20; cfg.Images.CacheDir == "" && !cmd.Flags().Changed("image-cache-mib") {
+			cfg.Images.CacheBytes = library.DefaultTemporaryCacheBytes
+		}
 		if err := cfg.Images.Check(); err != nil {
 			return fmt.Errorf("--registry-realm or --registry-mirror: %w", err)
 		}
@@ -315,6 +347,8 @@ func collectorCommand() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&cfg.Store, "store", "", "a directory, or s3://BUCKET/PREFIX?endpoint=URL; a cell's collectors must share it")
 	cmd.Flags().StringVar(&cfg.Advertise, "advertise", "", advertiseHelp)
+	cmd.Flags().StringVar(&cfg.Images.CacheDir, "dir", "", "where it caches layers for workers; without it they are in $TMPDIR until it exits")
+	cmd.Flags().Uint32Var(&cacheMiB, "image-cache-mib", library.DefaultCacheBytes>>20, "the room for those; without --dir the default is 4096")
 	cmd.Flags().Uint32Var(&maxImageMiB, "max-image-mib", library.DefaultMaxBytes>>20, "the largest image, unpacked; it is converted in $TMPDIR")
 	cmd.Flags().StringSliceVar(&cfg.Images.InsecureRegistries, "insecure-registry", nil, "HOST:PORT of a registry that may be plain HTTP or on loopback; without credentials, any on loopback may")
 	cmd.Flags().StringSliceVar(&cfg.Images.Mirrors, "registry-mirror", nil, "[REGISTRY=]URL of a mirror to ask first, for images without credentials; the default REGISTRY is Docker Hub")

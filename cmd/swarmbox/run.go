@@ -32,6 +32,8 @@ type programFlags struct {
 	stdin   bool
 	timeout time.Duration
 	cpuTime time.Duration
+
+	outputIsVerdict bool
 }
 
 func (p *programFlags) add(flags *pflag.FlagSet, defaultTimeout time.Duration, stdinUsage string) {
@@ -39,6 +41,7 @@ func (p *programFlags) add(flags *pflag.FlagSet, defaultTimeout time.Duration, s
 	flags.StringArrayVarP(&p.env, "env", "e", nil, "set a variable, as NAME=VALUE (repeatable)")
 	flags.DurationVar(&p.timeout, "timeout", defaultTimeout, "kill the program after this long")
 	flags.DurationVar(&p.cpuTime, "cpu-time", 0, "kill the program once it has used this much CPU time")
+	flags.BoolVar(&p.outputIsVerdict, "output-is-verdict", false, "its output is graded, so a delay makes it unscorable even if it exits with 0")
 }
 
 func (p *programFlags) read(ctx context.Context) (env map[string]string, stdin []byte, err error) {
@@ -89,13 +92,15 @@ type runFlags struct {
 	files, labels []string
 	outputDir     string
 	detach        bool
+	composeFiles  []string
+	mainService   string
 }
 
 func runCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "run [flags] -- COMMAND [ARG...]",
 		Short: "Run a command in a new sandbox",
-		Long: `Run a command in a new sandbox, wait for it, print its output and exit with its code.
+		Long: `Run a command in a new sandbox, print its output as it comes and exit with its code.
 
 The code is 125 if the sandbox could not be created or was lost, or if the program exited with 0
 and some of its output, or a file of --output, is missing. Ctrl-C kills the sandbox.`,
@@ -103,11 +108,12 @@ and some of its output, or a file of --output, is missing. Ctrl-C kills the sand
   echo hello | swarmbox run -i -- tr a-z A-Z
   swarmbox run -f solve.py -o answer.txt --memory-mib 128 --timeout 10s -- python3 solve.py
   swarmbox run --image python:3.13-slim -- python -V
+  swarmbox run --compose compose.yaml -- pytest
   swarmbox run --detach --run step-7 --key task-3 -- sleep 600`,
 	}
 	r := &runFlags{}
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
-		if r.request.Idle || r.request.Image != "" { // which may have a command of its own
+		if r.request.Idle || r.request.Image != "" || len(r.composeFiles) > 0 { // which may have a command of its own
 			return nil
 		}
 		return cobra.MinimumNArgs(1)(cmd, args)
@@ -125,6 +131,7 @@ and some of its output, or a file of --output, is missing. Ctrl-C kills the sand
 	flags.StringArrayVarP(&r.labels, "label", "l", nil, "attach a label, as NAME=VALUE (repeatable)")
 	flags.Uint32Var(&r.request.CpuMillis, "cpu-millis", sandbox.DefaultCPUMillis, "the limit on CPU, in thousandths of a core")
 	flags.Uint32Var(&r.request.CpuRequestMillis, "cpu-request-millis", 0, "the CPU that is reserved for it (default: --cpu-millis)")
+	flags.Uint32Var(&r.request.FullCpuRequestMillis, "full-cpu-request-millis", 0, "the CPU that is reserved for it while an exec runs in it (default: --cpu-request-millis)")
 	flags.Uint32Var(&r.request.MemoryMib, "memory-mib", sandbox.DefaultMemoryMiB, "the most memory that it can use")
 	flags.Uint32Var(&r.request.MemoryRequestMib, "memory-request-mib", 0, "the memory that is reserved for it, above which it can be evicted (default: --memory-mib)")
 	flags.Uint32Var(&r.request.Priority, "priority", 0, "from 0 to 9: a higher one gets its tenant's room first")
@@ -132,6 +139,8 @@ and some of its output, or a file of --output, is missing. Ctrl-C kills the sand
 	flags.StringSliceVar(&r.request.Preload, "preload", nil, "Python modules that workers may keep imported, so that later runs start sooner")
 	flags.Uint32Var(&r.request.MaxResultBytes, "max-result-bytes", sandbox.DefaultResultBytes, "how much output to keep")
 	flags.StringVar(&r.request.Image, "image", "", "an OCI image to run in; with no COMMAND, its own is run")
+	flags.StringArrayVar(&r.composeFiles, "compose", nil, "run a Compose file's services as a group; limits are then each one's defaults (repeatable)")
+	flags.StringVar(&r.mainService, "main", "", "with --compose, the main service (default: main, default, or the only one that no other depends on)")
 	r.registry.add(flags)
 	flags.StringVarP(&r.request.User, "user", "u", "", "whom to run as, in place of the image's user")
 	flags.BoolVar(&r.request.WholeImage, "whole-image", false, "start only once the worker has all of the image")
@@ -141,12 +150,13 @@ and some of its output, or a file of --output, is missing. Ctrl-C kills the sand
 	flags.BoolVar(&r.request.SnapshotAtExit, "snapshot", false, "make an image of its files when it ends, and print that name on standard error")
 	flags.StringVar(&r.request.Root, "root", "", "a root filesystem that workers were given (default: the host's /usr)")
 	flags.BoolVar(&r.request.WritableRoot, "writable-root", false, "put a private writable layer on the root")
-	return passExitCode(withSession(withJSON(cmd), r.run))
+	return passExitCode(withSession(withJSON(withIsolation(cmd)), r.run))
 }
 
 func (r *runFlags) run(ctx context.Context, s session, command []string) error {
 	req := &r.request
 	req.Command, req.TimeoutS, req.CpuTimeS = command, r.timeout.Seconds(), r.cpuTime.Seconds()
+	req.OutputIsVerdict = r.outputIsVerdict
 	var errs [3]error
 	req.Labels, errs[0] = namedValues("label", r.labels)
 	req.Files, errs[1] = console.LoadFiles(r.files)
@@ -159,10 +169,15 @@ func (r *runFlags) run(ctx context.Context, s session, command []string) error {
 		// This sees a tag that has just been pushed. The create has the last word, since its key may be bound.
 		_, _ = s.PrepareImage(ctx, req.Image, req.RegistryAuth)
 	}
+	var err error
+	if len(r.composeFiles) > 0 {
+		if req.Group, err = r.loadGroup(ctx, s); err != nil {
+			return err
+		}
+	}
 	detach := r.detach || req.Idle
 	findable := detach && req.Key != "" // its caller can ask again, so an interrupt leaves it running
 	var sb *apiv1.Sandbox
-	var err error
 	if findable {
 		sb, err = s.Create(ctx, req)
 	} else {
@@ -172,13 +187,23 @@ func (r *runFlags) run(ctx context.Context, s session, command []string) error {
 	if err != nil {
 		return err
 	}
+	if req.Idle && req.Group != nil { // so that the next call is not refused
+		if _, err := s.WaitUp(ctx, sb.Id); err != nil && ctx.Err() == nil {
+			return fmt.Errorf("%s: %w", sb.Id, err)
+		}
+	}
 	if findable || detach && ctx.Err() == nil {
 		s.show.Created(sb) // if that fails, ctx ends
 	}
 	if findable || detach && ctx.Err() == nil {
 		return nil
 	}
-	result, err := s.WaitResult(ctx, sb.Id)
+	var result *apiv1.Result
+	if s.show.JSON {
+		result, err = s.WaitResult(ctx, sb.Id)
+	} else {
+		result, err = printUntilResult(ctx, s, sb.Id)
+	}
 	if ctx.Err() != nil {
 		_, err = s.Kill(context.WithoutCancel(ctx), sb.Id)
 		if err == nil {

@@ -13,6 +13,8 @@ import (
 
 func init() { root.AddCommand(snapshotCommand(), snapshotsCommand(), forkCommand()) }
 
+const endUsage = "kill the sandbox at that instant, so that its files need no copy"
+
 func snapshotCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "snapshot [flags] ID|SNAPSHOT",
@@ -25,20 +27,21 @@ Given a snapshot's name, say whether it is pending, stored or lost. It fails if 
 	}
 	var key string
 	var keep time.Duration
-	var wait bool
+	var wait, end bool
 	cmd.Flags().StringVar(&key, "key", "", "an idempotency key: the same sandbox and key give the same snapshot")
 	cmd.Flags().DurationVar(&keep, "keep", 0, "how long to keep it (default: as long as its run's results)")
+	cmd.Flags().BoolVar(&end, "end", false, endUsage)
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until it is stored, and so outlives its worker")
 	return withSession(withJSON(cmd), func(ctx context.Context, s session, args []string) (err error) {
 		var snapshot *apiv1.Snapshot
 		exists := sandbox.IsSnapshot(args[0])
-		if exists && (key != "" || keep != 0) {
-			return errors.New("--keep and --key are for a new snapshot, and cannot change one that exists")
+		if exists && (key != "" || keep != 0 || end) {
+			return errors.New("--end, --keep and --key are for a new snapshot, and cannot change one that exists")
 		}
 		if exists {
 			snapshot, err = s.GetSnapshot(ctx, args[0])
 		} else {
-			snapshot, err = s.Snapshot(ctx, args[0], key, keep)
+			snapshot, err = s.CreateSnapshot(ctx, &apiv1.CreateSnapshotRequest{Id: args[0], Key: key, KeepS: keep.Seconds(), End: end})
 		}
 		if err == nil && wait {
 			snapshot, err = s.WaitSnapshot(ctx, snapshot.Image)
@@ -80,10 +83,16 @@ func forkCommand() *cobra.Command {
 	}
 	var key string
 	var count uint16
+	var end bool
+	cmd.Flags().BoolVar(&end, "end", false, endUsage)
 	cmd.Flags().StringVar(&key, "key", "", "an idempotency key: the same sandbox and key give the same forks")
 	cmd.Flags().Uint16VarP(&count, "count", "n", 1, "how many")
 	return withSession(withJSON(cmd), func(ctx context.Context, s session, args []string) error {
-		forks, err := s.Fork(ctx, args[0], key, int(count))
+		start := s.Fork
+		if end {
+			start = s.ForkAndEnd
+		}
+		forks, err := start(ctx, args[0], key, int(count))
 		s.progress.End()
 		for _, fork := range forks {
 			if err = errors.Join(err, fork.Err); fork.Err == nil {

@@ -44,6 +44,7 @@ func setTenantCommand(adds bool) *cobra.Command {
 	share := flags.Uint32("share", 1, "its weight when tenants compete for a full fleet")
 	limit := flags.StringToInt64("cap", nil, "the most that it may hold, as sandboxes=N,cpu-millis=N,memory-mib=N; an amount that is 0 or left out has no cap")
 	reserve := flags.StringToInt64("reserve", nil, "what others cannot take, in the same form")
+	isolation := flags.String("require-isolation", "", requireIsolationHelp+", or empty to let each create choose")
 	if adds {
 		cmd.Use, cmd.Short = "add NAME", "Add a tenant, and print its token"
 		cmd.Example = "  swarmbox tenant add evals --cap sandboxes=5000 --reserve sandboxes=100,cpu-millis=100000,memory-mib=51200 > evals.token"
@@ -55,6 +56,9 @@ func setTenantCommand(adds bool) *cobra.Command {
 		req.Name = args[0]
 		if flags.Changed("share") {
 			req.Share = share
+		}
+		if flags.Changed("require-isolation") {
+			req.Isolation = isolation
 		}
 		if req.Cap, err = parseAmounts(*limit); err != nil {
 			return fmt.Errorf("--cap: %w", err)
@@ -124,3 +128,5 @@ Until then, a tenant that is added under the same name has them.`,
 		return err
 	})
 }
+
+const requireIsolationHelp = "gvisor, to give every sandbox a kernel of its own"

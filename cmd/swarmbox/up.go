@@ -1,3 +1,5 @@
+//go:build linux
+
 package main
 
 import (
@@ -14,6 +16,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/proxy"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/supplies"
 )
 
 func init() { root.AddCommand(upCommand()) }
@@ -41,7 +44,7 @@ left out keeps its last value. Workers can be added then, but not cells or ledge
 	flags.SortFlags = false
 	flags.StringVar(&config.Dir, "dir", cluster.DefaultDir(), "where the nodes keep their disks and logs")
 	flags.IntVar(&config.Workers[0].Count, "workers", defaultWorkers, "number of workers")
-	flags.IntVar(&config.Workers[0].Slots, "slots", linux.DefaultSlots(defaultWorkers, 16), "the most sandboxes on each worker; by default 4 for each core, and at least 16")
+	flags.IntVar(&config.Workers[0].Slots, "slots", supplies.DefaultSlots(defaultWorkers, 16), "the most sandboxes on each worker; by default 4 for each core, and at least 16")
 	flags.IntVar(&config.Workers[0].CPUMillis, "cpu-millis", 0, "CPU that each worker may promise, to oversell this machine (default: the workers share its cores)")
 	flags.Int64Var(&config.ScratchMiB, "scratch-mib", 0, "disk that each worker may promise to sandboxes with images (default: each one's request is reserved on DIR's disk)")
 	flags.IntVar(&config.Schedulers, "schedulers", 2, "number of schedulers")
@@ -51,6 +54,7 @@ left out keeps its last value. Workers can be added then, but not cells or ledge
 	flags.StringVar(&config.Store, "store", "", "a directory or S3 URL for results (default DIR/store)")
 	flags.StringArrayVar(&config.Roots, "root", nil, "a root filesystem that creates may ask for, as NAME=DIR (repeatable)")
 	flags.StringSliceVar(&config.PermitNetwork, "permit-network", nil, permitNetworkHelp)
+	flags.StringVar(&config.RequireIsolation, "require-isolation", "", requireIsolationHelp)
 	flags.StringSliceVar(&config.BuildNetwork, "build-network", nil, buildNetworkHelp)
 	flags.DurationVar(&config.Retention, "retention", 0, "how long a key and a status outlive their sandbox (default 15m)")
 	flags.BoolVar(&config.AllowNoLimits, "allow-no-limits", false, "where this user cannot make cgroups, run sandboxes with no limit on memory or CPU")
@@ -73,20 +77,21 @@ left out keeps its last value. Workers can be added then, but not cells or ledge
 
 func keepSavedValues(flags *pflag.FlagSet, plan *cluster.Plan, saved cluster.Plan) {
 	for name, keep := range map[string]func(){
-		"workers":          func() { plan.Workers[0].Count = saved.WorkerCount() },
-		"slots":            func() { plan.Workers[0].Slots = saved.KindOf(0).Slots },
-		"cpu-millis":       func() { plan.Workers[0].CPUMillis = saved.KindOf(0).CPUMillis },
-		"scratch-mib":      func() { plan.ScratchMiB = saved.ScratchMiB },
-		"schedulers":       func() { plan.Schedulers = saved.Schedulers },
-		"cells":            func() { plan.Cells = saved.Cells },
-		"ledgers-per-cell": func() { plan.LedgersPerCell = saved.LedgersPerCell },
-		"runtime":          func() { plan.Runtime = saved.Runtime },
-		"store":            func() { plan.Store = saved.Store },
-		"root":             func() { plan.Roots = saved.Roots },
-		"permit-network":   func() { plan.PermitNetwork = saved.PermitNetwork },
-		"build-network":    func() { plan.BuildNetwork = saved.BuildNetwork },
-		"retention":        func() { plan.Retention = saved.Retention },
-		"tls":              func() { plan.TLS = saved.TLS },
+		"workers":           func() { plan.Workers[0].Count = saved.WorkerCount() },
+		"slots":             func() { plan.Workers[0].Slots = saved.KindOf(0).Slots },
+		"cpu-millis":        func() { plan.Workers[0].CPUMillis = saved.KindOf(0).CPUMillis },
+		"scratch-mib":       func() { plan.ScratchMiB = saved.ScratchMiB },
+		"schedulers":        func() { plan.Schedulers = saved.Schedulers },
+		"cells":             func() { plan.Cells = saved.Cells },
+		"ledgers-per-cell":  func() { plan.LedgersPerCell = saved.LedgersPerCell },
+		"runtime":           func() { plan.Runtime = saved.Runtime },
+		"store":             func() { plan.Store = saved.Store },
+		"root":              func() { plan.Roots = saved.Roots },
+		"permit-network":    func() { plan.PermitNetwork = saved.PermitNetwork },
+		"build-network":     func() { plan.BuildNetwork = saved.BuildNetwork },
+		"require-isolation": func() { plan.RequireIsolation = saved.RequireIsolation },
+		"retention":         func() { plan.Retention = saved.Retention },
+		"tls":               func() { plan.TLS = saved.TLS },
 	} {
 		if !flags.Changed(name) {
 			keep()

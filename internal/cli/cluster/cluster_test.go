@@ -106,6 +106,18 @@ func TestOnlyALedgerMustKeepItsAddress(t *testing.T) {
 	require.ErrorContains(t, err, "ledger-1 must listen on")
 }
 
+func TestAStoppedClusterFindsItsClientsAddressesFree(t *testing.T) {
+	dir, plan := t.TempDir(), small()
+	plan.Schedulers = 200
+	first := open(t, dir, plan)
+	first.Close()
+	plan.Workers[0].Count = 1000 // of which about nine would draw a scheduler's port
+	open(t, t.TempDir(), plan)
+	again := open(t, dir, plan)
+	require.Equal(t, first.URLs(), again.URLs())
+	require.Equal(t, first.ProxyAddress, again.ProxyAddress)
+}
+
 func TestADirectoryOf040KeepsTheAddressThatUpPrinted(t *testing.T) {
 	dir := t.TempDir()
 	old := open(t, dir, small())
@@ -140,7 +152,7 @@ func testFleet(t *testing.T, role Role, count int, body string) Fleet {
 
 func TestFleetCommands(t *testing.T) {
 	command := func(f Fleet, i int) string {
-		nodes, err := f.nodes("/d")
+		nodes, err := f.nodes("/d", 0)
 		require.NoError(t, err)
 		return strings.Replace(strings.Join(nodes[i].Command[1:], " "), f.Ledgers.String(), "L", 1)
 	}
@@ -190,7 +202,7 @@ func TestFleetNeverStrandsAWorkersDisk(t *testing.T) {
 
 func TestFleetNeverStrandsALedgersDisk(t *testing.T) {
 	f := testFleet(t, Ledger, 1, "true")
-	nodes, err := f.nodes(filepath.Join(f.Dir, "ledger"))
+	nodes, err := f.nodes(filepath.Join(f.Dir, "ledger"), 0)
 	require.NoError(t, err)
 	require.NoError(t, os.MkdirAll(filepath.Join(nodes[0].Dir, "log"), 0o700))
 	require.NoError(t, runFleet(t, f))

@@ -65,6 +65,8 @@ type Plan struct {
 	PermitNetwork []string `json:"permit_network,omitempty"`
 	// BuildNetwork is what a build reaches if it names nothing.
 	BuildNetwork []string `json:"build_network,omitempty"`
+	// RequireIsolation is what the schedulers give every sandbox.
+	RequireIsolation string `json:"require_isolation,omitempty"`
 	// Retention is how long keys and statuses are kept. Zero means the ledger's default.
 	Retention time.Duration `json:"retention_ns,omitempty"`
 	// TLS gives every node a certificate, and makes clients bring a token. See CredentialsIn.

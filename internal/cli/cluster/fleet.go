@@ -46,15 +46,18 @@ type Fleet struct {
 	// Flags are added to every node's command, with {name}, {index} and {cell} filled in.
 	Flags []string
 	// Terminated is closed to stop the fleet without loss; see Run.
-	Terminated <-chan struct{}
+	Terminated <-chan struct{} `json:"-"`
 }
 
-// nodes lays the fleet out in dir.
-func (f Fleet) nodes(dir string) ([]*Node, error) {
+// nodes lays the fleet out in dir. Only workers have a generation other than 0.
+func (f Fleet) nodes(dir string, generation int) ([]*Node, error) {
 	f.ListenHost, f.Machine = cmp.Or(f.ListenHost, f.AdvertiseHost), cmp.Or(f.Machine, f.AdvertiseHost)
 	f.BasePort = cmp.Or(f.BasePort, defaultBasePorts[f.Role])
 	if err := f.check(); err != nil {
 		return nil, err
+	}
+	if generation > 0 && (f.Count > generationStep || f.BasePort+(generation+1)*f.Count-1 > highestPort) {
+		return nil, fmt.Errorf("an upgrade needs at most %d workers, and as many more ports below %d", generationStep, highestPort)
 	}
 	var nodes []*Node
 	if f.Role == Ledger {
@@ -64,7 +67,7 @@ func (f Fleet) nodes(dir string) ([]*Node, error) {
 		}
 	} else {
 		for i := range f.Count {
-			nodes = append(nodes, f.numbered(dir, i))
+			nodes = append(nodes, f.numbered(dir, i, generation))
 		}
 	}
 	for i, n := range nodes {
@@ -117,18 +120,18 @@ func (f Fleet) replicas(dir string) (nodes []*Node) {
 	return nodes
 }
 
-func (f Fleet) numbered(dir string, i int) *Node {
+func (f Fleet) numbered(dir string, i, generation int) *Node {
 	name, cell := fmt.Sprintf("%s-%s-%d", f.Machine, f.Role, i), (f.CellOffset+i)%len(f.Ledgers)
 	if len(f.InCells) > 0 {
 		cell = f.InCells[(f.CellOffset+i)%len(f.InCells)]
 	}
 	switch f.Role {
 	case Worker:
-		name = fmt.Sprintf("%s-%d", f.Machine, i) // the form that a machine's certificate covers
+		name = fmt.Sprintf("%s-%d", f.Machine, generation*generationStep+i) // the form that a machine's certificate covers
 	case Scheduler:
 		cell = 0
 	}
-	return f.node(dir, name, cell, i, strconv.Itoa(f.BasePort+i))
+	return f.node(dir, name, cell, i, strconv.Itoa(f.BasePort+generation*f.Count+i))
 }
 
 func (f Fleet) node(dir, name string, cell, index int, port string) *Node {

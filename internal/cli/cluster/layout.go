@@ -28,6 +28,7 @@ func (c *Cluster) layOut(saved layout) error {
 		return err
 	}
 	c.ProxyAddress = proxy.String()
+	reserve(proxy, c.Dir)
 	addresses := map[string]netip.AddrPort{"proxy": proxy}
 	c.Ledgers = make(topology.Ledgers, cells)
 	ledgerHost := privateLoopback()
@@ -37,8 +38,11 @@ func (c *Cluster) layOut(saved layout) error {
 			return err
 		}
 		addresses[n.Name], n.Address = address, address.String()
-		if n.Role == Ledger {
+		switch n.Role {
+		case Ledger:
 			c.Ledgers[n.Cell] = append(c.Ledgers[n.Cell], n.Address)
+		case Scheduler:
+			reserve(address, c.Dir)
 		}
 	}
 	c.Ledgers, c.SpareLedgers = c.Ledgers[:c.Cells], c.Ledgers[c.Cells:]
@@ -136,6 +140,7 @@ func (c *Cluster) planFlags(n *Node) (flags []string) {
 	add(c.Zones > 0, "--zone", c.ZoneOf(n))
 	switch n.Role {
 	case Scheduler:
+		add(c.RequireIsolation != "", "--require-isolation", c.RequireIsolation)
 		for _, rule := range c.PermitNetwork {
 			add(true, "--permit-network", rule)
 		}

@@ -34,15 +34,17 @@ type Node struct {
 	Address string
 	// MetricsAddress is empty unless Config.Metrics is set.
 	MetricsAddress string
-	// Dir is its disk. Only workers and ledgers use one.
+	// Dir is its disk. Schedulers use none.
 	Dir     string
 	LogPath string
 	// Command is the program and its arguments. It may be changed while the node is down.
 	Command []string
 
-	tls     bool
-	env     []string
-	prepare func(*Node, *exec.Cmd) error
+	tls        bool
+	environ    []string // nil for this process's own
+	env        []string // more of it
+	generation generation
+	prepare    func(*Node, *exec.Cmd) error
 
 	mu   sync.Mutex
 	last *life
@@ -83,6 +85,7 @@ func (n *Node) Start() error {
 		l.process = cmd.Process
 		started <- nil
 		l.err = cmd.Wait()
+		n.generation.exited()
 		close(l.exited)
 	}()
 	err := <-started
@@ -99,11 +102,16 @@ func (n *Node) spawn() (*exec.Cmd, error) {
 	}
 	defer log.Close()
 	cmd := exec.Command(n.Command[0], n.Command[1:]...)
-	cmd.Env = append(os.Environ(), n.env...)
+	cmd.Env = n.environ
+	cmd.Env = append(cmd.Environ(), n.env...)
+	if n.Role == Collector { // not as a flag, since the bench also runs releases that lack it
+		cmd.Env = append(cmd.Env, "SWARMBOX_DIR="+n.Dir)
+	}
+	n.generation.pass(cmd)
 	cmd.Stdout, cmd.Stderr = log, log
 	// In a session of its own, it does not hear the terminal's Ctrl-C, and is stopped in order. The
 	// kernel also shares the CPU by session: in ours, all the nodes would weigh as much as one spawner.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = nodeAttributes()
 	if n.prepare != nil {
 		if err := n.prepare(n, cmd); err != nil {
 			return nil, err

@@ -7,7 +7,10 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"syscall"
+
+	"github.com/google/renameio/v2"
 )
 
 const (
@@ -40,17 +43,36 @@ func (p *ports) claim(first netip.AddrPort, count int) bool {
 	return true
 }
 
-// pick takes count ports in a row, wherever they are free.
+// pick takes count ports in a row, wherever they are free. Those that a stopped cluster has reserved come last.
 func (p *ports) pick(host netip.Addr, count int) (netip.AddrPort, error) {
 	low, high := portRange()
 	span := high - low - count
 	start := rand.IntN(span)
-	for i := range span {
-		if first := netip.AddrPortFrom(host, uint16(low+(start+i)%span)); p.claim(first, count) {
+	for i := range 2 * span {
+		first := netip.AddrPortFrom(host, uint16(low+(start+i)%span))
+		if (i >= span || !isReserved(first)) && p.claim(first, count) {
 			return first, nil
 		}
 	}
 	return netip.AddrPort{}, fmt.Errorf("cannot claim a port of %s from %d to %d: all are taken, or too many files are open", host, low, high)
+}
+
+// reserve keeps this user's other clusters off an address that clients know, for as long as its cluster's directory exists.
+// If that fails, the cluster may come back on another.
+func reserve(address netip.AddrPort, dir string) {
+	link := reservation(address)
+	_ = os.Mkdir(filepath.Dir(link), 0o700)
+	_ = renameio.Symlink(dir, link)
+}
+
+func isReserved(address netip.AddrPort) bool {
+	_, err := os.Stat(reservation(address))
+	return err == nil
+}
+
+// reservation is the path of a symbolic link to a cluster's directory.
+func reservation(address netip.AddrPort) string {
+	return filepath.Join("/dev/shm", fmt.Sprint("swarmbox-ports-", os.Geteuid()), address.String())
 }
 
 func (p *ports) releaseFrom(i int) {
@@ -64,7 +86,7 @@ func (p *ports) releaseFrom(i int) {
 // and could turn away the node that the port is for.
 func inUse(address string) bool {
 	at := netip.MustParseAddrPort(address)
-	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|closeOnExec, 0)
 	if err != nil {
 		return true
 	}

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -32,7 +34,7 @@ func (f Fleet) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	nodes, err := f.nodes(dir)
+	nodes, err := f.nodes(dir, 0)
 	if err != nil {
 		return err
 	}
@@ -43,26 +45,38 @@ func (f Fleet) Run(ctx context.Context, logger *slog.Logger) error {
 	defer lock.Close()
 	switch f.Role {
 	case Worker:
-		err = keepDisks(dir, nodes)
+		if nodes, err = f.workers(dir); err == nil {
+			err = keepDisks(dir, nodes)
+		}
 	case Ledger:
 		err = keepReplicas(dir, nodes)
 	}
 	if err != nil {
 		return err
 	}
-	defer Each(nodes, (*Node).Stop)
+	s := &supervisor{fleet: f, nodes: nodes, firstCount: len(nodes), dir: dir, logger: logger, finished: map[*Node]bool{}, idle: make(chan struct{})}
+	defer func() { Each(s.current(), (*Node).Stop) }()
+	supervising, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	if s.giveUp = giveUp; f.Role == Worker {
+		if s.orders, err = listenForOrders(dir); err != nil {
+			return err
+		}
+		defer s.orders.Close()
+	}
 	if err := StartAll(ctx, nodes); err != nil {
 		return err
 	}
 	logger.Info("started", "role", f.Role, "count", len(nodes), "logs", filepath.Join(dir, logsDir))
-	s := &supervisor{nodes: nodes, dir: dir, logger: logger, terminated: f.Terminated}
-	if err := s.run(ctx); !errors.Is(err, errTerminated) {
+	if err := s.run(supervising); ctx.Err() != nil {
+		return nil
+	} else if !errors.Is(err, errTerminated) {
 		return err
 	}
 	switch f.Role {
 	case Worker:
 		logger.Info("draining; SIGINT stops at once, and loses the live sandboxes")
-		return drainWorkers(ctx, nodes)
+		return drainWorkers(ctx, s.current())
 	case Scheduler:
 		logger.Info("draining; SIGINT stops at once, and kills the commands that have no key")
 		_ = Terminate(ctx, nodes...) // one that had failed has lost nothing
@@ -101,34 +115,72 @@ func Terminate(ctx context.Context, nodes ...*Node) error {
 }
 
 type supervisor struct {
-	nodes      []*Node
+	fleet      Fleet
+	firstCount int
 	dir        string
 	logger     *slog.Logger
-	terminated <-chan struct{}
+	orders     net.Listener // nil unless they are workers
+	giveUp     func(error)
+	idle       chan struct{} // closed when busy falls to 0
 
 	falseStarts atomic.Int64
 	manifestMu  sync.Mutex
+
+	mu          sync.Mutex
+	nodes       []*Node
+	finished    map[*Node]bool
+	busy        int // the nodes that are being kept up, and any upgrade
+	isUpgrading bool
+	noticeEnds  time.Time
 }
 
-func (s *supervisor) run(outer context.Context) error {
-	ctx, giveUp := context.WithCancelCause(outer)
-	defer giveUp(nil)
+func (s *supervisor) current() []*Node {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.nodes)
+}
+
+func (s *supervisor) run(ctx context.Context) error {
 	go func() {
 		select {
 		case <-ctx.Done():
-		case <-s.terminated:
-			giveUp(errTerminated)
+		case <-s.fleet.Terminated:
+			s.giveUp(errTerminated)
 		}
 	}()
 	s.writeManifest()
-	Each(s.nodes, func(n *Node) { s.keepUp(ctx, n, giveUp) })
-	if outer.Err() != nil {
-		return nil
+	s.busy = 1
+	for _, n := range s.current() {
+		s.supervise(ctx, n)
 	}
+	if s.orders != nil {
+		go takeOrders(s.orders, func(o order) error { return s.obey(ctx, o) })
+	}
+	s.noteIdle()
+	<-s.idle
 	return context.Cause(ctx)
 }
 
-func (s *supervisor) keepUp(ctx context.Context, n *Node, giveUp func(error)) {
+// supervise is called while the supervisor is busy.
+func (s *supervisor) supervise(ctx context.Context, n *Node) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.busy++
+	go func() {
+		defer s.noteIdle()
+		s.keepUp(ctx, n)
+	}()
+}
+
+func (s *supervisor) noteIdle() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.busy--; s.busy == 0 {
+		close(s.idle)
+	}
+}
+
+func (s *supervisor) keepUp(ctx context.Context, n *Node) {
 	var delay time.Duration
 	for first := true; ; first = false {
 		began := time.Now()
@@ -138,13 +190,13 @@ func (s *supervisor) keepUp(ctx context.Context, n *Node, giveUp func(error)) {
 		case <-n.Exited():
 		}
 		if n.Wait() == nil {
-			s.logger.Info("finished, and stays down", "node", n.Name)
+			s.finish(n)
 			return
 		}
 		if time.Since(began) > settledAfter {
 			delay = 0
-		} else if first && n.exitedByItself() && s.falseStarts.Add(1) == int64(len(s.nodes)) {
-			giveUp(fmt.Errorf("every node failed to start. The end of %s:\n%s", n.LogPath, n.LogTail()))
+		} else if first && !n.generation.isSuccessor() && n.exitedByItself() && s.falseStarts.Add(1) == int64(s.firstCount) {
+			s.giveUp(fmt.Errorf("every node failed to start. The end of %s:\n%s", n.LogPath, n.LogTail()))
 			return
 		}
 		delay = min(max(firstRestartDelay, 2*delay), longestRestartDelay)
@@ -161,10 +213,21 @@ func (s *supervisor) keepUp(ctx context.Context, n *Node, giveUp func(error)) {
 	}
 }
 
+func (s *supervisor) finish(n *Node) {
+	s.logger.Info("finished, and stays down", "node", n.Name)
+	if n.Role == Worker && n.generation.row().IsRetired() {
+		s.remove(n)
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.finished[n] = true
+}
+
 func (s *supervisor) writeManifest() {
 	s.manifestMu.Lock()
 	defer s.manifestMu.Unlock()
-	if err := writeJSON(filepath.Join(s.dir, manifestFile), manifestOf(s.nodes)); err != nil {
+	if err := writeJSON(filepath.Join(s.dir, manifestFile), manifestOf(s.current())); err != nil {
 		s.logger.Warn("cannot list the nodes", "error", err)
 	}
 }

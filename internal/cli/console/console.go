@@ -3,6 +3,7 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -120,6 +121,9 @@ func (c Console) Sandboxes(sandboxes []*apiv1.Sandbox) {
 		}
 		if sb.State == apiv1.State_exited {
 			exit, reason = fmt.Sprint(sb.GetExitCode()), sb.Reason.String()
+		}
+		if n := sb.Notice; n != nil {
+			reason = fmt.Sprintf("notice (%s)", cmp.Or(n.Snapshot, n.Outcome.String()))
 		}
 		if e := sb.Eviction; e != nil {
 			reason = fmt.Sprintf("evicted (%v, at a peak of %.0f MiB of memory)", e.ShortOf, e.Usage.GetPeakMemoryMib())

@@ -138,9 +138,13 @@ func (c Console) Details(d *apiv1.Details) {
 	}
 	fmt.Fprintf(c.Out, "started %s, ends by %s; %d CPU millis, %d MiB\n",
 		time.UnixMicro(d.StartedUs).Format(time.DateTime), time.UnixMicro(d.DeadlineUs).Format(time.DateTime), d.CpuMillis, d.MemoryMib)
+	if d.CpuRequestMillis < d.FullCpuRequestMillis {
+		fmt.Fprintf(c.Out, "%d CPU millis are reserved, of a full request of %d\n", d.CpuRequestMillis, d.FullCpuRequestMillis)
+	}
 	if n := d.Network; n.GetVersion() > 0 || len(n.GetAllowNetwork()) > 0 {
 		c.Network(n)
 	}
+	c.services(d.Services)
 	table(c, d.Commands, "KEY PID COMMAND", func(command *apiv1.Details_Command) []any {
 		return []any{command.Key, command.Pid, strings.Join(command.Command, " ")}
 	})

@@ -20,7 +20,13 @@ func (c Console) History(r *apiv1.Result) {
 	c.refusals(r.RefusedDestinations)
 	for _, command := range r.Commands {
 		fmt.Fprintf(c.Out, "\n#%d %s %s\n", command.Number, time.UnixMicro(command.StartedUs).Format(time.TimeOnly), cell(strings.Join(command.Command, " ")))
-		for line := range strings.Lines(strings.ToValidUTF8(string(command.LastOutput), "?")) {
+		output := strings.ToValidUTF8(string(command.LastOutput), "?")
+		if command.OutputDropped {
+			output = "(this has given way to later commands)"
+		} else if strings.Contains(output, "\x00") {
+			output = "(binary)"
+		}
+		for line := range strings.Lines(output) {
 			fmt.Fprintln(c.Out, "  |"+cell(" "+strings.ReplaceAll(strings.TrimRight(line, "\r\n"), "\t", " ")))
 		}
 		if exit := command.Exit; exit == nil {

@@ -24,7 +24,7 @@ func (c Console) Result(result *apiv1.Result) error {
 		}
 	}
 	if result.Truncated {
-		c.Note("the output was cut short; raise --max-result-bytes to keep more")
+		c.Truncated()
 	}
 	for _, file := range result.UnreadFiles {
 		c.Note("the output file %q could not be read: %s", file.Path, file.Error)
@@ -35,12 +35,18 @@ func (c Console) Result(result *apiv1.Result) error {
 	if result.ColdReason != "" {
 		c.Note("it started without --preload: %q", result.ColdReason)
 	}
+	c.failedServices(result)
 	c.Reason(result.Reason)
 	c.Unscorable(result)
 	if result.ExitCode == 0 && (result.Truncated || len(result.UnreadFiles) > 0) {
 		return errors.New("the program exited with 0, but some of its output is missing")
 	}
 	return nil
+}
+
+// Truncated notes that some of a program's output is not kept.
+func (c Console) Truncated() {
+	c.Note("the output was cut short; raise --max-result-bytes to keep more")
 }
 
 // Reason notes why a program ended, unless it did so by itself.

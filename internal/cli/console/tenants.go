@@ -9,10 +9,10 @@ import (
 
 // Tenants shows each one's settings and use.
 func (c Console) Tenants(tenants []*apiv1.Tenant) {
-	table(c, tenants, "TENANT SHARE SANDBOXES CPU-MILLIS MEMORY-MIB CREATES/S EXITS/S CAP RESERVE TOKENS", func(t *apiv1.Tenant) []any {
+	table(c, tenants, "TENANT SHARE SANDBOXES CPU-MILLIS MEMORY-MIB CREATES/S EXITS/S CAP RESERVE TOKENS ISOLATION", func(t *apiv1.Tenant) []any {
 		return []any{
 			t.Name, t.Share, t.Held.GetSlots(), t.Held.GetCpuMillis(), t.Held.GetMemoryMib(),
-			fmt.Sprintf("%.1f", t.CreatesPerS), fmt.Sprintf("%.1f", t.ExitsPerS), amounts(t.Cap), amounts(t.Reserve), t.Tokens,
+			fmt.Sprintf("%.1f", t.CreatesPerS), fmt.Sprintf("%.1f", t.ExitsPerS), amounts(t.Cap), amounts(t.Reserve), t.Tokens, t.Isolation,
 		}
 	})
 }

@@ -48,6 +48,9 @@ func Main(m *testing.M) {
 }
 
 var build = sync.OnceValues(func() (string, error) {
+	if built := os.Getenv("SWARMBOX_TEST_BINARY"); built != "" { // for a machine that has no compiler
+		return built, nil
+	}
 	binary := filepath.Join(buildDir, "swarmbox")
 	args := []string{"build", "-buildvcs=false", "-o", binary}
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
@@ -58,6 +61,18 @@ var build = sync.OnceValues(func() (string, error) {
 	}
 	return binary, nil
 })
+
+// GVisor returns the directory that make gvisor builds, or skips the test.
+func GVisor(t testing.TB) string {
+	t.Helper()
+	module, err := exec.Command("go", "env", "GOMOD").Output()
+	require.NoError(t, err)
+	dir := filepath.Join(filepath.Dir(string(module)), "bin/swarmbox-gvisor")
+	if _, err := os.Stat(dir); err != nil || os.Geteuid() != 0 {
+		t.Skip("this needs root, and make gvisor, which make test runs")
+	}
+	return dir
+}
 
 // Binary builds swarmbox, once, with the race detector if the tests have it.
 func Binary(t testing.TB) string {
