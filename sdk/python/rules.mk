@@ -1,6 +1,6 @@
 # The Python SDK's part of the repository's Makefile.
 
-.PHONY: conformance e2b-upstream lint-python bench-python generate-python check-generated-python
+.PHONY: conformance e2b-upstream lint-python python-reference bench-python generate-python check-generated-python
 
 VENV := $(CURDIR)/.venv
 IN_SDK := cd sdk/python && PATH=$(VENV)/bin:$$PATH
@@ -12,7 +12,7 @@ generate: generate-python
 check-generated: check-generated-python
 
 # Other projects' clients, HumanEval and the SDK's own tests, on live clusters. Counts come last.
-conformance: build $(VENV)/installed $(TOOLS)/e2b-js/installed $(TOOLS)/harbor/installed debian-image
+conformance: build gvisor $(VENV)/installed $(TOOLS)/e2b-js/installed $(TOOLS)/harbor/installed debian-image
 	@scripts/need bash:bash curl:curl ps:procps busybox:busybox-static
 	@$(IN_SDK) pytest -q -n $(PYTHON_TESTS_AT_ONCE) --dist worksteal
 
@@ -22,7 +22,10 @@ e2b-upstream: build $(VENV)/installed
 lint-python: $(VENV)/installed
 	$(IN_SDK) ruff format --no-cache --config pyproject.toml --check . ../../examples ../../internal/lab/rollouts
 	$(IN_SDK) ruff check --no-cache --config pyproject.toml . ../../examples ../../internal/lab/rollouts
-	$(IN_SDK) mypy --cache-dir $(VENV)/mypy-cache src tests benchmarks ../../examples ../../internal/lab/rollouts
+	$(IN_SDK) mypy --cache-dir $(VENV)/mypy-cache src tests benchmarks reference.py ../../examples ../../internal/lab/rollouts
+
+python-reference: $(VENV)/installed
+	$(IN_SDK) python reference.py >../../docs/python.md
 
 bench-python: build $(VENV)/installed
 	$(IN_SDK) python -m benchmarks.throughput

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parents[3]
+os.environ["SWARMBOX_COMPOSE_PARSER"] = str(REPOSITORY / "bin/swarmbox-compose")
 
 
 class Cluster:

@@ -1,6 +1,7 @@
+import json
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from pathlib import PurePath
+from pathlib import Path, PurePath
 
 import pytest
 
@@ -12,6 +13,7 @@ from .registry import serve
 _CONFORMANCE = {
     "test_inspect": "Inspect",
     "test_inspect_no_image": "Inspect with no image",
+    "test_inspect_tasks": "Inspect's tasks",
     "test_e2b": "e2b",
     "frameworks": "verifiers, NeMo Gym and SWE-ReX",
     "test_harbor": "Harbor",
@@ -40,6 +42,18 @@ def registry() -> Iterator[str]:
     """The HOST:PORT of a registry that has debian:test and busybox:test."""
     with serve() as host:
         yield host
+
+
+@pytest.fixture
+def private_image(registry: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> str:
+    """Only one of Docker's credential helpers has its password."""
+    helper = tmp_path / "docker-credential-test"
+    helper.write_text("""#!/bin/sh\necho '{"Username": "tester", "Secret": "sesame"}'\n""")
+    helper.chmod(0o755)
+    (tmp_path / "config.json").write_text(json.dumps({"credHelpers": {registry: "test"}}))
+    monkeypatch.setenv("DOCKER_CONFIG", str(tmp_path))
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    return f"{registry}/private:test"
 
 
 @pytest.fixture

@@ -38,6 +38,7 @@ def test_only_what_is_copied_is_read(
         tmp_path, dockerfile="Other", build_args={"WORD": "é"}, memory_mib=64, progress=log
     )
     assert {"[line 4] RUN echo said $WORD", "said é"} <= set(log.getvalue().splitlines())
+    assert image in client.images()
     script = "cd /a; echo *; stat -c '%s %a' b/large; readlink link"
     assert output(client, image, script) == b"b link \xff\n5242880 750\n/etc/passwd\n"
 
@@ -45,7 +46,7 @@ def test_only_what_is_copied_is_read(
 def test_a_failed_step_is_not_the_platforms_failure(
     client: swarmbox.Client, registry: str, tmp_path: Path
 ) -> None:
-    (tmp_path / "Dockerfile").write_text(f"FROM {registry}/busybox:test\n\nRUN echo why; exit 7")
+    (tmp_path / "dockerfile").write_text(f"FROM {registry}/busybox:test\n\nRUN echo why; exit 7")
     with pytest.raises(swarmbox.BuildFailed) as raised:
         client.build(tmp_path, memory_mib=64)
     assert (raised.value.line, raised.value.exit_code, raised.value.output) == (3, 7, b"why\n")

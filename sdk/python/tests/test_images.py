@@ -1,5 +1,8 @@
 """Jobs that name an image."""
 
+import subprocess
+from pathlib import Path
+
 import pytest
 
 import swarmbox
@@ -7,7 +10,8 @@ from swarmbox import Job
 from swarmbox._proto import api_pb2 as pb
 from swarmbox._request import RequestMaker
 
-from .cluster import up
+from .cluster import REPOSITORY, Cluster, up
+from .registry import extend_debian
 
 
 def test_jobs_wait_for_their_image_however_impatient_the_client(
@@ -63,3 +67,47 @@ def test_a_pull_is_sent_with_later_jobs_but_is_not_put_in_the_tag(
         after = maker.make(job)
     assert before.tag == after.tag
     assert pb.CreateRequest.FromString(b"".join(after.pieces())).after_pull.digest == digest
+
+
+def test_dockers_login_serves_every_call(
+    client: swarmbox.Client, private_image: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    job = Job(["true"], image=private_image)
+    with client.start(job) as box, client.run() as run:
+        run.submit([job])
+        [outcome] = run.results()
+        assert isinstance(outcome, swarmbox.Result) and outcome.ok and box.result().ok
+    assert client.pull(private_image) == outcome.image_digest
+    (tmp_path / "dockerfile").write_text("ARG BASE\nFROM $BASE\nRUN true")
+    assert client.build(tmp_path, build_args={"BASE": private_image}).startswith("build:")
+
+    monkeypatch.setenv("DOCKER_CONFIG", str(tmp_path / "nothing"))
+    with pytest.raises(swarmbox.BadRequest):
+        client.pull(private_image)
+
+
+def test_dockers_login_serves_the_command_line(
+    cluster: Cluster, private_image: str, tmp_path: Path
+) -> None:
+    (tmp_path / "Dockerfile").write_text(f"FROM {private_image}\nRUN true")
+    for verb, *words in ["run", "--image", private_image, "--", "true"], ["build", str(tmp_path)]:
+        binary = REPOSITORY / "bin/swarmbox"
+        subprocess.run([binary, verb, "--url", cluster.urls[0], *words], check=True)
+
+
+def test_a_login_changes_nothing_for_a_public_image(
+    client: swarmbox.Client, registry: str, request: pytest.FixtureRequest
+) -> None:
+    public = extend_debian(registry, "public", {"public": b"1"})
+    client.pull(public)
+    private = request.getfixturevalue("private_image")
+    client.pull(private)
+    with client.start(Job(["true"], image=public)) as box:
+        assert box.result().ok
+    with pytest.raises(swarmbox.NotFound):
+        client.remove_image(public, ("tester", "sesame"))
+    for image in public, private:
+        client.remove_image(image)
+        assert image not in client.images()
+        with pytest.raises(swarmbox.NotFound):
+            client.remove_image(image)

@@ -11,7 +11,7 @@ from swarmbox import Job
 
 from .cluster import REPOSITORY, eventually, up
 
-IS_WARM = "import sys; print('decimal' in sys.modules)"
+IS_WARM = "print('swarmbox-template' in open('/proc/self/maps').read())"
 
 
 def test_preload_through_each_interface() -> None:

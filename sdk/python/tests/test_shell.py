@@ -1,6 +1,7 @@
 """Shells, directories, lists, and sandboxes that outlive their blocks."""
 
 import io
+import itertools
 import os
 import tarfile
 from pathlib import Path
@@ -46,7 +47,44 @@ def test_a_shell_keeps_its_state_through_failures(client: swarmbox.Client) -> No
         assert (done.stdout, done.stderr) == (b"/work/a b y 346 none f8 1 in\n", b"")
         assert box.shell().run("echo $PWD $C").stdout == b"/work\n"
     last = box.result().commands[-1]
-    assert (last.number, last.command[-1], last.last_output) == (8, "echo $PWD $C", b"/work\n")
+    assert (last.number, last.command, last.last_output) == (8, ["echo $PWD $C"], b"/work\n")
+
+
+def test_a_command_that_changes_nothing_starts_no_other_process(client: swarmbox.Client) -> None:
+    with client.start() as box:
+        shell = box.shell()
+        shell.run("cd /tmp; export A=1; f() { :; }; alias a=b; set -o pipefail")
+        pids = [int(shell.run("cd /tmp; f\necho $$").stdout) for _ in range(20)]
+        assert min(later - earlier for earlier, later in itertools.pairwise(pids)) == 1
+        assert shell.run("stat -c %a /tmp/.swarmbox-seen-*").stdout == b"600\n"
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "A=a",
+        "export A",
+        "unset A",
+        "declare -i n",
+        "f() { :; }",
+        "alias a=b",
+        "pushd -n /usr",
+        "umask 7",
+        "ulimit -Sn 99",
+        "shopt -s dotglob",
+        "L[1]=z",
+        "set -o posix",
+        "unset LANG",
+        "rm /tmp/.swarmbox-s*",
+    ],
+)
+def test_no_change_passes_for_none(client: swarmbox.Client, change: str) -> None:
+    show = "declare -p A n L LANG; declare -f f; alias a; dirs; umask; ulimit -n; shopt dotglob"
+    lines = ["shopt -s nocasematch; A=A L=(x y)", "true", change, "true", show]
+    with client.start() as box:
+        shell = box.shell()
+        said = b"".join(shell.run(line).stdout for line in lines)
+        assert said == box.exec(["bash", "-c", "\n".join(lines)]).stdout
 
 
 @pytest.mark.parametrize("before", ["", 'A="it\'s \\\\ é"; f() { :; }', "A=1; exec true"])

@@ -28,6 +28,16 @@ def test_forks_have_their_parents_files_and_settings(
     assert client.snapshot_state(snapshot, wait_s=60) == SnapshotState.STORED
 
 
+def test_a_fork_can_end_its_parent(client: swarmbox.Client, registry: str) -> None:
+    with client.start(Job([], idle=True, image=f"{registry}/busybox:test", disk_mib=64)) as parent:
+        parent.write_file("/state", "set up")
+        with parent.fork(end=True)[0] as fork:
+            assert parent.result().reason == "killed"
+            grader = Job(["cat", "/state"], image=fork.snapshot(end=True), disk_mib=64)
+            assert fork.result().reason == "killed"
+    assert client.start(grader).result().stdout == b"set up"
+
+
 def test_a_result_names_its_snapshot(client: swarmbox.Client, registry: str) -> None:
     image = f"{registry}/busybox:test"
     job = Job(["sh", "-c", "echo work >/done"], image=image, snapshot_at_exit=True, disk_mib=64)

@@ -424,3 +424,18 @@ def test_only_an_eviction_raises_a_lost_jobs_requests(reason: pb.Reason, request
     story.page(lost=["a"])
     story.look_up(status(pb.lost, reason=reason))
     assert [request.memory_request_mib for request in story.sent] == [64, request_mib]
+
+
+@pytest.mark.parametrize(("short_of", "mib"), [(pb.memory, [64, 64, 0]), (pb.disk, [64, 0, 0])])
+def test_a_whole_disk_is_reserved_only_as_a_last_resort(
+    short_of: pb.Supply, mib: list[int]
+) -> None:
+    story = Story(max_reruns=2)
+    job = Job(["true"], key="k", image="i", memory_request_mib=64, disk_request_mib=64)
+    story.state.submit([RequestMaker("run", named=False).make(job)], 0)
+    for sandbox_id in "ab":
+        story.wait(0)
+        story.accept(story.sent[-1].key, sandbox_id)
+        story.page(lost=[sandbox_id])
+        story.look_up(status(pb.lost, reason=pb.evicted, eviction=pb.Eviction(short_of=short_of)))
+    assert [request.disk_request_mib for request in story.sent] == mib

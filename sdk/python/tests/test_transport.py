@@ -494,3 +494,64 @@ async def test_reads_get_their_usual_time_again_once_none_is_slow(
         assert [read(math.inf) for _ in range(5)] == [10, 20, 40, 80, 160]
         assert {read(takes_s) for takes_s in [1, 200] * 5} == {320}, "large pages keep their time"
         assert [read(1) for _ in range(100)][-1] == 10
+
+
+async def test_quiet_commands_share_pings_and_leave_a_scheduler_that_hangs() -> None:
+    pings, hung = 0, asyncio.Event()
+    ended = pb.ExecEvent(exit=pb.ExecEvent.Exit(reason=pb.completed))
+
+    async def ping(*_: object) -> bytes:
+        nonlocal pings
+        pings += 1
+        await asyncio.sleep(math.inf if hung.is_set() else 0)
+        return b""
+
+    async def hold(*_: object) -> AsyncIterator[bytes]:
+        await asyncio.sleep(math.inf)
+        yield b""
+
+    async def finish(*_: object) -> AsyncIterator[bytes]:
+        yield ended.SerializeToString()
+
+    handler: Any = grpc.unary_stream_rpc_method_handler
+    holds, finishes = map(handler, (hold, finish))
+    async with (
+        scheduler(accept, AttachExec=finishes) as well,
+        scheduler(
+            accept, AttachExec=holds, GetBatch=grpc.unary_unary_rpc_method_handler(ping)
+        ) as hangs,
+        swarmbox.AsyncClient([well, hangs]) as client,
+        asyncio.timeout(60),
+    ):
+        box = await client.start(Job(["true"]))
+        pings, began = 0, time.monotonic()
+        commands = asyncio.gather(*(box.command(str(n)).wait() for n in range(200)))
+        await asyncio.wait([commands], timeout=1)
+        assert pings < 20 * (time.monotonic() - began), "100 commands do not each have their own"
+        hung.set()
+        assert all(result.reason == "completed" for result in await commands)
+
+
+async def test_calls_go_on_when_each_scheduler_is_cut_from_another_worker(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("swarmbox._scheduler.CALL_TIMEOUT_S", 3600)
+    monkeypatch.setattr("swarmbox._pool._SHUN_FOR_S", 3600)
+    monkeypatch.setattr("swarmbox._pool.Pool.suspect", lambda *_: None)  # they answer their pings
+    ids = "sb-0-1-1-a", "sb-0-2-1-b"
+
+    def cut_from(unreached: str) -> dict[str, Any]:
+        async def answer(encoded: bytes, _: object) -> bytes:
+            await asyncio.sleep(math.inf if unreached.encode() in encoded else 0)
+            return b""
+
+        return dict.fromkeys(("ReadFile", "Inspect"), grpc.unary_unary_rpc_method_handler(answer))
+
+    async with (
+        scheduler(accept, **cut_from(ids[0])) as one,
+        scheduler(accept, **cut_from(ids[1])) as other,
+        swarmbox.AsyncClient([one, other]) as client,
+        asyncio.timeout(60),
+    ):
+        boxes = [await client.start(Job(["true"], key=key)) for key in ids]
+        await asyncio.gather(*(box.read_file("file") for box in boxes for _ in range(2)))

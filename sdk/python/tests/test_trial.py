@@ -3,15 +3,18 @@
 import asyncio
 import contextlib
 import os
+import shutil
 import signal
+import subprocess
 import time
+import urllib.request
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 from typing import IO
 
 import pytest
 
-from swarmbox import Job, NotFound, SandboxLost
+from swarmbox import BadRequest, Conflict, Job, NotFound, SandboxLost, spoiled_trials
 from swarmbox._adapters import in_best_shell
 from swarmbox._directories import unpack
 from swarmbox._port_route import PortRoute
@@ -308,3 +311,145 @@ async def test_an_entrypoint_that_the_platform_held_up_has_not_failed(
         monkeypatch.setattr("swarmbox._sandbox.follow", starved)
         with pytest.raises(SandboxLost, match="starved"):
             await trial.sandbox.run_entrypoint()
+
+
+@pytest.fixture
+def small_disk(tmp_path: Path) -> Iterator[Path]:
+    subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=16m", "none", tmp_path])
+    yield tmp_path
+    subprocess.check_call(["umount", "--lazy", tmp_path])
+
+
+NOISY = "head -c 32M /dev/urandom >/logs/noise; echo 0 >/logs/reward"
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+async def test_a_small_tmpdir_costs_no_file(
+    registry: str,
+    small_disk: Path,
+    tmp_path_factory: pytest.TempPathFactory,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    logs = tmp_path_factory.mktemp("logs")
+    async with started(f"{registry}/debian:test", "/logs") as trial:
+        monkeypatch.setattr("tempfile.tempdir", str(small_disk))
+        assert (await trial.exec(["sh", "-c", NOISY])).ok
+        await trial.download_directory("/logs", logs)
+        await trial.upload_directory(logs, "/again")
+        assert (await trial.exec(["cmp", "/logs/noise", "/again/noise"])).ok
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+@pytest.mark.parametrize("room_is_taken_meanwhile", [False, True])
+async def test_an_agent_whose_logs_do_not_fit_is_scored_unless_a_grader_needs_them(
+    registry: str, small_disk: Path, monkeypatch: pytest.MonkeyPatch, room_is_taken_meanwhile: bool
+) -> None:
+    if room_is_taken_meanwhile:
+        monkeypatch.setattr("swarmbox._trial.room_for_download", lambda _: 2 << 30)
+    image, logs = f"{registry}/debian:test", small_disk / "logs"
+    async with started(image, "/logs") as trial, started(image) as grader:
+        assert (await trial.exec(["sh", "-c", NOISY])).ok
+        await trial.download_directory("/logs", logs)
+        assert os.listdir(logs) == ["reward"]
+        await trial.upload_directory(logs, "/logs")
+        grader.mark = trial.mark
+        with pytest.raises(SandboxLost, match="too little room"):
+            await grader.upload_directory(logs, "/logs")
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+@pytest.mark.parametrize(
+    "count", [1900, 3000], ids=["whose archive fits", "whose archive does not"]
+)
+async def test_many_small_files_fill_no_disk_and_crowd_out_no_reward(
+    registry: str, small_disk: Path, count: int
+) -> None:
+    litter = f"cd /logs; for i in {{1..{count}}}; do echo >a$i; echo >z$i; done; echo 0 >reward"
+    async with started(f"{registry}/debian:test", "/logs") as trial:
+        assert (await trial.exec(["bash", "-ec", litter])).ok
+        await trial.download_directory("/logs", small_disk / "logs", ["reward"])
+    assert (small_disk / "logs/reward").read_text() == "0\n"
+    assert shutil.disk_usage(small_disk).free > 8 << 20
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+@pytest.mark.parametrize("first", ["true", "rm /usr/bin/tar"])
+async def test_a_file_that_no_disk_would_get_spoils_no_trial(
+    registry: str, small_disk: Path, first: str
+) -> None:
+    image, logs = f"{registry}/debian:test", small_disk / "logs"
+    async with started(image, "/logs") as trial, started(image) as grader:
+        assert (
+            await trial.exec(["sh", "-ec", f"{first}; mkfifo pipe; ln -s / /logs/out"], cwd="/logs")
+        ).ok
+        await trial.download_directory("/logs", logs)
+        grader.mark = trial.mark
+        await grader.upload_directory(logs, "/logs")
+        assert not os.listdir(logs) and not trial.mark.error
+
+
+def unscored(cluster: Cluster) -> list[str]:
+    with urllib.request.urlopen(f"{cluster.urls[0]}/metrics") as page:
+        lines = page.read().decode().splitlines()
+    return [line.partition("total")[2] for line in lines if "unscored_by_run_total{" in line]
+
+
+@pytest.mark.anyio
+async def test_spoiled_trials_are_counted_by_cause(
+    own: Cluster, caplog: pytest.LogCaptureFixture
+) -> None:
+    for fault in "none", "memory", "kill", "kill":
+        trial = Trial("counted", "it names no memory")
+        sandbox = await trial.start(Job([]), None, spare_memory_mib=64)
+        if fault == "kill":
+            await sandbox.kill()
+        size = "100M" if fault == "memory" else "1M"
+        with contextlib.suppress(Conflict, SandboxLost):
+            await trial.exec(["dd", "if=/dev/zero", "of=/dev/null", f"bs={size}", "count=1"])
+        await trial.stop()
+        await trial.stop()
+    unfit = Trial("counted", "")
+    with pytest.raises(BadRequest):
+        await unfit.start(Job([], memory_mib=1), None)
+    await unfit.stop()
+    assert spoiled_trials("counted") == {"killed": 2, "memory": 1, "not_started": 1}
+    assert "run counted has not scored 3 of 4 trials (killed 2, memory 1)" in caplog.text
+    assert unscored(own) == [
+        '{cause="killed",fate="spoiled",run="counted"} 2',
+        '{cause="memory",fate="spoiled",run="counted"} 1',
+        '{cause="not_started",fate="spoiled",run="counted"} 1',
+    ]
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+@pytest.mark.parametrize("names_limit", [True, False])
+async def test_a_program_that_ends_its_own_sandbox_spoils_no_trial(
+    tmp_path: Path, names_limit: bool
+) -> None:
+    job = Job([], memory_mib=64 * names_limit, isolation="gvisor")
+    hog = ["dd", "if=/dev/zero", "of=/dev/null", "bs=700M", "count=1"]
+    for _ in range(10):  # a busy host can starve the hog
+        trial = Trial("trials", "it names no memory")
+        try:
+            await trial.start(job, "", spare_memory_mib=64)
+            for command in hog, ["true"]:
+                assert (await trial.exec(command)).reason == "out_of_memory"
+            (tmp_path / "tests").write_text("")
+            await trial.upload_file(tmp_path / "tests", "tests")
+            with pytest.raises(FileNotFoundError, match="ran out of memory"):
+                await trial.download_file("tests", tmp_path / "back")
+            await trial.audit()
+            assert names_limit
+            return
+        except SandboxLost as error:
+            if "starved" not in str(error) and "froze" not in str(error):
+                assert not names_limit and "it names no memory" in str(error)
+                return
+        finally:
+            await trial.stop()
+    pytest.fail("every try was spoiled")

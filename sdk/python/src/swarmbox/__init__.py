@@ -16,10 +16,13 @@ from ._errors import (
     NotFound,
     Refused,
     SandboxLost,
+    ServiceFailed,
     SwarmboxError,
     Unauthenticated,
     Unavailable,
 )
+from ._group import Group
+from ._logs import Stats
 from ._run import AsyncRun
 from ._sandbox import AsyncSandbox
 from ._shell import AsyncShell
@@ -39,6 +42,7 @@ from ._types import (
     Status,
     Usage,
 )
+from ._unscored import spoiled_trials
 
 __all__ = [
     "AsyncClient",
@@ -56,6 +60,7 @@ __all__ = [
     "Exit",
     "Expired",
     "Forbidden",
+    "Group",
     "Job",
     "Lost",
     "NotFound",
@@ -68,12 +73,15 @@ __all__ = [
     "Run",
     "Sandbox",
     "SandboxLost",
+    "ServiceFailed",
     "Shell",
     "SnapshotState",
     "State",
+    "Stats",
     "Status",
     "SwarmboxError",
     "Unauthenticated",
     "Unavailable",
     "Usage",
+    "spoiled_trials",
 ]

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from ._errors import Conflict, SandboxLost
+from ._errors import Conflict, SandboxLost, spoiled
 from ._types import MAX_FROZEN_S, ExecResult, Exit, Reason
 
 _MAX_ARGUMENT_BYTES = 1 << 20  # more than Linux takes, and less than the platform does
@@ -50,5 +50,7 @@ def check_scorable(done: Exit) -> None:
 def delayed(done: Exit) -> SandboxLost:
     usage = done.usage
     if usage.frozen_s > MAX_FROZEN_S or done.unscorable == "frozen":
-        return SandboxLost(f"the platform froze the command for {usage.frozen_s:.1f} s")
-    return SandboxLost(f"the command was starved of a CPU or a disk for {usage.stalled_s:.1f} s")
+        return spoiled("frozen", f"the platform froze the command for {usage.frozen_s:.1f} s")
+    return spoiled(
+        "starved", f"the command was starved of a CPU or a disk for {usage.stalled_s:.1f} s"
+    )

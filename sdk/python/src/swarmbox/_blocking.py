@@ -26,7 +26,7 @@ from ._run import AsyncRun
 from ._sandbox import AsyncSandbox
 from ._shell import AsyncShell
 from ._transport import Block
-from ._types import Exit, Job, LossCause, Outcome, Output
+from ._types import Job, LossCause, Outcome
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -133,8 +133,16 @@ def _undo_start(started: "Sandbox", job: Job = IDLE, **_: object) -> None:
         started._twin._kill_soon()
 
 
+def _view_of_service(service: AsyncSandbox) -> "Sandbox":
+    return Sandbox._of(service)
+
+
 def _views_of_forks(forks: list[AsyncSandbox]) -> list["Sandbox"]:
     return [Sandbox._of(fork) for fork in forks]
+
+
+def _view_of_sandbox(sandbox: AsyncSandbox) -> "Sandbox":
+    return Sandbox._of(sandbox)
 
 
 def _undo_fork(forks: list["Sandbox"], *_: object, key: str = "", **__: object) -> None:
@@ -150,7 +158,7 @@ def _constructor(make: Callable[P, Twin]) -> Callable[Concatenate[_View[Twin], P
     return init
 
 
-def _iterate(events: AsyncGenerator[Output | Exit, None]) -> Generator[Output | Exit, None, None]:
+def _iterate(events: AsyncGenerator[T, None]) -> Generator[T, None, None]:
     try:
         while (event := wait(anext(events, None))) is not None:
             yield event
@@ -183,13 +191,18 @@ class Sandbox(_Block[AsyncSandbox]):
     """One live sandbox. Leaving its `with` block kills it."""
 
     exec = _blocking(AsyncSandbox.exec)
+    service = _returning(_view_of_service, AsyncSandbox.service)
     stream = _returning(_iterate, AsyncSandbox.stream)
     spawn = _starting(Command._of, AsyncSandbox.spawn, _undo_spawn)
     shell = _returning(Shell._of, AsyncSandbox.shell)
+    stop_service = _blocking(AsyncSandbox.stop_service)
     run_entrypoint = _blocking(AsyncSandbox.run_entrypoint)
     command = _returning(Command._of, AsyncSandbox.command)
+    logs = _returning(_iterate, AsyncSandbox.logs)
+    stats = _blocking(AsyncSandbox.stats)
     url = _blocking(AsyncSandbox.url)
     set_timeout = _blocking(AsyncSandbox.set_timeout)
+    set_cpu_request = _blocking(AsyncSandbox.set_cpu_request)
     set_network = _blocking(AsyncSandbox.set_network)
     pause = _blocking(AsyncSandbox.pause)
     resume = _blocking(AsyncSandbox.resume)
@@ -205,6 +218,7 @@ class Sandbox(_Block[AsyncSandbox]):
     kill = _blocking(AsyncSandbox.kill)
     snapshot = _blocking(AsyncSandbox.snapshot)
     fork = _starting(_views_of_forks, AsyncSandbox.fork, _undo_fork)
+    recover = _starting(_view_of_sandbox, AsyncSandbox.recover, lambda *_, **__: None)
 
     @property
     def id(self) -> str:
@@ -235,6 +249,10 @@ class Run(_Block[AsyncRun]):
     def rerun_causes(self) -> Counter[LossCause]:
         return self._twin.rerun_causes
 
+    @property
+    def lost_causes(self) -> Counter[LossCause]:
+        return self._twin.lost_causes
+
     def submit(self, jobs: Iterable[Job]) -> list[str]:
         """See `AsyncRun.submit`. Jobs are drawn on this thread, so a slow source stalls no I/O."""
         keys: list[str] = []
@@ -260,6 +278,7 @@ class Client(_Block[AsyncClient]):
     attach = _returning(Sandbox._of, AsyncClient.attach)
     start = _starting(Sandbox._of, AsyncClient.start, _undo_start)
     pull = _blocking(AsyncClient.pull)
+    compose = _blocking(AsyncClient.compose)
     build = _blocking(AsyncClient.build)
     images = _blocking(AsyncClient.images)
     remove_image = _blocking(AsyncClient.remove_image)

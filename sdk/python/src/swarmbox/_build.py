@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import TextIO
 
 from ._errors import BadRequest, BuildFailed, SchedulerDown
+from ._logins import login_at
 from ._proto import api_pb2 as pb
 from ._scheduler import Manner, Scheduler
 from ._transport import Transport
@@ -35,7 +36,7 @@ class Build:
         self._files = {b"/": pb.ContextFile()}
         self._began = time.monotonic()
 
-    async def run(self, dockerfile: Path) -> str:
+    async def run(self, dockerfile: str | os.PathLike[str]) -> str:
         await asyncio.to_thread(self._read_instructions, dockerfile)
         while True:
             last = await self._transport.retry(self._call)
@@ -48,7 +49,13 @@ class Build:
             for first in range(0, len(pieces), _UPLOADS_AT_ONCE):
                 await asyncio.gather(*map(self._upload, pieces[first : first + _UPLOADS_AT_ONCE]))
 
-    def _read_instructions(self, dockerfile: Path) -> None:
+    def _read_instructions(self, name: str | os.PathLike[str]) -> None:
+        dockerfile, in_lower_case = (
+            self._context / (name or "Dockerfile"),
+            self._context / "dockerfile",
+        )
+        if not name and not dockerfile.exists() and in_lower_case.exists():
+            dockerfile = in_lower_case
         self._request.dockerfile = dockerfile.read_bytes()
         for ignore in self._context / ".dockerignore", Path(f"{dockerfile}.dockerignore"):
             if ignore.exists():
@@ -83,6 +90,9 @@ class Build:
         return os.fsencode(self._context) + path
 
     def _describe(self, need: pb.BuildNeed) -> None:
+        if need.login:
+            login = login_at(need.login) or pb.RegistryAuth()
+            self._request.registry_auth[need.login].CopyFrom(login)
         for directory in need.list:
             self._list(directory, need)
         for path in need.hash:

@@ -1,6 +1,8 @@
 """The way in to a cluster."""
 
+import asyncio
 import contextlib
+import functools
 import json
 import os
 import sys
@@ -13,16 +15,29 @@ from typing import Self, TextIO
 from ._build import Build
 from ._errors import Unavailable, describe_progress
 from ._execs import Execs
+from ._group import ComposeFiles, Group, load
 from ._inside import Inside
+from ._logins import auth_for
+from ._pause import send_dated
 from ._progress import ImageProgress
 from ._proto import api_pb2 as pb
 from ._run import AsyncRun
 from ._sandbox import AsyncSandbox
+from ._saved import read_certificates, read_token
 from ._scheduler import Credentials
 from ._starts import Starts
 from ._state import Limits
 from ._transport import Transport, reading
-from ._types import Job, Page, SnapshotState, State, Status, from_result, from_status
+from ._types import (
+    Job,
+    Page,
+    SnapshotState,
+    State,
+    Status,
+    default_isolation,
+    from_result,
+    from_status,
+)
 
 IDLE = Job([], idle=True)
 _STORE_WAIT_S = 30
@@ -55,8 +70,8 @@ class AsyncClient:
         if isinstance(schedulers, str):
             schedulers = [address.strip() for address in schedulers.split(",")]
         ca_file = ca_file or os.environ.get("SWARMBOX_CA")
-        ca = Path(ca_file).read_bytes() if ca_file else None
-        token = (token or os.environ.get("SWARMBOX_TOKEN", "")).strip() or None
+        ca = read_certificates(ca_file) if ca_file else None
+        token = read_token(token) or None
         if token and not ca:
             raise ValueError("a token is sent only over TLS: give ca_file (SWARMBOX_CA) too")
         self._transport = Transport(schedulers, Credentials(token, ca), patience_s)
@@ -93,13 +108,45 @@ class AsyncClient:
         """Start one sandbox. By default it idles for up to an hour, waiting for `exec`.
 
         On a full cluster it waits for as long as this client's other sandboxes keep ending.
+        A group is returned once its services are up, and raises `ServiceFailed` if one fails.
         `progress` says whether to show a wait for its image; by default, only in a terminal.
         If this fails or is cancelled, any sandbox that it made is killed. A job that has a key can
         be started again to find it. So its sandbox is killed only if this was cancelled, and the
         client is closed before that.
         """
         with contextlib.closing(ImageProgress(progress)) as line:
-            return await self._starts.start(job, run, line.show)
+            sandbox = await self._starts.start(job, run, line.show)
+        try:
+            if job.group:
+                await sandbox._await_services()
+        except BaseException:
+            if not job.key:
+                sandbox._kill_soon()
+            raise
+        return sandbox
+
+    async def compose(
+        self,
+        files: ComposeFiles,
+        *,
+        main: str = "",
+        directory: str | os.PathLike[str] = "",
+        env: Mapping[str, str] | None = None,
+        build_memory_mib: int = 0,
+        progress: bool | TextIO | None = None,
+    ) -> Group:
+        """Read Compose files, build their images, and return them for `Job.group`.
+
+        It needs the program swarmbox-compose. A key that is not served raises `ValueError`.
+
+        Args:
+            files: One, or several that are laid over each other.
+            main: By default "main" or "default", or the only service that no other depends on.
+            directory: Where relative paths start. By default, the first file's.
+            env: Variables for the files, laid over this process's.
+        """
+        build = functools.partial(self.build, memory_mib=build_memory_mib, progress=progress)
+        return await load(files, main, directory, env or {}, build)
 
     async def pull(
         self,
@@ -109,9 +156,8 @@ class AsyncClient:
         progress: bool | None = None,
     ) -> str:
         """Make an image ready ahead of its jobs, and return its digest."""
-        request = pb.PrepareImageRequest(image=image, wait_s=_PULL_WAIT_S)
-        if registry_auth:
-            request.registry_auth.username, request.registry_auth.password = registry_auth
+        auth = await asyncio.to_thread(auth_for, image, registry_auth)
+        request = pb.PrepareImageRequest(image=image, registry_auth=auth, wait_s=_PULL_WAIT_S)
         with contextlib.closing(ImageProgress(progress)) as line:
             began = time.monotonic()
             while True:
@@ -129,7 +175,7 @@ class AsyncClient:
         self,
         path: str | os.PathLike[str],
         *,
-        dockerfile: str | os.PathLike[str] = "Dockerfile",
+        dockerfile: str | os.PathLike[str] = "",
         build_args: Mapping[str, str] | None = None,
         target: str = "",
         tag: str = "",
@@ -148,15 +194,17 @@ class AsyncClient:
         It raises `BuildFailed` if the Dockerfile is at fault. The limits are those of each RUN.
 
         Args:
-            dockerfile: Absolute, or relative to `path`.
+            dockerfile: Absolute, or relative to `path`. By default "Dockerfile" or "dockerfile".
             tag: Also name it `build:TAG`, until another image gets that tag.
             secrets: By ID, for `RUN --mount=type=secret`.
             registry_auth: A user and a password for each registry, such as "ghcr.io".
+                Others get what `docker login` has saved.
             allow_network: What a RUN may reach. By default, the permitted public hosts.
             progress: Whether or where to show the steps and their output. By default they go to
                 stderr, if that is a terminal.
         """
         request = pb.BuildRequest(
+            isolation=default_isolation(),
             run=run,
             build_args=build_args,
             target=target,
@@ -168,6 +216,7 @@ class AsyncClient:
             cpu_millis=cpu_millis,
             memory_mib=memory_mib,
             disk_mib=disk_mib,
+            ask_for_logins=True,
         )
         for registry, auth in (registry_auth or {}).items():
             entry = request.registry_auth[registry]
@@ -175,10 +224,10 @@ class AsyncClient:
         if progress is None:
             progress = sys.stderr.isatty()
         log = sys.stderr if progress is True else progress or None
-        return await Build(self._transport, Path(path), request, log).run(Path(path, dockerfile))
+        return await Build(self._transport, Path(path), request, log).run(dockerfile)
 
     async def images(self) -> dict[str, str]:
-        """Return the digest of each image that has been pulled, by its full name."""
+        """Return the digest of each image that has been pulled or built, by its full name."""
         request, digests = pb.ListImagesRequest(), {}
         while True:
             how = reading(_STORE_WAIT_S)
@@ -190,14 +239,19 @@ class AsyncClient:
 
     async def remove_image(self, image: str, registry_auth: tuple[str, str] | None = None) -> None:
         """Forget an image, or delete a snapshot. Its sandboxes go on."""
-        request = pb.RemoveImageRequest(image=image, key=uuid.uuid4().hex)
-        if registry_auth:
-            request.registry_auth.username, request.registry_auth.password = registry_auth
-        await self._transport.call("RemoveImage", request, pb.Empty, reading(_STORE_WAIT_S))
+        auth = await asyncio.to_thread(auth_for, image, registry_auth)
+        request = pb.RemoveImageRequest(image=image, registry_auth=auth, key=uuid.uuid4().hex)
+        how = reading(_STORE_WAIT_S)
+        await send_dated(
+            request, lambda: self._transport.call("RemoveImage", request, pb.Empty, how)
+        )
 
     def attach(self, sandbox_id: str) -> AsyncSandbox:
         """Use a sandbox that was started elsewhere."""
-        return AsyncSandbox(self._inside, self._execs, sandbox_id, self._starts.start_fork)
+        starts = self._starts
+        return AsyncSandbox(
+            self._inside, self._execs, sandbox_id, starts.start_fork, starts.restart
+        )
 
     async def snapshots(self, sandbox_id: str = "") -> Sequence[str]:
         """Return the names of the stored snapshots, or of one sandbox's."""

@@ -14,7 +14,7 @@ from ._scheduler import Manner, Scheduler, Stream
 from ._types import REASONS, ExecResult, Exit, Output, from_exit, from_usage, spoiled_by, to_bytes
 
 MAX_OUTPUT_BYTES = 16 << 20
-FOLLOWING = Manner(wait_s=math.inf, grace_s=1, output=True)
+FOLLOWING = Manner(wait_s=math.inf, grace_s=0.1, output=True)
 """For a command's output, which may be silent for hours."""
 _MAX_WRITE_BYTES = 1 << 20  # the platform's limit
 _WRITING = Manner(wait_s=5, bulk=True)  # the platform waits so long for a command to read
@@ -79,7 +79,9 @@ async def follow(
 
     async with inside.calling(request.id):
         while True:
-            stream, event = await inside.transport.retry(attach, after=failure)
+            stream, event = await inside.transport.retry(
+                attach, after=failure, sandbox_id=request.id
+            )
             try:
                 with stream:
                     while not event.HasField("exit"):
@@ -164,8 +166,10 @@ class AsyncCommand:
             await self._inside.transport.call("ResizeTerminal", request, pb.Empty)
 
     def kill_soon(self) -> None:
-        """Kill it in the background, and before this client's next call on its sandbox."""
-        kill = pb.SignalExecRequest(id=self._sandbox_id, key=self.key, signal=signal.SIGKILL)
+        """Kill its `kill_scope` in the background, before this client's next call there."""
+        kill = pb.SignalExecRequest(
+            id=self._sandbox_id, key=self.key, signal=signal.SIGKILL, cancel=True
+        )
         self._inside.doubt(kill)
 
     def _follow(self, offset: int) -> AsyncGenerator[pb.ExecEvent, None]:

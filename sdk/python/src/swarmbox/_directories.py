@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+import posixpath
 import re
 import tarfile
 import tempfile
@@ -10,12 +11,24 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import IO, TYPE_CHECKING
 
-from ._transfers import CopyFailed, check_size, explain, receive, send, write_sparsely
+from ._transfers import (
+    CopyFailed,
+    check_size,
+    download_file,
+    explain,
+    receive,
+    room_for_download,
+    scratch_file,
+    send,
+    write_into,
+    write_sparsely,
+)
 
 if TYPE_CHECKING:
     from ._sandbox import AsyncSandbox
 
 MAX_DOWNLOAD_BYTES = 1 << 30
+BLOCK_BYTES = 4096  # which the smallest file or directory takes of a disk
 # Something of another kind is in the way.
 CLASHES = errno.EEXIST, errno.EISDIR, errno.ENOTDIR, errno.ENOTEMPTY, errno.ELOOP
 _TAR_SAW_A_CHANGE = re.compile(rb"changed as we read it|removed before we read it|File shrank")
@@ -38,6 +51,8 @@ LocalPath = str | os.PathLike[str]
 
 
 async def upload(sandbox: "AsyncSandbox", source: LocalPath, target: str, user: str) -> None:
+    if await asyncio.to_thread(os.path.isfile, source):
+        return await write_into(sandbox, Path(source), target, user)
     with tempfile.TemporaryFile() as archive:
         await asyncio.to_thread(_pack, source, archive)
         await send(sandbox, archive, _UNPACK, [target], user)
@@ -55,11 +70,22 @@ async def download(
     sandbox: "AsyncSandbox", source: str, target: LocalPath, user: str, max_bytes: int
 ) -> list[str]:
     pack = ["sh", "-c", f"{_ENTER} && exec tar -c .", source]
-    with tempfile.TemporaryFile() as archive:
+    with scratch_file(Path(target)) as archive:
         done, stderr = await receive(sandbox, pack, user, archive, max_bytes)
         if done.exit_code and not (done.exit_code == 1 and _TAR_SAW_A_CHANGE.search(stderr)):
             raise CopyFailed(f"cannot download {source}: {explain(done, stderr)}")
         return await asyncio.to_thread(unpack, archive, target, max_bytes)
+
+
+async def download_one(
+    sandbox: "AsyncSandbox", source: str, target: LocalPath, user: str, max_bytes: int
+) -> None:
+    path = Path(target)
+    if os.fspath(target).endswith("/") or await asyncio.to_thread(path.is_dir):
+        path /= posixpath.basename(source)
+    if await download_file(sandbox, source, path, user, max_bytes):
+        mode = (await asyncio.to_thread(path.stat)).st_mode
+        await asyncio.to_thread(path.chmod, mode | (mode & 0o444) >> 2)
 
 
 def unpack(archive: IO[bytes], target: LocalPath, max_bytes: int) -> list[str]:
@@ -73,6 +99,8 @@ def unpack(archive: IO[bytes], target: LocalPath, max_bytes: int) -> list[str]:
     try:
         with tarfile.open(fileobj=archive, mode="r:") as tar:
             members = sorted(_members(tar, max_bytes), key=tarfile.TarInfo.issym)
+            if len(members) * BLOCK_BYTES > max(max_bytes, room_for_download(root)):
+                raise CopyFailed(f"there is no room for the download's {len(members)} files")
             for member in members:
                 try:
                     if _extract(tar, member, root, made):

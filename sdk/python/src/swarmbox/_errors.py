@@ -22,6 +22,8 @@ class SwarmboxError(Exception):
     key: str | None = None
     """The job that it is about, if a run raised it for one job."""
     _scheduler_time_us = 0
+    _cause = "other"
+    """How a trial that it spoils is counted: an `Unscored.Cause` of the API."""
 
 
 class BadRequest(SwarmboxError):
@@ -38,10 +40,13 @@ class NotFound(SwarmboxError):
 class Conflict(SwarmboxError):
     """The key was used for a different job, or the sandbox has ended."""
 
+    _cause = "killed"
+
 
 class SandboxLost(SwarmboxError):
     """The platform lost or forgot the sandbox, or its result. Start another, with a new key."""
 
+    _cause = "lost"
     cursor = ""
     """If the store lost part of a feed: the cursor from which to read the rest."""
 
@@ -56,6 +61,7 @@ class Expired(SwarmboxError):
 class Refused(SwarmboxError):
     """There is no room. Nothing was started."""
 
+    _cause = "waited"
     retryable = True
 
 
@@ -68,6 +74,7 @@ class ImageOnItsWay(Refused):
 class Unavailable(SwarmboxError):
     """The outcome is unknown."""
 
+    _cause = "waited"
     retryable = True
 
 
@@ -85,6 +92,13 @@ class Unauthenticated(SwarmboxError):
 
 class Forbidden(SwarmboxError):
     """The caller, or the sandbox's user, may not do this."""
+
+
+class ServiceFailed(Exception):
+    """A group did not come up, as when a service never turned healthy. The message has its log.
+
+    That is the task's error, and nothing to score. The platform's failure is a `SwarmboxError`.
+    """
 
 
 class BuildFailed(Exception):
@@ -124,6 +138,12 @@ _BY_GRPC_CODE = {code: kind for _, code, kind in _CODES}
 
 
 _DETAILS = "grpc-status-details-bin"
+
+
+def spoiled(cause: str, why: str) -> SandboxLost:
+    error = SandboxLost(why)
+    error._cause = cause
+    return error
 
 
 def mentions(message: str, number: int) -> bool:

@@ -47,6 +47,8 @@ class Execs:
         loop = asyncio.get_running_loop()
         await self._transport.connect()
         await self._inside.settle(request.id)
+        if self._transport.pool.is_out_of_some_reach(request.id):  # a batch may go any way
+            return await Collector(max_output_bytes).take_all(follow(self._inside, request))
         if not self._waiting:
             loop.call_soon(self._send_waiting)
         one = _Exec(request.SerializeToString(), Collector(max_output_bytes), loop.create_future())

@@ -4,28 +4,37 @@ They take a call for each file, so they are for a sandbox in which tar has faile
 """
 
 import asyncio
-import errno
 import hashlib
 import os
 import posixpath
-import stat
 import tarfile
-import tempfile
 from collections import defaultdict
+from collections.abc import Collection
 from io import BufferedIOBase
 from pathlib import Path
 from typing import IO
 
 from ._adapters import check_scorable
-from ._directories import unpack
-from ._errors import BadRequest, Forbidden, NotFound, mentions
+from ._directories import BLOCK_BYTES, unpack
+from ._errors import BadRequest, Forbidden, NotFound
 from ._sandbox import AsyncSandbox
-from ._transfers import CopyFailed, check_size, explain, read_into, write_sparsely
+from ._transfers import (
+    CopyFailed,
+    TooLarge,
+    explain,
+    read_into,
+    scratch_file,
+    write_from,
+    write_sparsely,
+)
 
 _MAX_LISTING_BYTES = 64 << 20
 _PIECE_BYTES = 1 << 20
+_LARGE_FILE_BYTES = 100 << 20
 _SMALL_FILE_BYTES = 64 << 10  # such as a reward, which no large file may crowd out
-_BLOCK_BYTES, _PATHS_AT_ONCE = 4096, 200
+# Small files may take this much beyond a download's limit.
+_SPARE_SHARE, _LEAST_SPARE_BYTES = 0.25, 1 << 20
+_PATHS_AT_ONCE = 200
 _KINDS = {b"d": tarfile.DIRTYPE, b"l": tarfile.SYMTYPE, b"other": tarfile.FIFOTYPE}
 # It prints each entry's kind, path and target. Only a link's target takes more than bash.
 _LIST = """
@@ -51,40 +60,63 @@ esac; done
 async def is_too_large(sandbox: AsyncSandbox, source: str, user: str, max_bytes: int) -> bool:
     """Whether a directory's large files alone are known to have over so many bytes."""
     script = 'CDPATH= cd -P -- "$0" && find . -type f -size +102400k -exec stat -c %s {} +'
-    sizes = (await sandbox.exec(["bash", "-c", script, source], user=user)).stdout.split()
+    shown = ["(find large files)", source]
+    done = await sandbox.exec(["bash", "-c", script, source], user=user, shown_as=shown)
+    sizes = done.stdout.split()
     return sum(int(size[:20]) for size in sizes if size.isdigit()) > max_bytes
 
 
 async def download(
-    sandbox: AsyncSandbox, source: str, target: Path, user: str, max_bytes: int
-) -> list[str]:
-    """Return the names that were left out. If it is too large, so are its files of over 100 MiB."""
-    streamed_bytes = 0 if await is_too_large(sandbox, source, user, max_bytes) else max_bytes
+    sandbox: AsyncSandbox,
+    source: str,
+    target: Path,
+    user: str,
+    max_bytes: int,
+    needed: Collection[str],
+) -> tuple[list[str], bool]:
+    """Return the names that were left out, and whether any was for want of room.
+
+    The `needed` names come first, and then the rest by their depth, until there is no more room.
+    If it is too large, its files of over 100 MiB are left out.
+    """
+    fits = not await is_too_large(sandbox, source, user, max_bytes)
     fields = iter((await _run(sandbox, ["bash", "-c", _LIST, source], user)).split(b"\0"))
-    copies = _Copies(sandbox, source, user)
-    with tempfile.TemporaryFile() as archive:
-        for kind, path, link in zip(fields, fields, fields, strict=False):
+    first_paths = {b"./" + os.fsencode(name) for name in needed}
+    listed = sorted(
+        zip(fields, fields, fields, strict=False),
+        key=lambda each: (each[1] not in first_paths, each[1].count(b"/")),
+    )
+    most_bytes = max_bytes + max(_SPARE_SHARE * max_bytes, _LEAST_SPARE_BYTES)
+    copies, taken_bytes, no_room = _Copies(sandbox, source, user), 0, []
+    was_cut = not fits
+    with scratch_file(target) as archive:
+        for count, (kind, path, link) in enumerate(listed, 1):
+            if taken_bytes > most_bytes:
+                no_room.append(os.fsdecode(path.removeprefix(b"./")))
+                continue
             entry = tarfile.TarInfo(os.fsdecode(path))
             entry.type, entry.linkname = _KINDS.get(kind, tarfile.REGTYPE), os.fsdecode(link)
             entry.mode = 0o644 if kind == b"f" else 0o755
-            with tempfile.TemporaryFile() as content:
+            with scratch_file(target) as content:
                 try:
                     if entry.isfile():
                         inside = f"{source}/{entry.name}"
-                        await read_into(sandbox, inside, content, user, streamed_bytes)
+                        room = max(max_bytes - taken_bytes, _SMALL_FILE_BYTES)
+                        room = room if fits else min(room, _LARGE_FILE_BYTES)
+                        await read_into(sandbox, inside, content, user, room)
                         size = content.tell()
-                        check_size(size, max(max_bytes - archive.tell(), _SMALL_FILE_BYTES))
-                        if size > _BLOCK_BYTES and (
-                            first := await copies.link(entry.name, content)
-                        ):
+                        if size > BLOCK_BYTES and (first := await copies.link(entry.name, content)):
                             entry.type, entry.linkname = tarfile.LNKTYPE, first
                         else:
                             entry.size = size
-                except (BadRequest, Forbidden, NotFound, CopyFailed, UnicodeError):
+                except (BadRequest, Forbidden, NotFound, CopyFailed, UnicodeError) as error:
+                    was_cut = was_cut or isinstance(error, TooLarge)
                     entry.type = tarfile.FIFOTYPE  # so it is left out, and named
                 await asyncio.to_thread(_append, archive, entry, content)
+            taken_bytes = archive.tell() + count * BLOCK_BYTES
         archive.write(bytes(tarfile.RECORDSIZE))  # its end
-        return await asyncio.to_thread(unpack, archive, target, archive.tell())
+        left_out = await asyncio.to_thread(unpack, archive, target, taken_bytes)
+    return left_out + no_room, was_cut or bool(no_room)
 
 
 class _Copies:
@@ -135,26 +167,7 @@ async def upload(sandbox: AsyncSandbox, source: Path, target: str, user: str) ->
         elif entry.is_dir():
             await upload(sandbox, Path(entry), inside, user)
         elif entry.is_file():
-            await _write(sandbox, Path(entry), inside, user)
-
-
-async def upload_file(sandbox: AsyncSandbox, source: Path, target: str, user: str) -> None:
-    if not target.endswith("/"):
-        try:
-            return await _write(sandbox, source, target, user)
-        except CopyFailed as error:
-            if not mentions(str(error), errno.EISDIR):
-                raise
-    return await _write(sandbox, source, posixpath.join(target, source.name), user)
-
-
-async def _write(sandbox: AsyncSandbox, source: Path, target: str, user: str) -> None:
-    content = await asyncio.to_thread(source.read_bytes)
-    executable = bool((await asyncio.to_thread(source.stat)).st_mode & stat.S_IXUSR)
-    try:
-        await sandbox.write_file(target, content, executable=executable, user=user)
-    except (BadRequest, Forbidden, NotFound) as error:
-        raise CopyFailed(f"cannot upload to {target}: {error}") from error
+            await write_from(sandbox._file(inside, user), Path(entry))
 
 
 async def _run(sandbox: AsyncSandbox, command: list[str], user: str) -> bytes:

@@ -13,7 +13,15 @@ from dataclasses import dataclass
 from ._crowd import Crowd
 from ._errors import BadRequest, Conflict, SandboxLost, SwarmboxError
 from ._proto import api_pb2 as pb
-from ._request import Request, Sealer, fingerprint, key_of_try
+from ._request import (
+    AS_ASKED,
+    WHOLE_CPU_AND_MEMORY,
+    WHOLE_DISK_TOO,
+    Request,
+    Sealer,
+    fingerprint,
+    key_of_try,
+)
 from ._shelf import Shelf, Shelved
 from ._types import LossCause, Lost, spoiled_by
 
@@ -39,6 +47,7 @@ class OpenJob:
     losses: int = 0
     kills: int = 0
     was_starved: bool = False
+    outgrew_disk: bool = False
     earlier_ids: tuple[str, ...] = ()
     """Of its earlier tries."""
     key_may_be_gone: bool = False
@@ -57,6 +66,7 @@ class Jobs:
         self.submitted = 0
         self.open = 0
         self.reruns = Counter[LossCause]()
+        self.given_up = Counter[LossCause]()
         """After a loss."""
         self.tried_again = False
         """For any reason."""
@@ -136,9 +146,9 @@ class Jobs:
 
     def rejected(self, job: OpenJob, error: SwarmboxError) -> None:
         if isinstance(error, SandboxLost):
-            self._close(job, Lost("", job.key, dict(job.request.labels), "snapshot_lost"))
+            self._give_up(job, "", "snapshot_lost")
             return
-        # An earlier trainer may have sent this try in its other size, or no worker has its limits.
+        # An earlier trainer may have sent this try in another size, or no worker has its limits.
         may_fit = job.tries and isinstance(error, Conflict | BadRequest)
         if may_fit and (other := job.request.in_other_size()):
             job.request.withdrawn, job.request = True, other
@@ -185,11 +195,15 @@ class Jobs:
             # somebody who kills what this trainer started should not have to go on for ever.
             job.kills += 1
         if max(job.losses, job.kills) > self._max_reruns:
-            self._close(job, Lost(sandbox_id, job.key, dict(job.request.labels), cause))
+            self._give_up(job, sandbox_id, cause)
         else:
             if cause != "killed":
                 self.reruns[cause] += 1
             self.try_again(job, cause)
+
+    def _give_up(self, job: OpenJob, sandbox_id: str, cause: LossCause) -> None:
+        self.given_up[cause] += 1
+        self._close(job, Lost(sandbox_id, job.key, dict(job.request.labels), cause))
 
     def try_again(self, job: OpenJob, cause: LossCause | None = None) -> None:
         self.tried_again = True
@@ -200,7 +214,10 @@ class Jobs:
         job.sandbox_id, job.ended = "", False
         job.tries += 1
         job.request = job.request.as_try(job.key, job.tries)
-        job.request.reserves_limits |= cause in ("starved", "evicted")
+        if cause in ("starved", "evicted"):
+            # Few workers have room for a whole disk, so that is the last resort.
+            needs_disk = job.outgrew_disk or job.request.size != AS_ASKED
+            job.request.size = WHOLE_DISK_TOO if needs_disk else WHOLE_CPU_AND_MEMORY
         self._by_key[job.request.key] = job
         if cause == "starved":
             self._starved.join(job, job.request, again=job.was_starved)

@@ -4,7 +4,7 @@ import logging
 import time
 from functools import partial
 
-from ._errors import Unavailable
+from ._errors import Conflict, Unavailable
 from ._pause import call_keys, send_dated
 from ._proto import api_pb2 as pb
 from ._scheduler import Manner
@@ -19,8 +19,11 @@ async def kill_run(transport: Transport, run: str, live_ids: list[str]) -> None:
     while True:
         with call_keys(transport, ("run", run)) as (key, abandoned):
             request = pb.KillRunRequest(run=run, key=key, abandoned_keys=abandoned, partial=True)
-            send = partial(transport.call, "KillRun", request, pb.KillRunResponse, _KILLING)
-            reply = await send_dated(request, send)
+            request.first_attempt = True
+            out_of_patience_at = time.monotonic() + transport.patience_s
+            reply = await send_dated(
+                request, partial(_send, transport, request, out_of_patience_at)
+            )
         if not reply.missing.cells:
             return
         tries += 1
@@ -33,6 +36,18 @@ async def kill_run(transport: Transport, run: str, live_ids: list[str]) -> None:
             return
         if time.monotonic() > give_up_at:
             raise Unavailable(f"{incomplete}, so {len(live_ids)} of its jobs may still be running")
+
+
+async def _send(
+    transport: Transport, request: pb.KillRunRequest, give_up_at: float
+) -> pb.KillRunResponse:
+    """A kill's date expires while it is retried, and a new date must not renew its patience."""
+    try:
+        return await transport.call("KillRun", request, pb.KillRunResponse, _KILLING)
+    except Conflict as error:
+        if time.monotonic() > give_up_at:
+            raise Unavailable(f"the kill of run {request.run} did not take effect") from error
+        raise
 
 
 async def _not_ended(transport: Transport, ids: list[str]) -> list[str]:

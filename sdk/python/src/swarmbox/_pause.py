@@ -32,7 +32,7 @@ def call_keys(transport: Transport, subject: tuple[str, str]) -> Iterator[tuple[
 
 
 async def send_dated(
-    request: pb.PauseRequest | pb.PauseRunRequest | pb.KillRunRequest,
+    request: pb.PauseRequest | pb.PauseRunRequest | pb.KillRunRequest | pb.RemoveImageRequest,
     send: Callable[[], Awaitable[_Reply]],
 ) -> _Reply:
     """Date a call, so that it undoes no later one if this process dies. See `began_us`."""

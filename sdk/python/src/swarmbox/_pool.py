@@ -2,7 +2,9 @@
 
 A scheduler is down if its connection fails, or if it stays silent while another answers quickly.
 So is one that says that no worker responds to it, while creates are accepted through others,
-or a worker responds to another. So is one that does not reach a sandbox which another reaches.
+or a worker responds to another. So is one that does not reach a sandbox which another reaches,
+unless each has such a cut. A call then avoids only those that are cut from its own worker.
+One whose creates are far slower than the others' is passed over for a while, but is not down.
 When all are slow, none is down, so no call is sent twice and no other scheduler is dialled.
 """
 
@@ -16,8 +18,9 @@ from collections.abc import Callable, Coroutine, Iterator, Sequence
 
 from ._budget import Budget
 from ._errors import Unavailable
+from ._pace import Quartile
 from ._proto import api_pb2 as pb
-from ._scheduler import CALL_TIMEOUT_S, Credentials, Scheduler
+from ._scheduler import CALL_TIMEOUT_S, OVERDUE_AFTER_S, Credentials, Scheduler
 
 _MAX_IN_USE = 4  # the others are spares, and are not dialled
 CONNECT_TIMEOUT_S = 3.0
@@ -37,6 +40,11 @@ _LEARN_EVERY_S, _MAX_LEARNED = 5.0, 64
 _FORGET_AFTER_S = 120.0  # by when nothing is waiting to call a scheduler that has left
 # gRPC reports a cancelled call a moment later, and logs an error if the event loop has closed.
 _CLOSE_LINGER_S = 0.005
+
+
+def _worker(sandbox_id: str) -> str:
+    """An ID begins with its cell and its worker's incarnation."""
+    return sandbox_id.rsplit("-", 2)[0]
 
 
 class Pool:
@@ -60,15 +68,23 @@ class Pool:
         self._suspects: set[Scheduler] = set()
         self._last_accepted = -math.inf  # when the latest of the accepted creates was sent
         self._last_create = -math.inf  # when the latest was sent
+        self._awaiting_since = math.inf  # when the first create since an acceptance was sent
+        self._quick_creates = Quartile()
         self._being_asked: set[Scheduler] = set()
         self._being_compared: set[Scheduler] = set()
         self._calls: dict[object, str] = {}  # the sandbox of each open call that has one
         self._checking_reach = False
+        self._cuts: dict[tuple[Scheduler, str], float] = {}  # by worker too, until when
         self._tasks: set[asyncio.Task[object]] = set()
 
-    def pick(self) -> Scheduler:
+    def pick(self, sandbox_id: str = "") -> Scheduler:
         """Take those in use in turn. If all are down, take all in turn."""
         choices = self._up[:_MAX_IN_USE] or self._all
+        if self._cuts:
+            choices = [s for s in choices if (s, _worker(sandbox_id)) not in self._cuts] or choices
+        now = time.monotonic()
+        if now - self._awaiting_since < _OVERTAKEN_BY_S:  # or the quick ones may have hung
+            choices = [s for s in choices if s.pace.slow_until <= now] or choices
         return choices[next(self._turns) % len(choices)]
 
     def note_missing(self, missing: pb.Missing) -> None:
@@ -88,6 +104,9 @@ class Pool:
             scheduler = Scheduler(address, self._credentials, self)
             for schedulers in self._learned, self._all, self._up:
                 schedulers.append(scheduler)
+
+    def is_out_of_some_reach(self, sandbox_id: str) -> bool:
+        return any(worker == _worker(sandbox_id) for _, worker in self._cuts)
 
     def any_up(self) -> bool:
         return bool(self._up)
@@ -123,11 +142,11 @@ class Pool:
             "Check SWARMBOX_URL, and SWARMBOX_CA if the cluster uses TLS"
         )
 
-    def suspect(self, scheduler: Scheduler) -> None:
-        """Note that a scheduler has an overdue call, and has said nothing lately."""
+    def suspect(self, scheduler: Scheduler, overdue: bool) -> None:
+        """Note that a scheduler has calls waiting, and has said nothing lately."""
         if len(self._up) > 1 and scheduler not in self._suspects:
             self._suspects.add(scheduler)
-            probe = self._spawn(self._probe(scheduler))
+            probe = self._spawn(self._probe(scheduler, overdue))
             probe.add_done_callback(lambda _: self._suspects.remove(scheduler))
 
     @contextlib.contextmanager
@@ -135,6 +154,7 @@ class Pool:
         """Watch a call that carries creates. Call what it yields when one is accepted."""
         loop, sent_at = asyncio.get_running_loop(), time.monotonic()
         timer: asyncio.TimerHandle
+        is_timed = False
 
         def check() -> None:
             nonlocal timer
@@ -145,7 +165,12 @@ class Pool:
                 self._spawn(self._leave_if_cut_off(scheduler))
 
         def accepted() -> None:
-            self._last_accepted = max(self._last_accepted, sent_at)
+            nonlocal is_timed
+            if not is_timed:  # the rest of a batch takes longer the larger it is
+                is_timed, now = True, time.monotonic()
+                self._quick_creates.note(now - sent_at)
+                scheduler.pace.note(now - sent_at, self._quick_creates, now)
+            self._last_accepted, self._awaiting_since = max(self._last_accepted, sent_at), math.inf
 
         def check_alone() -> None:
             alone = self._last_create <= sent_at + _OVERTAKEN_BY_S
@@ -153,7 +178,7 @@ class Pool:
                 self._being_compared.add(scheduler)
                 self._spawn(self._compare(scheduler))
 
-        self._last_create = sent_at
+        self._last_create, self._awaiting_since = sent_at, min(self._awaiting_since, sent_at)
         timer = loop.call_later(_OVERTAKEN_BY_S, check)
         lone_timer = loop.call_later(2 * _OVERTAKEN_BY_S, check_alone)
         try:
@@ -212,8 +237,11 @@ class Pool:
         finally:
             await scheduler.close()
 
-    async def _probe(self, suspect: Scheduler) -> None:
+    async def _probe(self, suspect: Scheduler, overdue: bool) -> None:
         """Ping a suspect and the others at once, and mark it down if it alone is slow."""
+        # If no call is overdue it is most likely well, and one ping with no token shows that.
+        if not overdue and not await self._ping(suspect, OVERDUE_AFTER_S + 2 * self.round_trip_s):
+            return
         await self._budget.take_next()
         began = time.monotonic()
         own = self._spawn(self._ping(suspect, CALL_TIMEOUT_S))
@@ -253,29 +281,48 @@ class Pool:
         while True:
             earlier = list(self._calls)
             await asyncio.sleep(_REACH_WITHIN_S)
+            self._cuts = {cut: end for cut, end in self._cuts.items() if end > time.monotonic()}
             slow = [call for call in earlier if call in self._calls]
-            if slow and len(self._up) > 1:
-                call = random.choice(slow)
+            unexplained = [c for c in slow if not self.is_out_of_some_reach(self._calls[c])]
+            if slow and (len(self._up) > 1 or self._cuts):
+                call = random.choice(unexplained or slow)
                 if await self._leave_those_cut_off_from(self._calls[call]):
                     self._calls.pop(call, None)  # or a read that fills each link would never end
 
     async def _leave_those_cut_off_from(self, sandbox_id: str) -> bool:
         """Return whether there were any."""
         in_use, within_s = self._up[:_MAX_IN_USE], _REACH_WITHIN_S + 4 * self.round_trip_s
+        known = {*in_use, *(s for s, _ in self._cuts)}
+        reaching: set[Scheduler] = set()
 
         async def is_cut_off(suspect: Scheduler) -> bool:
             if await suspect.reaches(sandbox_id, within_s) is not False:
                 return False
-            others = (s.reaches(sandbox_id, within_s / 2) for s in in_use if s is not suspect)
-            reached = any(await asyncio.gather(*others))
+            others = [s for s in known if s is not suspect]
+            reached = await asyncio.gather(*(s.reaches(sandbox_id, within_s / 2) for s in others))
+            reaching.update(itertools.compress(others, reached))
             # It is asked again, since a stall may just have ended.
-            return reached and await suspect.reaches(sandbox_id, within_s) is False
+            return any(reached) and await suspect.reaches(sandbox_id, within_s) is False
 
-        cut_off = await asyncio.gather(*map(is_cut_off, in_use))
-        for scheduler in itertools.compress(in_use, cut_off):
-            scheduler.shunned_until = time.monotonic() + _SHUN_FOR_S
-            self.mark_down(scheduler)
-        return any(cut_off)
+        suspects = [s for s in in_use if (s, _worker(sandbox_id)) not in self._cuts]
+        found = await asyncio.gather(*map(is_cut_off, suspects))
+        cut_off, until = list(itertools.compress(suspects, found)), time.monotonic() + _SHUN_FOR_S
+        self._cuts |= {(s, _worker(sandbox_id)): until for s in cut_off}
+        if set(self._up) - {s for s, _ in self._cuts}:
+            for scheduler in cut_off:
+                scheduler.shunned_until = until
+                self.mark_down(scheduler)
+        elif cut_off:
+            for scheduler in reaching:
+                self._bring_up(scheduler)
+            for scheduler in cut_off:
+                scheduler.release_calls(even_if_up=True)
+        return bool(cut_off)
+
+    def _bring_up(self, scheduler: Scheduler) -> None:
+        if scheduler.down and scheduler in self._all:  # it may have been forgotten
+            scheduler.down, scheduler.shunned_until = False, -math.inf
+            self._up.append(scheduler)
 
     async def _revive(self) -> None:
         """Ping those that are down, one at a time, until none is."""
@@ -287,11 +334,9 @@ class Pool:
                 await asyncio.sleep(_REVIVE_EVERY_S)
                 await self._budget.take_next()
                 error = await self._ping(scheduler, _REVIVE_WITHIN_S + 2 * self.round_trip_s)
-                wanted = scheduler.down and scheduler in self._all  # it may have been forgotten
                 cut_off = scheduler.workers_silent or time.monotonic() < scheduler.shunned_until
-                if wanted and not error and not cut_off:
-                    scheduler.down = False
-                    self._up.append(scheduler)
+                if not error and not cut_off:
+                    self._bring_up(scheduler)
 
     async def _ping(self, scheduler: Scheduler, timeout_s: float) -> Unavailable | None:
         began = time.monotonic()

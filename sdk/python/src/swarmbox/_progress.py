@@ -11,6 +11,7 @@ from ._jobs import Ready
 from ._shelf import Shelved
 from ._state import RunState
 from ._types import Outcome, from_result
+from ._unscored import describe
 
 
 class Progress:
@@ -30,10 +31,12 @@ class Progress:
         self._bar.total = self._total()
         waiting = self._state.offers.unanswered
         image = f" ({self._state.image_progress})" if waiting and self._state.image_progress else ""
-        self._bar.set_postfix_str(
-            f"waiting={waiting}{image} live={len(jobs.by_id)} reruns={jobs.reruns.total()}",
-            refresh=False,
-        )
+        status = f"waiting={waiting}{image} live={len(jobs.by_id)} reruns={jobs.reruns.total()}"
+        if jobs.reruns:
+            status += f" ({describe(jobs.reruns)})"
+        if jobs.given_up:
+            status += f" lost={jobs.given_up.total()} ({describe(jobs.given_up)})"
+        self._bar.set_postfix_str(status, refresh=False)
         self._bar.update(0)
         while self._taken:
             ready = self._taken.popleft()

@@ -15,8 +15,9 @@ import re
 import secrets
 from collections.abc import Mapping
 
+from ._logins import auth_for
 from ._proto import api_pb2 as pb
-from ._types import TRY_LABEL, Job, to_argv, to_bytes
+from ._types import TRY_LABEL, Job, default_isolation, to_argv, to_bytes
 
 _FINGERPRINT_BYTES, _LIFE_BYTES, _SEAL_BYTES = 16, 8, 8
 _RERUN_MARK = "~rerun"
@@ -27,7 +28,10 @@ _STDIN, _FILES = pb.CreateRequest.STDIN_FIELD_NUMBER, pb.CreateRequest.FILES_FIE
 _FIRST_ATTEMPT = pb.CreateRequest(first_attempt=True).SerializeToString()
 VOID = pb.CreateBatchRequest(void=True).SerializeToString()
 """Appended to a batch, it makes that bar its keys and start nothing."""
-_REQUESTS = "cpu_request_millis", "memory_request_mib", "disk_request_mib"
+AS_ASKED, WHOLE_CPU_AND_MEMORY, WHOLE_DISK_TOO = range(3)
+"""The sizes of a try."""
+_CPU_AND_MEMORY = ("cpu_request_millis", "full_cpu_request_millis", "memory_request_mib")
+_RAISED_IN_SIZE = ((), _CPU_AND_MEMORY, (*_CPU_AND_MEMORY, "disk_request_mib"))
 _CONTENT = pb.File.CONTENT_FIELD_NUMBER
 
 
@@ -47,8 +51,9 @@ class Request:
     """An encoded CreateRequest. It refers to the job's input, which protobuf would copy thrice."""
 
     __slots__ = (
+        "_group",
         "_pieces",
-        "_resized",
+        "_rejected_settings",
         "_try_label",
         "_untagged",
         "announced_until",
@@ -58,8 +63,8 @@ class Request:
         "first_attempt",
         "key",
         "minted",
-        "reserves_limits",
         "sent",
+        "size",
         "tag",
         "withdrawn",
     )
@@ -83,9 +88,9 @@ class Request:
         """How many requests its call may have, since a larger one was rejected as a whole."""
         self.withdrawn = False
         """Its job has an outcome, or a later try."""
-        self.reserves_limits = False
-        """Its requests are raised to its limits, since an earlier try was short of something."""
-        self._resized = False
+        self.size = AS_ASKED
+        """Which requests are raised to its limits, since an earlier try was short of something."""
+        self._rejected_settings: tuple[bytes, ...] = ()
         pieces = [inherited + _settings(job, run).SerializeToString(deterministic=True)]
         if job.stdin:
             stdin = to_bytes(job.stdin)
@@ -97,9 +102,8 @@ class Request:
             file += field_head(_CONTENT, len(content))
             pieces += field_head(_FILES, len(file) + len(content)), file, content
         self._pieces = tuple(pieces)
-        self._try_label = b""
-        # Kept out of the tag, which is stored with the result and must outlast a token.
-        self._untagged = _credentials(*job.registry_auth) if job.registry_auth else ()
+        self._try_label = self._group = b""
+        self._untagged: tuple[bytes, ...] = ()
         if job.priority:
             self.set_priority(job.priority)
         key.encode()  # so that a key which is not text fails here, and not in the background
@@ -108,17 +112,27 @@ class Request:
         """It is no part of the fingerprint, so a job can be resumed at another."""
         self._untagged += (pb.CreateRequest(priority=priority).SerializeToString(),)
 
+    def use_auth(self, auth: pb.RegistryAuth | None) -> None:
+        """It is kept out of the tag, which is stored with the result and must outlast a token."""
+        if auth:
+            self._untagged += (pb.CreateRequest(registry_auth=auth).SerializeToString(),)
+
     def follow_pull(self, pull: bytes | None) -> None:
         """Tell its scheduler of the last pull of its image, which may have gone to another."""
         if pull:
             self._untagged += (pull,)
+
+    def use_group(self, asked: bytes, sent: bytes) -> None:
+        """Only the first is in the fingerprint, and only the second is sent."""
+        self._group = hashlib.sha256(asked).digest()
+        self._untagged += (sent,)
 
     @property
     def labels(self) -> Mapping[str, str]:
         return pb.CreateRequest.FromString(self._pieces[0]).labels
 
     def take_fingerprint(self) -> None:
-        digest = hashlib.sha256()
+        digest = hashlib.sha256(self._group)
         for piece in self._asked():
             digest.update(piece)
         self.fingerprint = digest.digest()[:_FINGERPRINT_BYTES]
@@ -128,7 +142,7 @@ class Request:
         again = copy.copy(self)
         again.key, again.first_attempt = key_of_try(job_key, number), self.minted
         again.doubtful_since, again.withdrawn, again.sent = math.inf, False, False
-        again._resized = False
+        again._rejected_settings = ()
         if self.fingerprint:
             labels = {TRY_LABEL: f"{self.fingerprint.hex()} {number}"}
             again._try_label = pb.CreateRequest(labels=labels).SerializeToString()
@@ -138,19 +152,24 @@ class Request:
     @property
     def requests_less(self) -> bool:
         """Whether its job names a request apart from its limits."""
-        return self._settings_without_requests() != self._pieces[0]
+        return self._settings_in(WHOLE_DISK_TOO) != self._pieces[0]
 
     def in_other_size(self) -> "Request | None":
-        """Return the same try with `reserves_limits` reversed, unless that has been tried."""
-        if self._resized or not self.requests_less:
-            return None
-        other = copy.copy(self)
-        other.reserves_limits, other._resized = not self.reserves_limits, True
-        return other
+        """Return the same try in a size that has not been rejected, a smaller one first."""
+        rejected = (*self._rejected_settings, self._settings_in(self.size))
+        for step in (1, 2):
+            size = (self.size - step) % len(_RAISED_IN_SIZE)
+            if self._settings_in(size) not in rejected:
+                other = copy.copy(self)
+                other.size, other._rejected_settings = size, rejected
+                return other
+        return None
 
-    def _settings_without_requests(self) -> bytes:
+    def _settings_in(self, size: int) -> bytes:
+        if size == AS_ASKED:
+            return self._pieces[0]
         settings = pb.CreateRequest.FromString(self._pieces[0])
-        for name in _REQUESTS:
+        for name in _RAISED_IN_SIZE[size]:
             setattr(settings, name, 0)
         return settings.SerializeToString(deterministic=True)
 
@@ -173,8 +192,8 @@ class Request:
 
     def _asked(self) -> tuple[bytes, ...]:
         key, pieces = self.key.encode(), self._pieces
-        if self.reserves_limits:
-            pieces = (self._settings_without_requests(), *pieces[1:])
+        if self.size != AS_ASKED:
+            pieces = (self._settings_in(self.size), *pieces[1:])
         return (*pieces, self._try_label, field_head(_KEY, len(key)), key)
 
 
@@ -231,8 +250,12 @@ class RequestMaker:
         )
         if self._priority and not job.priority:
             request.set_priority(self._priority)
+        if job.image or job.registry_auth:
+            request.use_auth(auth_for(job.image, job.registry_auth))
         if self._pulls:
             request.follow_pull(self._pulls.get(job.image))
+        if job.group:
+            request.use_group(*job.group._encode(self._pulls or {}))
         if job.key and self._named:
             request.take_fingerprint()
             text = request.fingerprint + self._life
@@ -245,11 +268,6 @@ class RequestMaker:
 @functools.lru_cache(maxsize=1 << 10)
 def _file_without_content(path: str, executable: bool) -> bytes:
     return pb.File(path=path, executable=executable).SerializeToString()
-
-
-def _credentials(username: str, password: str) -> tuple[bytes, ...]:
-    auth = pb.RegistryAuth(username=username, password=password)
-    return (pb.CreateRequest(registry_auth=auth).SerializeToString(),)
 
 
 def _settings(job: Job, run: str) -> pb.CreateRequest:
@@ -271,8 +289,10 @@ def _settings(job: Job, run: str) -> pb.CreateRequest:
         request.cpu_request_millis = job.cpu_request_millis
         request.disk_request_mib = job.disk_request_mib
         request.max_processes = job.max_processes
-    if job.whole_image:
-        request.whole_image = True
+    if job.full_cpu_request_millis:
+        request.full_cpu_request_millis = job.full_cpu_request_millis
+    if job.whole_image or job.output_is_verdict:
+        request.whole_image, request.output_is_verdict = job.whole_image, job.output_is_verdict
     if job.memory_request_mib or job.cpu_time_s:
         request.memory_request_mib, request.cpu_time_s = job.memory_request_mib, job.cpu_time_s
     if job.idle or job.allow_network:
@@ -285,6 +305,8 @@ def _settings(job: Job, run: str) -> pb.CreateRequest:
         if isinstance(job.preload, str):
             raise TypeError("preload must be a list of modules, and not one string")
         request.preload.extend(job.preload)
+    if isolation := job.isolation or default_isolation():
+        request.isolation = isolation
     if job.root or job.writable_root:
         request.root, request.writable_root = job.root, job.writable_root
     return request

@@ -20,6 +20,7 @@ from ._shelf import Shelf
 from ._state import Limits, RunState
 from ._transport import SETTLE_CREATES_S, Block, Transport
 from ._types import Job, LossCause, Outcome
+from ._unscored import report
 
 MAX_UNANSWERED_JOBS = 100_000  # submit waits above this
 _VOID_AGAIN_S = 0.5
@@ -53,6 +54,8 @@ class AsyncRun(Block):
         self._driver = Driver(transport, self._state, self.name)
         self._taken: deque[Ready] = deque()  # from the state, and not yet by the trainer
         self._cursor_after_taken = cursor
+        self._reported = self.rerun_causes, self.lost_causes
+        self._reporting: asyncio.Task[None] | None = None
 
     @property
     def reruns(self) -> int:
@@ -63,6 +66,11 @@ class AsyncRun(Block):
     def rerun_causes(self) -> Counter[LossCause]:
         """The reruns by their causes, which are those of `Lost`."""
         return self._state.jobs.reruns.copy()
+
+    @property
+    def lost_causes(self) -> Counter[LossCause]:
+        """The jobs whose outcome is `Lost`, by their causes."""
+        return self._state.jobs.given_up.copy()
 
     async def submit(self, jobs: Iterable[Job]) -> list[str]:
         """Start the jobs in the background, as fast as there is room, and return their keys."""
@@ -172,10 +180,19 @@ class AsyncRun(Block):
             self._transport.check_not_closing()  # or the results would seem to be complete
         ready, self._cursor_after_taken = state.take_ready()
         self._taken += ready
+        if not self._reporting or self._reporting.done() or not state.jobs.open:
+            self._report_unscored()
         self._driver.step()
         if not self._taken:
             self.cursor = self._cursor_after_taken
         return bool(self._taken or (state.jobs.open and not state.cancelled))
+
+    def _report_unscored(self) -> None:
+        jobs, (reruns, lost) = self._state.jobs, self._reported
+        if jobs.reruns.total() > reruns.total() or jobs.given_up.total() > lost.total():
+            self._reported = self.rerun_causes, self.lost_causes
+            news = report(self._transport, self.name, jobs.reruns - reruns, jobs.given_up - lost)
+            self._reporting = self._transport.clean_up(news)
 
     def _raise_if_stuck(self, *, reading_results: bool) -> None:
         driver = self._driver
@@ -189,6 +206,7 @@ class AsyncRun(Block):
     async def _kill(self) -> None:
         state = self._state
         if not state.cancelled:
+            self._report_unscored()
             state.cancel(time.monotonic())
             self._driver.step()
         give_up_at = time.monotonic() + min(SETTLE_CREATES_S, self._transport.patience_s)

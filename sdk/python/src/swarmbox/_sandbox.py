@@ -2,15 +2,16 @@
 
 import asyncio
 import contextlib
-import math
+import copy
+import posixpath
 import secrets
 import signal
 import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Mapping, Sequence
-from typing import TypedDict, Unpack
+from typing import Literal, TypedDict, Unpack
 
 from ._command import MAX_OUTPUT_BYTES, AsyncCommand, as_output, follow
-from ._directories import MAX_DOWNLOAD_BYTES, LocalPath, download, upload
+from ._directories import MAX_DOWNLOAD_BYTES, LocalPath, download, download_one, upload
 from ._errors import (
     BadRequest,
     Conflict,
@@ -18,37 +19,65 @@ from ._errors import (
     Forbidden,
     NotFound,
     SandboxLost,
+    ServiceFailed,
     SwarmboxError,
     Unavailable,
+    spoiled,
 )
 from ._execs import Execs
+from ._files import FILE_WAIT_S, RemoteFile
 from ._inside import Inside
+from ._logs import Stats, read_logs, read_stats
 from ._pause import set_paused
 from ._proto import api_pb2 as pb
+from ._recovery import Origin, Restart, loss_of
 from ._scheduler import Manner
 from ._shell import AsyncShell
+from ._transfers import kind_of
 from ._transport import Block, reading
 from ._types import (
     ExecResult,
     Exit,
+    Job,
     Output,
     Reason,
     Result,
     State,
     from_result,
+    from_service,
     to_argv,
     to_bytes,
 )
 
-_FILE_WAIT_S = 60.0  # for up to 100 MiB
-# A write may be large, so it stays with a scheduler that is only slow.
-_WRITING = Manner(_FILE_WAIT_S, grace_s=math.inf, bulk=True)
+_RAISING = Manner(wait_s=2)  # the platform waits so long for room
 _RESULT_WAIT_S = 2.0
+_LOSS_WAIT_S = 20.0  # a status says `lost` at most 15 s after a call has
 _KILL_AT_CLOSE_S = 5.0
+_PAUSED_LOOK_S = 1.0
 _ENTRYPOINT_KEY = "swarmbox.entrypoint"
 _ENTRYPOINT_IS_UP = "swarmbox: the entrypoint has run"
 _ENTRYPOINT_WAIT_S = 5.0
 _ENTRYPOINT_TAIL_BYTES = 2000
+_SHELLS_AND_LAUNCHERS = {
+    "sh",
+    "ash",
+    "bash",
+    "dash",
+    "ksh",
+    "zsh",
+    "fish",
+    "env",
+    "tini",
+    "dumb-init",
+}
+
+
+def _sets_nothing_up(word: str) -> bool:
+    return (
+        word in ("", "pipefail")
+        or word[0] == "-"
+        or posixpath.basename(word) in _SHELLS_AND_LAUNCHERS
+    )
 
 
 class ExecOptions(TypedDict, total=False):
@@ -65,6 +94,15 @@ class ExecOptions(TypedDict, total=False):
     """The CPU time that it and its descendants may use. By default there is no limit."""
     user: str
     """In a sandbox that has an image, whom to run as. By default, the sandbox's user."""
+    output_is_verdict: bool
+    """As in `Job`."""
+    shown_as: Sequence[str]
+    """What the sandbox's history shows in place of the command, if that is only a wrapper."""
+    background: bool
+    """It neither waits for its sandbox's full CPU request nor holds that."""
+    kill_scope: Literal["session", "process", "descendants"]
+    """What a timeout or a cancellation kills. By default its descendants, but for daemons that have
+    left its session. "process" spares all that it has started, as Docker and E2B do."""
 
 
 class AsyncSandbox(Block):
@@ -76,13 +114,49 @@ class AsyncSandbox(Block):
         execs: Execs,
         sandbox_id: str,
         start_fork: Callable[[pb.CreateRequest, str | None], Awaitable["AsyncSandbox"]],
+        restart: Restart,
     ) -> None:
+        self._restart = restart
+        self._origin: Origin | None = None  # if it has an image, and this client started it
         self._start_fork = start_fork
         self.id = sandbox_id
         self._inside = inside
         self._transport = inside.transport
         self._execs = execs
         self._detached = False
+        self._service = ""
+
+    def service(self, name: str) -> "AsyncSandbox":
+        """Return a group, with its commands, files and ports those of one service.
+
+        Its other calls, such as `kill`, are the whole group's. Its `with` block kills nothing.
+        """
+        view = copy.copy(self)
+        view._service, view._detached = name, True
+        return view
+
+    async def stop_service(self, name: str) -> ExecResult:
+        """Kill one service of a group, which goes on. Return its first 64 KiB of output."""
+        request = pb.StopServiceRequest(id=self.id, service=name)
+        async with self._inside.calling(self.id):
+            status = await self._transport.call("StopService", request, pb.ServiceStatus)
+        return from_service(status)
+
+    async def _await_services(self) -> None:
+        """Return once they are up, or the group has ended in another way than by failing to."""
+        try:
+            while True:
+                details = await self._inspect()  # which waits
+                if all(service.phase >= pb.ServiceStatus.up for service in details.services):
+                    return
+                await asyncio.sleep(_PAUSED_LOOK_S if details.paused else 0)
+        except Conflict:
+            result = await self.result()
+        if result.reason is Reason.FAILED_TO_START:
+            why = result.stderr.decode(errors="replace").strip()
+            if result.unscorable:
+                raise spoiled(result.unscorable, f"the platform held the group up, and then {why}")
+            raise ServiceFailed(why)
 
     async def exec(
         self,
@@ -145,15 +219,18 @@ class AsyncSandbox(Block):
         """
         return AsyncShell(self, name or secrets.token_hex(8), user)
 
-    async def run_entrypoint(self) -> None:
+    async def run_entrypoint(self, entrypoint: Sequence[str] | None = None) -> None:
         """Start the image's entrypoint, if it has one, as Docker does for a container that idles.
 
         This waits until it runs the command that it was given, or for 5 s, since some never do.
         If it ends first, which would end a container, this raises `Conflict`, or `SandboxLost` if
-        the platform may have caused that.
+        the platform may have caused that. One that is only a shell starts nothing, and is left out.
+
+        `entrypoint` takes the place of the image's, as Docker's `--entrypoint` does.
         """
-        entrypoint = (await self._inspect()).entrypoint
-        if not entrypoint:
+        if entrypoint is None:
+            entrypoint = (await self._inspect()).entrypoint
+        if all(map(_sets_nothing_up, to_argv(entrypoint))):
             return
         # In two parts, so that an entrypoint which prints its arguments does not say it.
         first, rest = _ENTRYPOINT_IS_UP.split(maxsplit=1)
@@ -183,17 +260,42 @@ class AsyncSandbox(Block):
         """Use a command that was started elsewhere."""
         return AsyncCommand(self._inside, self.id, key)
 
+    def logs(self, *, follow: bool = False) -> AsyncGenerator[Output, None]:
+        """Yield what its own program has printed, or with `follow` all that it prints.
+
+        That is the output that its result has, so it stops at `max_result_bytes`.
+        """
+        return read_logs(self._inside, self.id, self._service, follow)
+
+    async def stats(self, *, window_s: float = 0) -> Stats:
+        """Read what it uses. Its CPU is measured for `window_s`, or is the mean since its start."""
+        return await read_stats(self._inside, self.id, self._service, window_s)
+
     async def url(self, port: int) -> str:
         """Return where a scheduler passes HTTP and WebSockets on to a port inside the sandbox."""
         await self._transport.connect()
         await self._inside.settle(self.id)
-        return self._transport.pool.pick().url_of(self.id, port)
+        return self._transport.pool.pick().url_of(self.id, port, self._service)
 
     async def set_timeout(self, timeout_s: float) -> None:
         """Move the sandbox's deadline to so long from now, which may be earlier or later."""
         async with self._inside.changing(self.id) as call:
             request = pb.SetTimeoutRequest(id=self.id, timeout_s=timeout_s, call=call)
             await self._transport.call("SetTimeout", request, pb.Details)
+
+    async def set_cpu_request(self, millis: int) -> None:
+        """Change the CPU that is reserved for it, up to its full request, and wait for that.
+
+        The full request waits in turn, and goes on waiting if this is cancelled.
+        """
+        async with self._inside.changing(self.id) as call:
+            request = pb.SetCpuRequestRequest(id=self.id, cpu_request_millis=millis, call=call)
+            while True:
+                details = await self._transport.call("SetCpuRequest", request, pb.Details, _RAISING)
+                if details.awaited_cpu_request_millis != millis:
+                    break
+        if details.cpu_request_millis < millis:
+            raise Conflict("a later call has lowered the sandbox's CPU request")
 
     async def set_network(self, allow_network: Sequence[str]) -> None:
         """Replace what the sandbox may reach, and reset its connections to anything else."""
@@ -225,37 +327,44 @@ class AsyncSandbox(Block):
         return list((await self._inspect()).network.refused_destinations)
 
     async def read_file(self, path: str, *, user: str = "") -> bytes:
-        """Read a file of up to 100 MiB, by default as the sandbox's user."""
-        request = pb.ReadFileRequest(id=self.id, path=path, user=user)
+        """Read a file of up to 100 MiB, by default as the sandbox's user. See also `download`."""
+        request = pb.ReadFileRequest(id=self.id, service=self._service, path=path, user=user)
         async with self._inside.calling(self.id):
-            file = await self._transport.call("ReadFile", request, pb.File, reading(_FILE_WAIT_S))
+            file = await self._transport.call("ReadFile", request, pb.File, reading(FILE_WAIT_S))
         return file.content
 
     async def write_file(
         self, path: str, content: bytes | str, *, executable: bool = False, user: str = ""
     ) -> None:
-        """Write a file of up to 100 MiB, and its parent directories. `user` is as for `exec`."""
-        file = pb.File(path=path, content=to_bytes(content), executable=executable)
-        async with self._inside.changing(self.id) as call:
-            request = pb.WriteFileRequest(id=self.id, file=file, user=user, call=call)
-            await self._transport.call("WriteFile", request, pb.Empty, _WRITING)
+        """Write a file, and its parent directories. `user` is as for `exec`."""
+        data = to_bytes(content)
 
-    async def snapshot(self, *, key: str = "", keep_s: float = 0) -> str:
+        async def read_at(offset: int, size: int) -> bytes:
+            return data[offset : offset + size]
+
+        await self._file(path, user).write(len(data), read_at, executable=executable)
+
+    def _file(self, path: str, user: str) -> RemoteFile:
+        return RemoteFile(self._inside, self.id, self._service, user, path)
+
+    async def snapshot(self, *, key: str = "", keep_s: float = 0, end: bool = False) -> str:
         """Make an image of its files, but not of its processes, and return that for `Job.image`.
 
         The same key gives the same snapshot. By default it is kept as long as the run's results.
+        With `end`, the sandbox is killed at that same instant, so its files need no copy.
         """
-        return (await self._snapshot(key, keep_s)).image
+        return (await self._snapshot(key, keep_s, end)).image
 
-    async def fork(self, n: int = 1, *, key: str = "") -> list["AsyncSandbox"]:
+    async def fork(self, n: int = 1, *, key: str = "", end: bool = False) -> list["AsyncSandbox"]:
         """Start `n` idle sandboxes that have copies of its files, but none of its processes.
 
         They have its run, limits, environment, user, labels and network. While it lives, the same
         key gives the same sandboxes. Without a key, a failure or a cancellation kills them all.
+        `end` is as in `snapshot`.
         """
         if n < 0:
             raise ValueError("n must not be negative")
-        snapshot = await self._snapshot(key, 0)
+        snapshot = await self._snapshot(key, 0, end)
         if not snapshot.HasField("fork"):
             raise Conflict(f"sandbox {self.id} has ended, and its files are in {snapshot.image}")
         keys = [f"{snapshot.image}/{i}" if key else None for i in range(n)]
@@ -270,25 +379,55 @@ class AsyncSandbox(Block):
                     fork._kill_soon()
             raise
 
-    async def _snapshot(self, key: str, keep_s: float) -> pb.Snapshot:
+    async def recover(self, job: Job | None = None) -> "AsyncSandbox":
+        """Go on after `SandboxLost`, if its worker had notice and saved it.
+
+        This returns a new sandbox with its settings and files. **Its processes were not kept**:
+        its own command starts again, and servers and shells are gone. A call that failed may have
+        been done in part. If its network had been set since its start, the new one has none.
+
+        Every call gives the same sandbox. It raises `SandboxLost` if there is no snapshot. `job`
+        has the settings, and is needed only by a sandbox that came from `attach`.
+        """
+        lost = await self._get()
+        give_up_at = time.monotonic() + _LOSS_WAIT_S
+        while lost.state not in (pb.exited, pb.lost) and time.monotonic() < give_up_at:
+            request = pb.WaitRequest(id=self.id, wait_s=_RESULT_WAIT_S)
+            lost = await self._transport.call("Wait", request, pb.Sandbox, reading(_RESULT_WAIT_S))
+        if lost.state != pb.lost:
+            raise Conflict(f"sandbox {self.id} is {pb.State.Name(lost.state)}, and not lost")
+        if not lost.notice.snapshot:
+            raise loss_of(lost)
+        origin = Origin(job) if job else self._origin
+        if not origin:
+            raise ValueError("a sandbox that came from attach needs the job that it had")
+        return await self._restart(origin.after(lost.notice), lost.run)
+
+    async def _snapshot(self, key: str, keep_s: float, end: bool) -> pb.Snapshot:
         key = key or secrets.token_urlsafe(16)
-        request = pb.CreateSnapshotRequest(id=self.id, key=key, keep_s=keep_s)
+        request = pb.CreateSnapshotRequest(id=self.id, key=key, keep_s=keep_s, end=end)
         async with self._inside.calling(self.id):
-            how = reading(_FILE_WAIT_S)
+            how = reading(FILE_WAIT_S)
             return await self._transport.call("CreateSnapshot", request, pb.Snapshot, how)
 
     async def upload(self, source: LocalPath, target: str, *, user: str = "") -> None:
-        """Copy the contents of a local directory into one inside, which is made if need be."""
+        """Copy a local file, or the contents of a directory, of any size.
+
+        Directories are made if need be. A file goes into `target` if that is one.
+        """
         await upload(self, source, target, user)
 
     async def download(
         self, source: str, target: LocalPath, *, user: str = "", max_bytes: int = MAX_DOWNLOAD_BYTES
     ) -> list[str]:
-        """Copy the contents of a directory inside into a local one.
+        """Copy a file, or the contents of a directory, to this machine, as `upload` does.
 
         Devices, pipes, links that lead out of it, names that this machine refuses and files whose
         place a directory with entries has are left out, and their names are returned.
         """
+        if not source.endswith("/") and await kind_of(self._file(source, user)) == "file":
+            await download_one(self, source, target, user, max_bytes)
+            return []
         return await download(self, source, target, user, max_bytes)
 
     async def state(self) -> State:
@@ -305,7 +444,7 @@ class AsyncSandbox(Block):
                 return from_result(result, result.key)
             sandbox = await self._get()
             if not sandbox.result_stored and (sandbox.state == pb.lost or sandbox.result_lost):
-                raise SandboxLost(f"sandbox {self.id} was lost")
+                raise loss_of(sandbox)
             if sandbox.state == pb.exited:
                 exited_at = exited_at or time.monotonic()
                 if time.monotonic() - exited_at > self._transport.patience_s:
@@ -373,7 +512,9 @@ class AsyncSandbox(Block):
         """Its worker may be gone, which must not hold the close up."""
         with contextlib.suppress(SwarmboxError, TimeoutError):
             async with asyncio.timeout(_KILL_AT_CLOSE_S):
-                request = pb.SignalExecRequest(id=self.id, key=key, signal=signal.SIGKILL)
+                request = pb.SignalExecRequest(
+                    id=self.id, key=key, signal=signal.SIGKILL, cancel=True
+                )
                 await self._transport.call("SignalExec", request, pb.Empty)
 
     def _check_not_closed_on(self, reason: Reason) -> None:
@@ -385,4 +526,6 @@ class AsyncSandbox(Block):
         if "stdin" in options:
             options["stdin"] = to_bytes(options["stdin"])
         options["key"] = options.get("key") or self._execs.mint_key()
-        return pb.ExecRequest(id=self.id, command=to_argv(command), **options)  # type: ignore[arg-type]
+        request = pb.ExecRequest(id=self.id, command=to_argv(command), **options)  # type: ignore[arg-type]
+        request.service = self._service
+        return request

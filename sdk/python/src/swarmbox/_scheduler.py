@@ -19,6 +19,7 @@ from ._errors import (
     from_scheduler,
     sent_error,
 )
+from ._pace import Pace
 from ._proto import api_pb2 as pb
 
 Reply = TypeVar("Reply", bound=Message)
@@ -26,14 +27,15 @@ Reply = TypeVar("Reply", bound=Message)
 CALL_TIMEOUT_S = 10.0
 CREATE_GOOD_FOR_S = 60.0
 # A call is overdue after this long, plus two round trips. That makes its scheduler a suspect.
-_OVERDUE_AFTER_S = 0.03
-# A call that goes on waiting, rightly or not, makes it a suspect this often.
-_SUSPECT_EVERY_S = 1.0
+OVERDUE_AFTER_S = 0.03
+# One that has calls waiting, rightly or not, is pinged once it has said nothing for this long.
+_QUIET_FOR_S = 0.3
 # gRPC's deadline, and the scheduler's copy of it, can pass a little before ours.
 _NEARLY_ALL = 0.95
 # Reads keep their longer time until none has needed it for this long. An outage lengthens it too.
 _LONGER_READS_LAST_S = 60.0
 _CERTIFIED_NAME = "scheduler.swarmbox"  # whatever address is dialled
+_TELL_TIMEOUT_S = 1.0
 _SERVICE = "/swarmbox.v1.Swarmbox/"
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", 128 << 20),
@@ -83,7 +85,7 @@ class Judge(Protocol):
 
     def any_up(self) -> bool: ...
     def learn(self, addresses: Sequence[str]) -> None: ...
-    def suspect(self, scheduler: "Scheduler") -> None: ...
+    def suspect(self, scheduler: "Scheduler", overdue: bool) -> None: ...
     def mark_down(self, scheduler: "Scheduler") -> None: ...
     def timed_out(self, scheduler: "Scheduler") -> None: ...
 
@@ -95,6 +97,7 @@ class Scheduler:
         self.down = False
         self.heard_at = -math.inf
         self.shunned_until = -math.inf
+        self.pace = Pace()
         self.workers_silent = False
         """What it said when it was last pinged."""
         self._clock_ahead_us = 0  # until it refuses a date
@@ -106,7 +109,8 @@ class Scheduler:
         self._bulk = _channel(self.address, credentials)
         self._output = _channel(self.address, credentials, _OUTPUT_OPTIONS)
         self._graces: dict[grpc.aio.Call, float] = {}  # of the calls that are waiting
-        self._timers: dict[grpc.aio.Call, asyncio.TimerHandle] = {}
+        self._overdue_at: dict[grpc.aio.Call, float] = {}  # likewise
+        self._timer: asyncio.TimerHandle | None = None
 
     async def call(self, method: str, request: bytes, reply: type[Reply], how: Manner) -> Reply:
         stub: Any = self._channel_for(how).unary_unary(_SERVICE + method, None, reply.FromString)
@@ -122,8 +126,9 @@ class Scheduler:
         stub: Any = self._channel_for(how).unary_stream(_SERVICE + method, None, reply.FromString)
         return Stream(self, stub(request, metadata=self._metadata), how)
 
-    def url_of(self, sandbox_id: str, port: int) -> str:
-        return f"{self.url}/v1/sandboxes/{sandbox_id}/ports/{port}/"
+    def url_of(self, sandbox_id: str, port: int, service: str = "") -> str:
+        target = f"{service}:{port}" if service else port
+        return f"{self.url}/v1/sandboxes/{sandbox_id}/ports/{target}/"
 
     def date(self, good_for_s: float = CREATE_GOOD_FOR_S) -> pb.Date:
         """Return the date of a create that is about to be sent."""
@@ -145,6 +150,12 @@ class Scheduler:
                 return failure
         self.heard_at = time.monotonic()
         return None
+
+    async def tell(self, method: str, request: bytes) -> None:
+        """Make a call that may be lost. Its failure says nothing about this scheduler."""
+        stub: Any = self._quick.unary_unary(_SERVICE + method)
+        with contextlib.suppress(grpc.aio.AioRpcError):
+            await stub(request, timeout=_TELL_TIMEOUT_S, metadata=self._metadata)
 
     async def worker_responds(self) -> bool:
         """Have it call one of its workers."""
@@ -193,8 +204,9 @@ class Scheduler:
         assert task
         cancellations = task.cancelling()  # not 0 if it is cleaning up after one
         self._graces[call] = how.grace_s
-        expected_s = min(how.wait_s, _SUSPECT_EVERY_S) + 2 * self._judge.round_trip_s
-        self._check_later(call, expected_s + _OVERDUE_AFTER_S)
+        expected_s = how.wait_s + 2 * self._judge.round_trip_s + OVERDUE_AFTER_S
+        self._overdue_at[call] = time.monotonic() + expected_s
+        self._check_within(min(expected_s, _QUIET_FOR_S))
         try:
             yield
             self.heard_at = time.monotonic()
@@ -205,13 +217,12 @@ class Scheduler:
                 raise
             raise SchedulerDown(f"scheduler {self.address} is silent") from None
         finally:
-            self._timers.pop(call).cancel()
-            del self._graces[call]
+            del self._graces[call], self._overdue_at[call]
 
-    def release_calls(self) -> None:
+    def release_calls(self, *, even_if_up: bool = False) -> None:
         """Fail the waiting calls after their grace, so that they go to another scheduler."""
         for call in self._graces:
-            self._release_later(call)
+            self._release_later(call, even_if_up)
 
     def timed_out(self, timeout_s: float) -> Unavailable:
         self._judge.timed_out(self)
@@ -237,22 +248,32 @@ class Scheduler:
         self._judge.mark_down(self)
         return SchedulerDown(f"scheduler {self.address}: {failure}")
 
-    def _check_later(self, call: grpc.aio.Call, delay_s: float) -> None:
-        self._timers[call] = asyncio.get_running_loop().call_later(delay_s, self._check, call)
-
-    def _check(self, call: grpc.aio.Call) -> None:
-        if self.down:  # as it may have been already, when there was nowhere better to go
-            self._release_later(call)
-        elif time.monotonic() - self.heard_at > _OVERDUE_AFTER_S:
-            self._judge.suspect(self)
-        else:
-            self._check_later(call, _OVERDUE_AFTER_S)
+    def _check_within(self, delay_s: float) -> None:
+        """All its calls share one timer, since thousands of commands may be waiting."""
+        loop = asyncio.get_running_loop()
+        if self._timer and self._timer.when() <= loop.time() + delay_s:
             return
-        self._check_later(call, _SUSPECT_EVERY_S)
+        if self._timer:
+            self._timer.cancel()
+        self._timer = loop.call_later(delay_s, self._check)
 
-    def _release_later(self, call: grpc.aio.Call) -> None:
+    def _check(self) -> None:
+        self._timer, now = None, time.monotonic()
+        if not self._graces:
+            return
+        overdue_at = max(min(self._overdue_at.values()), self.heard_at + OVERDUE_AFTER_S)
+        suspect_in_s = min(overdue_at, self.heard_at + _QUIET_FOR_S) - now
+        if self.down:  # as it may have been already, when there was nowhere better to go
+            self.release_calls()
+        elif suspect_in_s > 0:
+            return self._check_within(suspect_in_s)
+        else:
+            self._judge.suspect(self, overdue_at <= now)
+        self._check_within(_QUIET_FOR_S)
+
+    def _release_later(self, call: grpc.aio.Call, even_if_up: bool) -> None:
         def release() -> None:
-            if call in self._graces and self.down and self._judge.any_up():
+            if call in self._graces and (self.down or even_if_up) and self._judge.any_up():
                 call.cancel()
 
         if self._graces[call] < math.inf:

@@ -8,6 +8,7 @@ import secrets
 import time
 from collections import deque
 from collections.abc import Callable
+from dataclasses import replace
 
 from ._errors import (
     BadRequest,
@@ -19,8 +20,10 @@ from ._errors import (
     Unavailable,
     from_answer,
 )
+from ._logins import auth_for
 from ._missing import home_is_missing
 from ._proto import api_pb2 as pb
+from ._recovery import Origin
 from ._request import Request
 from ._sandbox import AsyncSandbox
 from ._scheduler import Scheduler
@@ -79,7 +82,11 @@ class Starts:
     ) -> AsyncSandbox:
         transport = self._transport
         request = Request(job, run, job.key or await self._make_key(run), inherited)
+        if job.image or job.registry_auth:
+            request.use_auth(await asyncio.to_thread(auth_for, job.image, job.registry_auth))
         request.follow_pull(self._transport.pulls.get(job.image))
+        if job.group:
+            request.use_group(*await asyncio.to_thread(job.group._encode, transport.pulls))
         name = run, request.key
         if run in transport.unnamed_runs:
             transport.unnamed_runs[run] = True
@@ -123,7 +130,13 @@ class Starts:
         self._forget(name)
         self._started.append(sandbox.id)
         self._progress_at = time.monotonic()
-        return self._attach(sandbox.id)
+        started = self._attach(sandbox.id)
+        if job.image or inherited:
+            started._origin = Origin(replace(job, files={}) if job.files else job, inherited)
+        return started
+
+    async def restart(self, origin: Origin, run: str) -> AsyncSandbox:
+        return await self.start(origin.job, run, lambda _: None, origin.inherited)
 
     async def start_fork(self, fork: pb.CreateRequest, key: str | None) -> AsyncSandbox:
         return await self.start(

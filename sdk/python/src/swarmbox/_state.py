@@ -461,6 +461,7 @@ class RunState:
             if answer.HasField("error") or sandbox.result_stored:
                 self._overdue.append(_Overdue(now, job, job.request, answer.HasField("error")))
             elif sandbox.reason == pb.evicted:
+                job.outgrew_disk |= sandbox.eviction.short_of == pb.disk
                 self.jobs.no_result(sandbox_id, "evicted")
             elif sandbox.state == pb.lost or sandbox.result_lost:
                 self.jobs.no_result(sandbox_id, "result_lost" if sandbox.result_lost else "lost")

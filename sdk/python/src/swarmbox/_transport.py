@@ -6,6 +6,7 @@ import copy
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from functools import cached_property
+from itertools import repeat
 from typing import Self, TypeVar
 
 from google.protobuf.message import Message
@@ -13,6 +14,7 @@ from google.protobuf.message import Message
 from ._budget import Budget, Patience, pause_s
 from ._errors import ImageOnItsWay, Refused, SchedulerDown, SwarmboxError, Unavailable
 from ._pool import CONNECT_TIMEOUT_S, Pool
+from ._proto import api_pb2 as pb
 from ._scheduler import Credentials, Manner, Reply, Scheduler
 
 T = TypeVar("T")
@@ -103,8 +105,11 @@ class Transport:
         self, method: str, request: Message | bytes, reply: type[Reply], how: Manner = QUICK
     ) -> Reply:
         """Make a call that is safe to repeat, until it gets an answer or patience runs out."""
-        encoded = request if isinstance(request, bytes) else request.SerializeToString()
-        return await self.retry(lambda scheduler: scheduler.call(method, encoded, reply, how))
+        encodings = _encodings(request)
+        return await self.retry(
+            lambda scheduler: scheduler.call(method, next(encodings), reply, how),
+            sandbox_id=getattr(request, "id", ""),
+        )
 
     async def retry(
         self,
@@ -113,6 +118,7 @@ class Transport:
         *,
         after: SwarmboxError | None = None,
         creates: bool = False,
+        sandbox_id: str = "",
         room_is_coming: Callable[[], Awaitable[bool]] | None = None,
     ) -> T:
         """Repeat an attempt until it has an answer. `after` is the failure of an earlier one.
@@ -147,7 +153,7 @@ class Transport:
             if error:
                 self._count_wait(began)
             try:
-                answer = await attempt(self.pool.pick())
+                answer = await attempt(self.pool.pick(sandbox_id))
             except ImageOnItsWay as waiting:
                 error = None
                 on_image(waiting.progress)
@@ -246,3 +252,11 @@ class Block:
 
     async def _leave(self) -> None:
         raise NotImplementedError
+
+
+def _encodings(request: Message | bytes) -> Iterator[bytes]:
+    """Encode each attempt of a call. Only a kill's first may say that it is the first."""
+    if isinstance(request, pb.KillRunRequest) and request.first_attempt:
+        first, request.first_attempt = request.SerializeToString(), False
+        yield first
+    yield from repeat(request if isinstance(request, bytes) else request.SerializeToString())

@@ -4,27 +4,38 @@ import asyncio
 import contextlib
 import copy
 import dataclasses
+import errno
 import logging
+import os
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Collection, Sequence
 from pathlib import Path
 from typing import Unpack
 
-from . import _file_by_file
+from . import _file_by_file, _unscored
 from ._adapters import MEMORY_WITH_NO_LIMIT_MIB, check_scorable, failure_to_start
 from ._client import AsyncClient
 from ._directories import CLASHES
-from ._errors import BadRequest, Conflict, Forbidden, NotFound, SandboxLost, SwarmboxError
+from ._errors import BadRequest, Conflict, Forbidden, NotFound, SwarmboxError, spoiled
+from ._logins import registry_of
+from ._packing import Packing, Timers
 from ._sandbox import AsyncSandbox, ExecOptions
-from ._transfers import CopyFailed, download_file, upload_file
-from ._types import MAX_FROZEN_S, ExecResult, Exit, Job
+from ._transfers import CopyFailed, download_file, room_for_download, upload_file, write_into
+from ._types import MAX_FROZEN_S, ExecResult, Exit, Job, Reason, Usage, from_usage
 
 MAX_OUTPUT_BYTES = 16 << 20
 WEB_PORTS = 80, 443
 # For a task that names no limit, and so has the whole host under Docker.
-_CPU_WITH_NO_LIMIT_MILLIS, _CPU_REQUEST_MILLIS = 4000, 1000
+_CPU_REQUEST_MILLIS, _SPARE_CPU_MILLIS = 1000, 3000
 _DISK_WITH_NO_LIMIT_MIB, _DISK_REQUEST_MIB = 64 << 10, 4 << 10
 _MAX_DOWNLOAD_BYTES = _DISK_WITH_NO_LIMIT_MIB << 20
+# A trainer that has no room for a download of this size is at fault. A larger one is the agent's.
+_PROMISED_DOWNLOAD_BYTES = 1 << 30
+_NO_ROOM = errno.ENOSPC, errno.EDQUOT
+_ASK_CAUSE_S, _PROOF_S = 1.0, 10.0
+_MIN_SPARE_MIB = 64
+_KEEPS_ALIVE = "sleep infinity", "tail -f /dev/null"
+_UNFIT = "no worker has"
 # A framework's timers run on while a trial waits for the platform.
 _MAX_WAIT_S, _MAX_WAITING_SHARE = 5.0, 0.1
 # It prints the user and group that a missing directory is to have.
@@ -32,12 +43,27 @@ _OWNER_IF_MISSING = (
     '[ -d "$0" ] || while read -r name id _; do case $name in Uid:|Gid:) echo "$id";; esac; '
     "done </proc/self/status"
 )
+_ENDED = "the sandbox has ended"
+_RAN_OUT = f"{_ENDED}, since its programs ran out of memory"
+_KILLED_CODE = 137
+
+
+class RanOut(FileNotFoundError):
+    """Programs have ended their own sandbox, as a memory hog does under gVisor.
+
+    That spoils no trial, or it would spare the model its score. From then on each command is killed
+    for want of memory, no file is found, and what is written is dropped.
+    """
 
 
 class Mark:
     """Says why a trial must not be scored, if it must not. Its sandboxes share one."""
 
-    error: SwarmboxError | None = None
+    def __init__(self) -> None:
+        self.error: SwarmboxError | None = None
+        self.has_begun = self.is_counted = False
+        self.cut_short: dict[Path, str] = {}
+        """Downloads that lack files for want of room on this machine, with their sandboxes."""
 
     def spoil(self, error: SwarmboxError) -> None:
         self.error = self.error or copy.copy(error)
@@ -61,7 +87,11 @@ class Trial:
         self._run, self._no_memory_limit = run, no_memory_limit
         self._client: AsyncClient | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
-        self._names_memory = self._was_cancelled = False
+        self._was_cancelled = self._must_audit_first = self.has_run_out = self._is_group = False
+        self._full_cpu_millis = self._idle_cpu_millis = 0  # the first is 0 unless it is packed
+        self._timers, self._lost_in_queue_s = Timers(), 0.0
+        self._own_memory_limit_mib = 0  # if the task names none
+        self._limited_services: set[str] = set()  # those that do name one
         self._started_at = self._waited_before_s = 0.0
         self._downloaded_files: set[Path] = set()
         self._downloaded_directories: set[Path] = set()
@@ -80,33 +110,103 @@ class Trial:
             raise RuntimeError("the environment has not been started")
         return self.client.attach(self.sandbox_id)
 
-    async def start(self, job: Job, workdir: str | None, default_workdir: str = "") -> AsyncSandbox:
-        """`default_workdir` is used if neither `workdir` nor the image names one."""
-        job = dataclasses.replace(job, idle=True)
-        self._names_memory = bool(job.memory_mib)
-        job.memory_mib = job.memory_mib or MEMORY_WITH_NO_LIMIT_MIB
+    async def start(
+        self,
+        job: Job,
+        workdir: str | None,
+        default_workdir: str = "",
+        *,
+        spare_memory_mib: int = MEMORY_WITH_NO_LIMIT_MIB,
+        packing: Packing | None = None,
+    ) -> AsyncSandbox:
+        """`default_workdir` is used if neither `workdir` nor the image names one.
+
+        A job that names no limit on memory may use `spare_memory_mib` beyond its request.
+        `packing` is by default that of SWARMBOX_PACK. A group of services is not packed.
+        """
+        packing = Packing() if job.group else packing or Packing.from_environment()
+        self._begin()
+        job, has_image = dataclasses.replace(job, idle=True), bool(job.image or job.group)
+        job.registry_auth = job.registry_auth or _login_for(job.image)
+        if job.group:
+            self._is_group = True
+            self._limited_services = {s.name for s in job.group._message.services if s.memory_mib}
         if not job.cpu_millis:
             job.cpu_request_millis = job.cpu_request_millis or _CPU_REQUEST_MILLIS
-            job.cpu_millis = max(job.cpu_request_millis, _CPU_WITH_NO_LIMIT_MILLIS)
-        if job.image and not job.disk_mib:
+            job.cpu_millis = job.cpu_request_millis + _SPARE_CPU_MILLIS
+        if has_image and not job.disk_mib:
             job.disk_request_mib = job.disk_request_mib or _DISK_REQUEST_MIB
             job.disk_mib = max(job.disk_request_mib, _DISK_WITH_NO_LIMIT_MIB)
-        sandbox = await self.client.start(job, run=self._run, progress=False)
+        try:
+            sandbox = await self._create(job, spare_memory_mib, packing)
+        except SwarmboxError as error:
+            await self._count(error, self.client, "")
+            raise
         self.sandbox_id, self._started_at = sandbox.id, time.monotonic()
         self._waited_before_s -= self._waited_s  # a wait for room takes none of the agent's time
         self.workdir = workdir or ""
         if default_workdir and not workdir:
-            images = (await self.exec(["sh", "-c", 'printf %s "$PWD"'])).stdout.decode()
+            images = (await self._prepare('printf %s "$PWD"')).stdout.decode()
             self.workdir = default_workdir if images == "/" else images
         if self.workdir:
-            await self._make_workdir(self.workdir, "root" if job.image else "")
+            await self._make_workdir(self.workdir, "root" if has_image else "")
         return sandbox
 
+    async def start_group(
+        self,
+        job: Job,
+        workdir: str | None,
+        *,
+        entrypoint: Sequence[str] | None = None,
+        spare_memory_mib: int = MEMORY_WITH_NO_LIMIT_MIB,
+    ) -> None:
+        """Under Docker no program can kill a container's first process. So a main service whose
+        command only keeps it alive is idle here, unless something waits for its entrypoint."""
+        assert job.group
+        job = dataclasses.replace(job, group=copy.deepcopy(job.group))
+        assert job.group
+        main, *others = job.group._message.services
+        if login := _login_for(main.image):  # which no other registry may see
+            for service in main, *others:
+                if registry_of(service.image) == registry_of(main.image):
+                    service.registry_auth.username, service.registry_auth.password = login
+        is_awaited = main.HasField("health_check") or any(
+            dependency.service == main.name for other in others for dependency in other.depends_on
+        )
+        if " ".join(main.command).removeprefix("sh -c ") in _KEEPS_ALIVE and not is_awaited:
+            if entrypoint is None and main.entrypoint:
+                entrypoint = [word for word in main.entrypoint if word]
+            main.idle = True
+            del main.command[:], main.entrypoint[:]
+        sandbox = await self.start(job, workdir, spare_memory_mib=spare_memory_mib)
+        if main.idle:
+            await sandbox.run_entrypoint(entrypoint)
+
+    async def _create(self, job: Job, spare_memory_mib: int, packing: Packing) -> AsyncSandbox:
+        """A limit must fit a worker, so one that the task has not named shrinks until it does."""
+        names_limit = bool(job.memory_mib)
+        while True:
+            if not names_limit:
+                job.memory_mib = job.memory_request_mib + spare_memory_mib
+                self._own_memory_limit_mib = job.memory_mib
+            packed = packing.apply(job)
+            self._full_cpu_millis = packed.full_cpu_request_millis
+            self._idle_cpu_millis = packed.cpu_request_millis or packed.cpu_millis
+            try:
+                return await self.client.start(packed, run=self._run, progress=False)
+            except BadRequest as error:
+                spare_memory_mib //= 2
+                if names_limit or spare_memory_mib < _MIN_SPARE_MIB or _UNFIT not in str(error):
+                    raise
+
+    async def _prepare(self, script: str, *arguments: str, user: str = "") -> ExecResult:
+        return await self.exec(["sh", "-c", script, *arguments], user=user, output_is_verdict=False)
+
     async def _make_workdir(self, path: str, maker: str) -> None:
-        done = await self.exec(["sh", "-c", _OWNER_IF_MISSING, path])
+        done = await self._prepare(_OWNER_IF_MISSING, path)
         if owner := ":".join(done.stdout.decode().split()):
             make = 'mkdir -p -- "$0"' + (' && chown -- "$1" "$0"' if maker else "")
-            done = await self.exec(["sh", "-c", make, path, owner], user=maker)
+            done = await self._prepare(make, path, owner, user=maker)
         if not done.ok:
             raise OSError(f"cannot make {path}: {done.stderr.decode(errors='replace')}")
 
@@ -114,49 +214,132 @@ class Trial:
         sandbox_id, self.sandbox_id = self.sandbox_id, ""
         client, self._client = self.client, None
         async with client, client.attach(sandbox_id) if sandbox_id else contextlib.nullcontext():
-            pass
+            if self.mark.error and not self.mark.is_counted:
+                await self._count(self.mark.error, client, sandbox_id)
 
     __aexit__ = stop
 
+    def _begin(self) -> None:
+        if not self.mark.has_begun:
+            self.mark.has_begun = True
+            _unscored.count_trial(self._run)
+
+    async def _count(self, error: SwarmboxError, client: AsyncClient, sandbox_id: str) -> None:
+        self._begin()  # if its image could not be had
+        self.mark.is_counted = True
+        cause = error._cause if sandbox_id else "not_started"
+        if cause == "lost":  # a program can bring an eviction on itself, so those are told apart
+            with contextlib.suppress(SwarmboxError, TimeoutError):
+                async with asyncio.timeout(_ASK_CAUSE_S):
+                    if (await client.attach(sandbox_id)._get()).HasField("eviction"):
+                        cause = "evicted"
+        _unscored.count_spoiled_trial(self._run, cause, str(error))
+        await _unscored.report(client._transport, self._run, {}, {cause: 1})
+
     @contextlib.asynccontextmanager
-    async def calling(self) -> AsyncIterator[AsyncSandbox]:
+    async def calling(self, service: str = "") -> AsyncIterator[AsyncSandbox]:
         """Surround every use of the sandbox."""
         self.mark.check()
         try:
+            if self._must_audit_first:  # a later wait for a turn has fired no timer
+                await self.audit()
+            sandbox = self.sandbox
             try:
-                yield self.sandbox
-            except (BadRequest, Conflict, Forbidden, NotFound, OSError):
+                async with self._keeping_time():
+                    yield sandbox.service(service) if service else sandbox
+            except (BadRequest, Conflict, Forbidden, NotFound, OSError) as error:
+                if isinstance(error, Conflict) and str(error) == _ENDED and not self._is_group:
+                    await sandbox.result()  # until then it can be inspected as if it lived
                 await self.audit()  # the sandbox's own state may explain these
+                if self.has_run_out:
+                    raise RanOut(errno.ENOENT, _RAN_OUT) from error
                 raise
             await self.audit()
         except asyncio.CancelledError:
-            self._was_cancelled = True
+            self.note_timeout()
             raise
         except SwarmboxError as error:
             if not isinstance(error, BadRequest | Conflict | Forbidden | NotFound):
                 self.mark.spoil(error)
             raise
 
+    @contextlib.asynccontextmanager
+    async def changing(self, service: str = "") -> AsyncIterator[AsyncSandbox]:
+        """Surround a call that returns nothing, in place of `calling`."""
+        with contextlib.suppress(RanOut):
+            async with self.calling(service) as sandbox:
+                yield sandbox
+
+    def note_timeout(self) -> None:
+        """A framework's timer has fired, which counted the platform's delays."""
+        self._was_cancelled, self._must_audit_first = True, bool(self._full_cpu_millis)
+
+    def _keeping_time(self) -> contextlib.AbstractAsyncContextManager[None]:
+        async def queued_s() -> float:
+            return (await self.sandbox._inspect()).usage.queued_s
+
+        return (
+            self._timers.watching(queued_s) if self._full_cpu_millis else contextlib.nullcontext()
+        )
+
+    @contextlib.asynccontextmanager
+    async def at_full_request(self) -> AsyncIterator[None]:
+        """For a grader, which must keep its CPU however long it sleeps."""
+        if not self._full_cpu_millis:
+            yield
+            return
+        try:
+            async with self.changing() as sandbox:
+                await sandbox.set_cpu_request(self._full_cpu_millis)
+            yield
+        finally:
+            with contextlib.suppress(SwarmboxError):  # the next call then fails too
+                if not self.mark.error:
+                    await self.sandbox.set_cpu_request(self._idle_cpu_millis)
+
     async def audit(self) -> None:
         """Raise if anything that has befallen the sandbox, in a call or between two, spoils it."""
         if not self.sandbox_id:  # a call in the background has ended with it
             return
         try:
-            details = await self.sandbox._inspect()
-        except SwarmboxError as error:  # no program can end an idle sandbox
+            usage, kills_at_own_limit = await self._look()
+        except SwarmboxError as error:
             self.mark.spoil(error)
             raise
-        usage, lived_s = details.usage, time.monotonic() - self._started_at
+        lived_s = time.monotonic() - self._started_at
         waited_s, allowed_s = self._waited_s, _MAX_WAIT_S
+        if self._must_audit_first:
+            self._must_audit_first = False
+            self._lost_in_queue_s = usage.queued_s - self._timers.made_up_s
+        self._timers.postpone(usage.queued_s)
         if self._was_cancelled:  # a timer has fired, and a stall does not extend a framework's
-            waited_s, allowed_s = waited_s + usage.stalled_s, MAX_FROZEN_S
+            waited_s, allowed_s = waited_s + usage.stalled_s + self._lost_in_queue_s, MAX_FROZEN_S
         if usage.frozen_s > MAX_FROZEN_S:
-            self._lose(f"the platform froze the sandbox for {usage.frozen_s:.1f} s")
+            self._lose("frozen", f"the platform froze the sandbox for {usage.frozen_s:.1f} s")
         elif waited_s > max(allowed_s, _MAX_WAITING_SHARE * lived_s):
-            self._lose(f"the trial waited for the platform for {waited_s:.1f} s of {lived_s:.1f}")
-        elif details.memory_kills and not self._names_memory:
-            self._lose(f"{self._no_memory_limit}, and needed over {MEMORY_WITH_NO_LIMIT_MIB} MiB")
+            why = f"the trial waited for the platform for {waited_s:.1f} s of {lived_s:.1f}"
+            self._lose("starved" if waited_s > 2 * self._waited_s else "waited", why)
+        elif kills_at_own_limit and self._own_memory_limit_mib:
+            why = f"{self._no_memory_limit}, and needed over {self._own_memory_limit_mib} MiB"
+            self._lose("memory", why)
         self.mark.check()
+
+    async def _look(self) -> tuple[Usage, int]:
+        """Return its usage, and its kills at limits on memory that none of its services names.
+
+        Raise if it has ended, unless for want of memory. No program can end it otherwise.
+        """
+        try:
+            details = await self.sandbox._inspect()
+        except Conflict:
+            result = None if self._is_group else await self.sandbox.result()
+            if not (result and result.reason is Reason.OUT_OF_MEMORY):
+                raise
+            check_scorable(result)
+            self.has_run_out = True
+            return result.usage, 1
+        at_tasks = (s.memory_kills for s in details.services if s.name in self._limited_services)
+        return from_usage(details.usage), details.memory_kills - sum(at_tasks)
 
     def check(self, done: Exit) -> None:
         """Raise if a command's outcome spoils the trial."""
@@ -171,65 +354,109 @@ class Trial:
         command: Sequence[str],
         *,
         max_output_bytes: int = MAX_OUTPUT_BYTES,
+        service: str = "",
+        proof_of_success: str = "",
         **options: Unpack[ExecOptions],
     ) -> ExecResult:
-        async with self.calling() as sandbox:
-            done = failure_to_start(command) or await sandbox.exec(
-                command, max_output_bytes=max_output_bytes, **options
-            )
-            self.check(done)
+        """As under Docker, a server that it starts outlives its timeout or its cancellation.
+
+        Unless its adapter knows better, it may be a test runner that only prints its failures.
+        A starved one that exits with 0 is scored if the script `proof_of_success` then does too.
+        """
+        options.setdefault("kill_scope", "process")
+        options.setdefault("output_is_verdict", True)
+        try:
+            async with self.calling(service) as sandbox:
+                done = failure_to_start(command) or await sandbox.exec(
+                    command, max_output_bytes=max_output_bytes, **options
+                )
+                if done.reason is Reason.KILLED:
+                    await self.audit()  # its programs may have ended the sandbox
+                elif done.unscorable == "starved":
+                    await self.audit()  # a cause that a rerun would meet again is the one to name
+                    if not done.exit_code and await _proves(sandbox, proof_of_success):
+                        done = dataclasses.replace(done, unscorable=None)
+                if not self.has_run_out:
+                    self.check(done)
+        except RanOut:
+            stderr = f"swarmbox: {_RAN_OUT}\n".encode()
+            return ExecResult(_KILLED_CODE, Reason.OUT_OF_MEMORY, b"", stderr, False)
         return done
 
     async def upload_file(self, source: Path, target: str) -> None:
-        async with self.calling() as sandbox:
+        self._check_is_whole(source)
+        async with self.changing() as sandbox:
             try:
                 await upload_file(sandbox, source, target, "root")
             except CopyFailed:
-                await _file_by_file.upload_file(sandbox, source, target, "root")
+                await write_into(sandbox, source, target, "root")
 
     async def upload_directory(self, source: Path, target: str) -> None:
-        async with self.calling() as sandbox:
+        self._check_is_whole(source)
+        async with self.changing() as sandbox:
             try:
                 await sandbox.upload(source, target, user="root")
-            except CopyFailed:  # an agent that has broken tar must still be graded
+            except OSError as error:  # an agent that has broken tar must still be graded
+                if not isinstance(error, CopyFailed) and error.errno not in _NO_ROOM:
+                    raise
                 await _file_by_file.upload(sandbox, source, target, "root")
 
-    async def download_file(self, source: str, target: Path) -> None:
-        async with self._downloading(source, target) as sandbox:
-            await download_file(sandbox, source, target, "root", _MAX_DOWNLOAD_BYTES)
+    async def download_file(self, source: str, target: Path, service: str = "") -> None:
+        async with self._downloading(source, target, service) as sandbox:
+            limit = min(
+                max(room_for_download(target), _PROMISED_DOWNLOAD_BYTES), _MAX_DOWNLOAD_BYTES
+            )
+            await download_file(sandbox, source, target, "root", limit)
             self._downloaded_files.add(target)
 
-    async def download_directory(self, source: str, target: Path) -> None:
-        async with self._downloading(source, target) as sandbox:
-            limit = _MAX_DOWNLOAD_BYTES
-            left_out = None
-            # No disk is larger than the limit, so only the agent's sparse files can be.
-            if not await _file_by_file.is_too_large(sandbox, source, "root", limit):
-                with contextlib.suppress(CopyFailed):
-                    left_out = await sandbox.download(source, target, user="root", max_bytes=limit)
-            if left_out is None:
-                left_out = await _file_by_file.download(sandbox, source, target, "root", limit)
+    async def download_directory(
+        self, source: str, target: Path, needed: Collection[str] = (), service: str = ""
+    ) -> None:
+        """No number of other files crowds out a small one that is `needed`, such as a reward."""
+        async with self._downloading(source, target, service) as sandbox:
+            limit = min(room_for_download(target), _MAX_DOWNLOAD_BYTES)
+            try:
+                left_out, was_cut = await _download(sandbox, source, target, limit, needed)
+            except OSError as error:
+                if error.errno not in _NO_ROOM:
+                    raise
+                limit = 0  # others have taken the room meanwhile
+                left_out, was_cut = await _download(sandbox, source, target, limit, needed)
+            if was_cut and limit < _PROMISED_DOWNLOAD_BYTES:
+                self.mark.cut_short[target] = self.sandbox_id
             self._downloaded_directories.add(target)
         if left_out:
             logging.getLogger("swarmbox").warning(
                 "the download of %s left out %d entries, such as %.200r, that are links "
-                "to outside it, special files, unreadable or too large",
+                "to outside it, special files, unreadable, too large or too many",
                 source,
                 len(left_out),
                 left_out[0],
             )
 
+    def _check_is_whole(self, source: Path) -> None:
+        """A grader's sandbox must not lack an agent's files for this machine's want of room."""
+        for path, sandbox_id in self.mark.cut_short.items():
+            if sandbox_id != self.sandbox_id and (
+                source.is_relative_to(path) or path.is_relative_to(source)
+            ):
+                self._lose("download", f"this machine had too little room for all of {path}")
+
     @contextlib.asynccontextmanager
-    async def _downloading(self, source: str, target: Path) -> AsyncIterator[AsyncSandbox]:
+    async def _downloading(
+        self, source: str, target: Path, service: str
+    ) -> AsyncIterator[AsyncSandbox]:
         """Frameworks take a failed download for a file that the agent did not make."""
-        async with self.calling() as sandbox:
+        async with self.calling(service) as sandbox:
             try:
                 yield sandbox
             except OSError as error:
                 if error.errno in CLASHES and self._has_shaped(target):
                     raise CopyFailed(f"an earlier download is in the way: {error}") from error
                 if not isinstance(error, CopyFailed):
-                    self._lose(f"{source} could not be copied out of the sandbox: {error}")
+                    self._lose(
+                        "download", f"{source} could not be copied out of the sandbox: {error}"
+                    )
                 raise
 
     def _has_shaped(self, path: Path) -> bool:
@@ -241,8 +468,29 @@ class Trial:
     def _waited_s(self) -> float:
         return self._waited_before_s + (self._client._transport.waited_s if self._client else 0)
 
-    def _lose(self, why: str) -> None:
-        self.mark.spoil(SandboxLost(why))
+    def _lose(self, cause: str, why: str) -> None:
+        self.mark.spoil(spoiled(cause, why))
+
+
+async def _proves(sandbox: AsyncSandbox, script: str) -> bool:
+    return bool(script) and (await sandbox.exec(["sh", "-c", script], timeout_s=_PROOF_S)).ok
+
+
+def _login_for(image: str) -> tuple[str, str] | None:
+    if not registry_of(image) or "SWARMBOX_REGISTRY_USER" not in os.environ:
+        return None
+    return os.environ["SWARMBOX_REGISTRY_USER"], os.environ.get("SWARMBOX_REGISTRY_PASSWORD", "")
+
+
+async def _download(
+    sandbox: AsyncSandbox, source: str, target: Path, max_bytes: int, needed: Collection[str]
+) -> tuple[list[str], bool]:
+    """Return the names that were left out, and whether any was for want of room."""
+    if not await _file_by_file.is_too_large(sandbox, source, "root", max_bytes):
+        with contextlib.suppress(CopyFailed):
+            tree = source.rstrip("/") + "/"  # and not a file that has taken its place
+            return await sandbox.download(tree, target, user="root", max_bytes=max_bytes), False
+    return await _file_by_file.download(sandbox, source, target, "root", max_bytes, needed)
 
 
 def as_text(done: ExecResult) -> tuple[int, str, str]:

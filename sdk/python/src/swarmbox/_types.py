@@ -1,10 +1,12 @@
 """What a trainer sends and gets back, and how each appears on the wire."""
 
+import os
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field
 from enum import StrEnum
 from typing import Literal
 
+from ._group import Group
 from ._proto import api_pb2 as pb
 
 TRY_LABEL = "swarmbox.try"
@@ -12,6 +14,11 @@ TRY_LABEL = "swarmbox.try"
 
 MAX_FROZEN_S = 0.8
 """In a longer stop, a program's own timers may fire."""
+
+
+def default_isolation() -> str:
+    """Return that of every job, sandbox and build that names none."""
+    return os.environ.get("SWARMBOX_ISOLATION", "")
 
 
 class State(StrEnum):
@@ -73,6 +80,8 @@ class Job:
     """The most CPU that it can use. Default 1000."""
     cpu_request_millis: int = 0
     """The CPU that is reserved for it. Default `cpu_millis`."""
+    full_cpu_request_millis: int = 0
+    """What is reserved for it while an `exec` runs, which waits in turn for that."""
     memory_mib: int = 0
     """The most memory that it can use. Default 512."""
     memory_request_mib: int = 0
@@ -88,13 +97,15 @@ class Job:
     image: str = ""
     """An OCI image to run in. With an empty `command`, the image's own is run."""
     registry_auth: tuple[str, str] | None = field(default=None, repr=False)
-    """A username and a password for the image's registry."""
+    """A username and a password for the image's registry. Default: what `docker login` saved."""
     user: str = ""
     """Whom to run as, in place of the image's user."""
     disk_mib: int = 0
     """The quota for what is written to the image. Default 4096."""
     disk_request_mib: int = 0
     """The disk that is reserved for it. Default `disk_mib`."""
+    isolation: str = ""
+    """With "gvisor" it has a kernel of its own. Default: SWARMBOX_ISOLATION, or else the host's."""
     whole_image: bool = False
     """Start only once the worker has all of the image, so that no read waits for the network."""
     snapshot_at_exit: bool = False
@@ -110,8 +121,14 @@ class Job:
     """The HOST:PORT destinations that it may connect to. By default it has no network."""
     preload: Sequence[str] = ()
     """Modules that workers may keep imported, for a command that begins with `python3`."""
+    output_is_verdict: bool = False
+    """Set it if you grade its output or files. A delay that may have fired its own timers then
+    makes it unscorable, even if it exits with 0."""
     priority: int = 0
     """From 0 to 9: a higher one gets its tenant's room first. Default: its run's."""
+    group: Group | None = None
+    """Services to run together, in place of `image`. The limits are then each one's defaults. The
+    command, if any, is the main one's, and so is the outcome. With `idle` the group outlives it."""
 
 
 @dataclass(slots=True, unsafe_hash=True)
@@ -126,6 +143,8 @@ class Usage:
     """The longest time for which the platform stopped its processes."""
     starved: bool = False
     """It was stalled so much that its own timers may have fired."""
+    queued_s: float = 0
+    """How long a command waited for its sandbox's full CPU request, before it began."""
 
 
 @dataclass(slots=True, unsafe_hash=True)
@@ -182,6 +201,9 @@ class CommandRecord:
     exit: Exit | None
     """None if it was running when its sandbox ended."""
     last_output: bytes
+    """Up to 2 KiB, of both streams together."""
+    output_dropped: bool = False
+    """Its output was left out, to make room for later commands."""
 
 
 @dataclass(slots=True)
@@ -203,9 +225,11 @@ class Result(ExecResult):
     """The first destinations that `allow_network` kept it from."""
     worker: str = ""
     commands: Sequence[CommandRecord] = ()
-    """Up to 32: the last 16, and earlier ones, with failures preferred."""
+    """Within 128 KiB. Beyond that, old successes lose their output and then their place."""
     cold_reason: str = field(default="", compare=False)
     """Why a job with `preload` started a new interpreter all the same."""
+    services: Mapping[str, ExecResult] = field(default_factory=dict)
+    """How each of a group's that started ended, with the first 64 KiB that the others printed."""
 
 
 LossCause = Literal[
@@ -265,7 +289,14 @@ def to_argv(command: Sequence[str]) -> Sequence[str]:
 
 
 def from_usage(usage: pb.Usage) -> Usage:
-    return Usage(usage.cpu_s, usage.peak_memory_mib, usage.stalled_s, usage.frozen_s, usage.starved)
+    return Usage(
+        usage.cpu_s,
+        usage.peak_memory_mib,
+        usage.stalled_s,
+        usage.frozen_s,
+        usage.starved,
+        usage.queued_s,
+    )
 
 
 @dataclass(slots=True)
@@ -297,7 +328,21 @@ def from_exit(ending: pb.ExecEvent.Exit) -> Exit:
 
 def _from_record(record: pb.CommandRecord) -> CommandRecord:
     ending = from_exit(record.exit) if record.HasField("exit") else None
-    return CommandRecord(record.number, list(record.command), ending, record.last_output)
+    output = record.last_output
+    return CommandRecord(record.number, list(record.command), ending, output, record.output_dropped)
+
+
+def from_service(service: pb.ServiceStatus) -> ExecResult:
+    end = service.exit
+    return ExecResult(
+        end.exit_code,
+        REASONS[end.reason],
+        service.stdout,
+        service.stderr,
+        service.truncated,
+        usage=from_usage(end.usage),
+        unscorable=spoiled_by(end),
+    )
 
 
 def from_result(result: pb.Result, key: str) -> Result:
@@ -320,6 +365,7 @@ def from_result(result: pb.Result, key: str) -> Result:
         refused_destinations=tuple(result.refused_destinations),
         worker=result.worker,
         cold_reason=result.cold_reason,
+        services={s.name: from_service(s) for s in result.services if s.HasField("exit")},
         commands=tuple(map(_from_record, result.commands)),
         usage=from_usage(result.usage),
         unscorable=spoiled_by(result),

@@ -10,10 +10,10 @@ import threading
 import traceback
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
 from minisweagent.exceptions import Submitted
-from pydantic import BaseModel, Field
+from pydantic import BaseModel, Field, field_validator
 
 from ._blocking import Sandbox, _Block
 from ._errors import SandboxLost
@@ -44,14 +44,33 @@ class SwarmboxEnvironmentConfig(BaseModel, extra="forbid"):
     sandbox_timeout_s: float = 0
     """In place of `container_timeout`."""
     allow_network: list[str] = []
-    run_args: list[Literal["--rm"]] = []
+    run_args: list[str] = []
+    """Of Docker's, only `--rm` and `--entrypoint`."""
     pull_timeout: int = 0
     """It has no effect, since a sandbox waits for its image for as long as that takes."""
+
+    @field_validator("run_args")
+    @classmethod
+    def _check_run_args(cls, run_args: list[str]) -> list[str]:
+        _entrypoint_in(run_args)
+        return run_args
 
     @property
     def lifetime_s(self) -> float:
         time = self.container_timeout
         return self.sandbox_timeout_s or float(time.rstrip("smhd")) * _SECONDS.get(time[-1], 1)
+
+
+def _entrypoint_in(run_args: list[str]) -> list[str] | None:
+    entrypoint, words = None, iter(run_args)
+    for word in words:
+        if word.startswith("--entrypoint="):
+            entrypoint = [word.partition("=")[2]]
+        elif word == "--entrypoint" and (program := next(words, None)) is not None:
+            entrypoint = [program]
+        elif word != "--rm":
+            raise ValueError(f"Swarmbox serves only --rm and --entrypoint PROGRAM, not {word!r}")
+    return entrypoint
 
 
 class _Predictions:
@@ -113,7 +132,7 @@ class SwarmboxEnvironment:
         self._block = _Block[Trial]._of(self._trial).__enter__()
         try:
             self.sandbox = Sandbox._of(wait(self._trial.start(job, config.cwd)))
-            self.sandbox.run_entrypoint()
+            self.sandbox.run_entrypoint(_entrypoint_in(config.run_args))
         except BaseException as error:
             self._trial.mark.spoil(SandboxLost(f"the sandbox did not start: {error}"))
             self.cleanup()
@@ -125,7 +144,8 @@ class SwarmboxEnvironment:
         timeout = timeout or self.config.timeout
         # The agent expects stdout and stderr as one.
         command = ["sh", "-c", 'exec "$@" 2>&1', "sh", *self.config.interpreter, action["command"]]
-        done = wait(self._trial.exec(command, cwd=cwd or self.config.cwd, timeout_s=timeout))
+        cwd = cwd or self.config.cwd  # its patch is graded elsewhere
+        done = wait(self._trial.exec(command, cwd=cwd, timeout_s=timeout, output_is_verdict=False))
         output = (done.stdout + done.stderr).decode(errors="replace")
         first_line, _, rest = output.lstrip().partition("\n")
         if done.ok and not done.truncated and first_line.strip() == _SUBMIT:

@@ -48,6 +48,7 @@ class SwarmboxProvider:
         job = Job(
             [],
             image=spec.image,
+            whole_image=True,  # any command may be a grader, which a wait for the image would spoil
             env=spec.env,
             labels=spec.metadata,
             cpu_millis=round(1000 * (size.cpu or 0)),

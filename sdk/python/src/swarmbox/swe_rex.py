@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
-import os
 import secrets
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -17,9 +17,10 @@ from swerex.exceptions import DeploymentNotStartedError
 from swerex.runtime.abstract import IsAliveResponse
 from swerex.runtime.remote import RemoteRuntime
 
-from ._errors import Conflict, SandboxLost, SwarmboxError
+from ._errors import Conflict, SwarmboxError, spoiled
 from ._port_route import PortRoute
 from ._sandbox import AsyncSandbox
+from ._saved import read_token
 from ._trial import Trial
 from ._types import Job
 
@@ -28,6 +29,7 @@ _POLL_S = 0.05
 # The server logs each request, and would wait if nobody read that.
 _SERVE = f'"$@" --host 127.0.0.1 --port {_PORT} --auth-token "$0" 2>&1 | tail -c 2000'
 _EXIT_AS_TOLD = 'read -r code; exit "$code"'
+_LONGEST_S = 7 * 24 * 3600  # a command that has a timeout keeps its full CPU request for longer
 
 
 class SwarmboxDeployment(AbstractDeployment):  # type: ignore[misc]
@@ -69,7 +71,9 @@ class SwarmboxDeployment(AbstractDeployment):  # type: ignore[misc]
     async def start(self) -> None:
         try:
             self._hooks.on_custom_step("Starting the sandbox")
-            await self._trial.start(self._job, None)
+            # Any command may be a grader, which a wait for the image would spoil.
+            job = dataclasses.replace(self._job, whole_image=bool(self._job.image))
+            await self._trial.start(job, None)
             self._hooks.on_custom_step("Starting runtime")
             async with asyncio.timeout(self._startup_timeout_s):
                 self._runtime = await self._serve()
@@ -104,7 +108,7 @@ class _Runtime(RemoteRuntime):  # type: ignore[misc]
 
     @property
     def _headers(self) -> dict[str, str]:
-        token = os.environ.get("SWARMBOX_TOKEN", "").strip()
+        token = read_token()
         return {**super()._headers, **({"Swarmbox-Token": token} if token else {})}
 
     async def is_alive(self, *, timeout: float | None = None) -> IsAliveResponse:  # noqa: ASYNC109
@@ -123,7 +127,12 @@ class _Runtime(RemoteRuntime):  # type: ignore[misc]
     async def _call(self, request: Callable[[], Awaitable[Any]]) -> Any:
         """The server keeps its own timers. The worker judges a command that ends alike."""
         async with self._trial.calling() as sandbox:
-            beside = await sandbox.spawn(["sh", "-c", _EXIT_AS_TOLD], open_stdin=True)
+            beside = await sandbox.spawn(
+                ["sh", "-c", _EXIT_AS_TOLD],
+                open_stdin=True,
+                timeout_s=_LONGEST_S,
+                output_is_verdict=True,
+            )
             failed = True
             try:
                 response = await self._send(sandbox, request)
@@ -154,7 +163,9 @@ class _Runtime(RemoteRuntime):  # type: ignore[misc]
                 or await route.is_broken()
                 or (was_cut and not await self._server_has_ended(sandbox))
             ):
-                why = SandboxLost(f"the platform broke a request to SWE-ReX's server: {error}")
+                why = spoiled(
+                    "waited", f"the platform broke a request to SWE-ReX's server: {error}"
+                )
                 self._trial.mark.spoil(why)
                 raise why from error
             raise

@@ -11,7 +11,7 @@ import posixpath
 import re
 import signal
 import weakref
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -100,7 +100,7 @@ class SwarmboxBackend(RuntimeBackend):  # type: ignore[misc]
         self, routes: list[str] | None, network: NetworkPolicyConfig | None = None
     ) -> None:
         policy = NetworkPolicyConfig() if routes is None else network or self.config
-        self._rollouts.update(r for r in LIVE if r.runtime and r.runtime.backend is self)
+        self._note_rollouts()
         outward = await self._outward(routes or [])
         rules = self._destinations(policy) + [rule for route in outward for rule in _rules(route)]
         async with _calling(self._trial) as sandbox:
@@ -111,8 +111,8 @@ class SwarmboxBackend(RuntimeBackend):  # type: ignore[misc]
         if not any(urlsplit(route).hostname in _LOOPBACK for route in routes):
             return routes
         with _as_sandbox_error():
-            table = (await self._trial.exec(["cat", "/proc/net/tcp"])).stdout.decode()
-        ports = {int(port, 16) for port in _LISTENING_PORT.findall(table)}
+            table = await self._trial.exec(["cat", "/proc/net/tcp"], output_is_verdict=False)
+        ports = {int(port, 16) for port in _LISTENING_PORT.findall(table.stdout.decode())}
         urls = map(urlsplit, routes)
         return [u.geturl() for u in urls if not (u.hostname in _LOOPBACK and u.port in ports)]
 
@@ -120,7 +120,8 @@ class SwarmboxBackend(RuntimeBackend):  # type: ignore[misc]
         async with _calling(self._trial) as sandbox:
             options = self._options(runtime, env)
             command = await sandbox.spawn(argv, open_stdin=True, **options)
-        return _Process(self._trial, command)
+        is_grader = options["output_is_verdict"]
+        return _Process(self._trial, command, lambda: not is_grader and self._agent_is_done())
 
     async def run(self, runtime: Runtime, argv: list[str], env: dict[str, str]) -> ProgramResult:
         with _as_sandbox_error():
@@ -132,6 +133,7 @@ class SwarmboxBackend(RuntimeBackend):  # type: ignore[misc]
         stdout, stderr = bytearray(), bytearray()
         async with _reading(self._trial) as sandbox:
             options = self._options(runtime, {})
+            options["output_is_verdict"] = False
             async for event in sandbox.stream([*command, "--", path], **options):
                 if isinstance(event, Output):
                     stdout += event.stdout
@@ -143,9 +145,10 @@ class SwarmboxBackend(RuntimeBackend):  # type: ignore[misc]
         return bytes(stdout)
 
     async def write(self, runtime: Runtime, path: str, data: bytes) -> None:
-        async with _calling(self._trial) as sandbox:
-            path = posixpath.join(self.config.workdir or "", path)
-            await sandbox.write_file(path, data, user=runtime.user or "")
+        with _as_sandbox_error():
+            async with self._trial.changing() as sandbox:
+                path = posixpath.join(self.config.workdir or "", path)
+                await sandbox.write_file(path, data, user=runtime.user or "")
 
     async def teardown(self) -> None:
         """A reward that comes from the trace alone has had no call by which to fail."""
@@ -163,8 +166,24 @@ class SwarmboxBackend(RuntimeBackend):  # type: ignore[misc]
                 client.attach(self._trial.sandbox_id).kill()
 
     def _options(self, runtime: Runtime, env: dict[str, str]) -> ExecOptions:
-        cwd = self.config.workdir or ""
-        return {"cwd": cwd, "env": runtime.process_env(env), "user": runtime.user or ""}
+        return {
+            "cwd": self.config.workdir or "",
+            "env": runtime.process_env(env),
+            "user": runtime.user or "",
+            "output_is_verdict": self._may_be_grading(),
+        }
+
+    def _note_rollouts(self) -> None:
+        self._rollouts.update(r for r in LIVE if r.runtime and r.runtime.backend is self)
+
+    def _agent_is_done(self) -> bool:
+        return not any(rollout in LIVE for rollout in self._rollouts)
+
+    def _may_be_grading(self) -> bool:
+        """A separate grader's sandbox has no rollout."""
+        if not self._rollouts:
+            self._note_rollouts()
+        return not self._rollouts or not all(map(_is_setting_up_or_acting, self._rollouts))
 
     def _destinations(self, policy: NetworkPolicyConfig) -> list[str]:
         if "*" not in policy.allow:
@@ -177,8 +196,9 @@ class SwarmboxBackend(RuntimeBackend):  # type: ignore[misc]
 class _Process(RuntimeProcess):  # type: ignore[misc]
     """Follows a command from its start, so that either stream can be read alone, or neither."""
 
-    def __init__(self, trial: Trial, command: AsyncCommand) -> None:
-        self._trial, self._command = trial, command
+    def __init__(self, trial: Trial, command: AsyncCommand, is_spent: Callable[[], bool]) -> None:
+        """Once a server `is_spent`, a SIGTERM is verifiers' own clean-up, and no failure."""
+        self._trial, self._command, self._is_spent = trial, command, is_spent
         self._unread = asyncio.Queue[bytes](), asyncio.Queue[bytes]()
         self._unread_bytes, self._was_signalled = 0, False
         self._was_read = asyncio.Event()
@@ -214,7 +234,8 @@ class _Process(RuntimeProcess):  # type: ignore[misc]
                 async with contextlib.aclosing(self._command.output()) as events:
                     while isinstance(event := await anext(events), Output):
                         await self._keep(event)
-                if not self._was_signalled:
+                is_cleared_away = event.exit_code == 128 + signal.SIGTERM and self._is_spent()
+                if not (self._was_signalled or is_cleared_away):
                     self._trial.check(event)
                 return event.exit_code
         finally:
@@ -236,6 +257,12 @@ class _Process(RuntimeProcess):  # type: ignore[misc]
             self._was_read.set()
             yield piece
         await self.wait()  # a loss must not pass for the end of the output
+
+
+def _is_setting_up_or_acting(rollout: Any) -> bool:
+    """An environment can also grade between its agent's turns."""
+    has_turn = getattr(rollout, "_segment_start", None) is not None
+    return rollout in LIVE and (has_turn or not rollout.trace.timing.agent.start)
 
 
 def _rules(host_or_url: str) -> list[str]:

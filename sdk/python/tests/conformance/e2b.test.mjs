@@ -96,6 +96,6 @@ test("pause and resume", async (t) => {
 
 test("what is not served says so", async (t) => {
   const box = await create(t);
-  await assert.rejects(box.getMetrics(), /not served by Swarmbox/);
+  assert.equal((await box.getMetrics())[0].memTotal, 512 << 20);
   await assert.rejects(box.files.watchDir(".", () => {}), /not served by Swarmbox/);
 });

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import datetime
 import io
 import json
 import os
@@ -15,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import e2b
+import httpx
 import pytest
 
 from ..cluster import REPOSITORY, Cluster, eventually, proxied, up
@@ -426,10 +428,19 @@ def test_pause_and_resume(box: e2b.Sandbox) -> None:
     assert resumed.is_running() and resumed.commands.run(f"kill -0 {server.pid}").exit_code == 0
 
 
+def test_metrics_are_those_of_the_present(box: e2b.Sandbox) -> None:
+    spin = "held = b'x' * (100 << 20); open('/tmp/held', 'w')\nwhile True: pass"
+    box.commands.run(f'python3 -c "{spin}"', background=True)
+    box.commands.run("until [ -e /tmp/held ]; do sleep 0.02; done")
+    [now] = box.get_metrics()
+    assert (now.cpu_count, now.mem_total) == (1, 512 << 20)
+    assert 100 << 20 < now.mem_used < 150 << 20 and 0 < now.cpu_used_pct <= 100
+    assert box.get_metrics(end=now.timestamp - datetime.timedelta(minutes=1)) == []
+
+
 def test_what_is_not_served_says_so(box: e2b.Sandbox) -> None:
     for call in (
         lambda: box.pause(keep_memory=False),
-        box.get_metrics,
         lambda: box.create_snapshot("named"),
         lambda: box.files.watch_dir("."),
         lambda: e2b.Sandbox.create(lifecycle={"on_timeout": "pause"}),
@@ -530,3 +541,63 @@ def test_silence_just_before_a_deadline_is_no_timeout() -> None:
         with pytest.raises(e2b.SandboxException) as raised:
             command.wait()
         assert type(raised.value) is e2b.SandboxException
+
+
+def test_writes_through_a_link_keep_their_order(box: e2b.Sandbox) -> None:
+    box.commands.run("mkdir /tmp/real; ln -s real /tmp/link")
+    for _ in range(5):
+        box.files.write_files(
+            [
+                {"path": "/tmp/real/file", "data": "a" * 3_000_000},
+                {"path": "/tmp/link/file", "data": "b"},
+            ]
+        )
+        assert len(box.files.read("/tmp/real/file")) == 1
+
+
+def test_a_server_outlives_the_command_that_started_it(box: e2b.Sandbox) -> None:
+    starter = box.commands.run("nohup sleep 601 >/dev/null & echo $! >pid; wait", background=True)
+    box.commands.run("until [ -s pid ]; do sleep 0.05; done")
+    starter.kill()
+    eventually(lambda: not box.commands.list())
+    box.commands.run("kill -0 $(cat pid)")
+
+
+def test_a_full_cluster_says_so_once() -> None:
+    with (
+        up("--workers=1", "--slots=1") as cluster,
+        proxied("--dir", str(cluster.directory), "--retry-for=3s") as variables,
+    ):
+        url = variables["E2B_API_URL"]
+        e2b.Sandbox.create(api_url=url, sandbox_url=url)
+        with pytest.raises(e2b.RateLimitException, match="room"):
+            e2b.Sandbox.create(api_url=url, sandbox_url=url, request_timeout=30, retries=1000)
+
+
+def test_the_code_interpreter_is_told_that_it_is_not_served(box: e2b.Sandbox) -> None:
+    headers = {"E2b-Sandbox-Id": box.sandbox_id, "E2b-Sandbox-Port": "49999"}
+    answer = httpx.post(f"{os.environ['E2B_SANDBOX_URL']}/execute", headers=headers)
+    assert answer.status_code == 501 and "not served" in answer.text
+
+
+def test_a_packed_cluster_holds_more_sandboxes_than_cores(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SWARMBOX_PACK", "4")
+    with up("--workers=1", "--cpu-millis=1200") as cluster, ThreadPoolExecutor(4) as pool:
+        url = cluster.url
+        boxes = [e2b.Sandbox.create(api_url=url, sandbox_url=url) for _ in range(4)]
+        spans = pool.map(
+            lambda b: b.commands.run("date +%s%N; sleep 0.1; date +%s%N").stdout, boxes
+        )
+        times = "".join(sorted(spans)).split()
+    assert len(times) == 8
+    assert times == sorted(times)
+
+
+def test_a_delayed_command_that_exits_with_0_is_not_scored(box: e2b.Sandbox) -> None:
+    runner = box.commands.run("mkfifo go; read -r _ <go; exit 0", background=True)
+    box.commands.run("until [ -p go ]; do sleep 0.01; done")
+    box.pause()
+    time.sleep(0.15)
+    e2b.Sandbox.connect(box.sandbox_id).commands.run("echo >go")
+    with pytest.raises(e2b.SandboxException, match="says nothing about it"):
+        runner.wait()

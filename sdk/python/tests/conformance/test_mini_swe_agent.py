@@ -119,3 +119,33 @@ def test_it_fixes_the_bug_though_schedulers_are_killed(registry: str, tmp_path: 
     assert "before: FAILED" in said and said.endswith("Submitted, and after: OK\n")
     assert said.count("killed scheduler") == 2
     assert (said.count("editing\n"), said.count("if key in self:")) == (1, 3), "it ran twice"
+
+
+@pytest.mark.parametrize(
+    ("tag", "entrypoint", "run_args"),
+    [
+        ("bash", ["/bin/bash"], []),
+        ("sh-c", ["/usr/bin/env", "sh", "-c"], []),
+        ("python", ["python3"], ["--rm", "--entrypoint", ""]),
+        ("python-too", ["python3"], ["--entrypoint="]),
+    ],
+)
+def test_an_entrypoint_is_left_out_if_it_is_a_shell_or_is_cleared(
+    cluster: Cluster,
+    registry: str,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    tag: str,
+    entrypoint: list[str],
+    run_args: list[str],
+) -> None:
+    monkeypatch.setenv("SWARMBOX_URL", ",".join(cluster.urls))
+    monkeypatch.setenv("MSWEA_GLOBAL_CONFIG_DIR", str(tmp_path))
+    from swarmbox.mini_swe_agent import SwarmboxEnvironment
+
+    image = extend_debian(registry, f"enters-{tag}", {}, Entrypoint=entrypoint)
+    box = SwarmboxEnvironment(image=image, run_args=run_args)
+    try:
+        assert box.execute({"command": "echo hi"})["output"] == "hi\n"
+    finally:
+        box.cleanup()

@@ -136,3 +136,49 @@ def test_a_call_outlasts_a_dead_scheduler_a_dead_worker_and_verls_own_timeout() 
         status, answer = waiting.result()
         assert (status, answer["status"]) == (200, "Success")
         assert answer["run_result"]["stdout"] == "done\n" and answer["executor_pod_name"] != victim
+
+
+def test_input_and_output_that_fit_no_create_or_result(url: str) -> None:
+    large = "1\n" * (9 << 20)
+    content = base64.b64encode(large.encode()).decode()
+    _, answer = post(url, "import sys; print(len(sys.stdin.read()))", stdin=large)
+    assert (answer["status"], answer["run_result"]["stdout"]) == ("Success", f"{len(large)}\n")
+    _, answer = post(url, f"print('1\\n' * {9 << 20}, end='')")
+    assert answer["status"] == "Success" and answer["run_result"]["stdout"] == large
+    files, names = {"data/in": content}, ["out", "missing"]
+    _, answer = post(url, "mv data/in out", language="bash", files=files, fetch_files=names)
+    assert answer["status"] == "Success" and answer["files"] == {"out": content}
+    many = {f"f{n}": "" for n in range(1100)}
+    _, answer = post(url, "ls f* | wc -l", language="bash", files=many)
+    assert answer["run_result"]["stdout"] == "1100\n"
+
+
+@pytest.mark.parametrize(
+    ("code", "run_status", "message"),
+    [
+        ("exit(3)", "Finished", ""),
+        ("import time; time.sleep(60)", "TimeLimitExceeded", ""),
+        ("b'x' * (200 << 20)", "Finished", "the program ran out of memory"),
+    ],
+)
+def test_code_with_a_large_input_still_fails(
+    url: str, code: str, run_status: str, message: str
+) -> None:
+    _, answer = post(url, code, stdin="1" * (17 << 20), run_timeout=3, memory_limit_MB=64)
+    got = answer["status"], answer["run_result"]["status"], answer["message"]
+    assert got == ("Failed", run_status, message)
+
+
+@pytest.mark.parametrize("file_mib", [11, 90])
+def test_files_take_none_of_the_codes_memory(url: str, file_mib: int) -> None:
+    files = {"f": base64.b64encode(b"x" * (file_mib << 20)).decode()}
+    size = "import os; print(os.path.getsize('f') >> 20)"
+    _, answer = post(url, size, files=files, memory_limit_MB=20)
+    assert (answer["status"], answer["run_result"]["stdout"]) == ("Success", f"{file_mib}\n")
+    _, answer = post(url, "b'x' * (60 << 20)", files=files, memory_limit_MB=20)
+    assert (answer["status"], answer["message"]) == ("Failed", "the program ran out of memory")
+
+
+def test_input_past_the_limit_is_told_the_limit(url: str) -> None:
+    status, answer = post(url, "pass", stdin="1" * (101 << 20))
+    assert status == 422 and "100 MiB" in answer["message"]

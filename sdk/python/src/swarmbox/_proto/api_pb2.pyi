@@ -69,6 +69,28 @@ class Eviction(_message.Message):
     usage: Usage
     def __init__(self, short_of: _Optional[_Union[Supply, str]] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ...) -> None: ...
 
+class Notice(_message.Message):
+    __slots__ = ("outcome", "snapshot", "network_was_set")
+    class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        outcome_unspecified: _ClassVar[Notice.Outcome]
+        saved: _ClassVar[Notice.Outcome]
+        no_time: _ClassVar[Notice.Outcome]
+        no_image: _ClassVar[Notice.Outcome]
+        failed: _ClassVar[Notice.Outcome]
+    outcome_unspecified: Notice.Outcome
+    saved: Notice.Outcome
+    no_time: Notice.Outcome
+    no_image: Notice.Outcome
+    failed: Notice.Outcome
+    OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    NETWORK_WAS_SET_FIELD_NUMBER: _ClassVar[int]
+    outcome: Notice.Outcome
+    snapshot: str
+    network_was_set: bool
+    def __init__(self, outcome: _Optional[_Union[Notice.Outcome, str]] = ..., snapshot: _Optional[str] = ..., network_was_set: bool = ...) -> None: ...
+
 class Error(_message.Message):
     __slots__ = ("code", "message", "retryable", "retry_after_s", "cursor", "image", "object_failing", "scheduler_time_us")
     class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
@@ -114,17 +136,21 @@ class Error(_message.Message):
     def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., retryable: bool = ..., retry_after_s: _Optional[float] = ..., cursor: _Optional[str] = ..., image: _Optional[_Union[Image, _Mapping]] = ..., object_failing: bool = ..., scheduler_time_us: _Optional[int] = ...) -> None: ...
 
 class File(_message.Message):
-    __slots__ = ("path", "content", "executable")
+    __slots__ = ("path", "content", "executable", "size", "identity")
     PATH_FIELD_NUMBER: _ClassVar[int]
     CONTENT_FIELD_NUMBER: _ClassVar[int]
     EXECUTABLE_FIELD_NUMBER: _ClassVar[int]
+    SIZE_FIELD_NUMBER: _ClassVar[int]
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
     path: str
     content: bytes
     executable: bool
-    def __init__(self, path: _Optional[str] = ..., content: _Optional[bytes] = ..., executable: bool = ...) -> None: ...
+    size: int
+    identity: int
+    def __init__(self, path: _Optional[str] = ..., content: _Optional[bytes] = ..., executable: bool = ..., size: _Optional[int] = ..., identity: _Optional[int] = ...) -> None: ...
 
 class CreateRequest(_message.Message):
-    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root", "tag", "idle", "allow_network", "image", "registry_auth", "after_pull", "user", "disk_mib", "snapshot_at_exit", "snapshot_keep_s", "pinned_image", "whole_image", "first_attempt", "cpu_request_millis", "disk_request_mib", "max_processes", "memory_request_mib", "cpu_time_s", "preload", "priority", "date")
+    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root", "tag", "idle", "allow_network", "image", "registry_auth", "after_pull", "user", "disk_mib", "snapshot_at_exit", "snapshot_keep_s", "pinned_image", "whole_image", "first_attempt", "cpu_request_millis", "full_cpu_request_millis", "disk_request_mib", "max_processes", "memory_request_mib", "cpu_time_s", "preload", "priority", "date", "output_is_verdict", "group", "isolation", "required_isolation")
     class EnvEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -167,6 +193,7 @@ class CreateRequest(_message.Message):
     WHOLE_IMAGE_FIELD_NUMBER: _ClassVar[int]
     FIRST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     CPU_REQUEST_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    FULL_CPU_REQUEST_MILLIS_FIELD_NUMBER: _ClassVar[int]
     DISK_REQUEST_MIB_FIELD_NUMBER: _ClassVar[int]
     MAX_PROCESSES_FIELD_NUMBER: _ClassVar[int]
     MEMORY_REQUEST_MIB_FIELD_NUMBER: _ClassVar[int]
@@ -174,6 +201,10 @@ class CreateRequest(_message.Message):
     PRELOAD_FIELD_NUMBER: _ClassVar[int]
     PRIORITY_FIELD_NUMBER: _ClassVar[int]
     DATE_FIELD_NUMBER: _ClassVar[int]
+    OUTPUT_IS_VERDICT_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    ISOLATION_FIELD_NUMBER: _ClassVar[int]
+    REQUIRED_ISOLATION_FIELD_NUMBER: _ClassVar[int]
     run: str
     key: str
     command: _containers.RepeatedScalarFieldContainer[str]
@@ -202,6 +233,7 @@ class CreateRequest(_message.Message):
     whole_image: bool
     first_attempt: bool
     cpu_request_millis: int
+    full_cpu_request_millis: int
     disk_request_mib: int
     max_processes: int
     memory_request_mib: int
@@ -209,17 +241,232 @@ class CreateRequest(_message.Message):
     preload: _containers.RepeatedScalarFieldContainer[str]
     priority: int
     date: Date
-    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ..., tag: _Optional[bytes] = ..., idle: bool = ..., allow_network: _Optional[_Iterable[str]] = ..., image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., after_pull: _Optional[_Union[Pull, _Mapping]] = ..., user: _Optional[str] = ..., disk_mib: _Optional[int] = ..., snapshot_at_exit: bool = ..., snapshot_keep_s: _Optional[float] = ..., pinned_image: _Optional[bytes] = ..., whole_image: bool = ..., first_attempt: bool = ..., cpu_request_millis: _Optional[int] = ..., disk_request_mib: _Optional[int] = ..., max_processes: _Optional[int] = ..., memory_request_mib: _Optional[int] = ..., cpu_time_s: _Optional[float] = ..., preload: _Optional[_Iterable[str]] = ..., priority: _Optional[int] = ..., date: _Optional[_Union[Date, _Mapping]] = ...) -> None: ...
+    output_is_verdict: bool
+    group: Group
+    isolation: str
+    required_isolation: str
+    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ..., tag: _Optional[bytes] = ..., idle: bool = ..., allow_network: _Optional[_Iterable[str]] = ..., image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., after_pull: _Optional[_Union[Pull, _Mapping]] = ..., user: _Optional[str] = ..., disk_mib: _Optional[int] = ..., snapshot_at_exit: bool = ..., snapshot_keep_s: _Optional[float] = ..., pinned_image: _Optional[bytes] = ..., whole_image: bool = ..., first_attempt: bool = ..., cpu_request_millis: _Optional[int] = ..., full_cpu_request_millis: _Optional[int] = ..., disk_request_mib: _Optional[int] = ..., max_processes: _Optional[int] = ..., memory_request_mib: _Optional[int] = ..., cpu_time_s: _Optional[float] = ..., preload: _Optional[_Iterable[str]] = ..., priority: _Optional[int] = ..., date: _Optional[_Union[Date, _Mapping]] = ..., output_is_verdict: bool = ..., group: _Optional[_Union[Group, _Mapping]] = ..., isolation: _Optional[str] = ..., required_isolation: _Optional[str] = ...) -> None: ...
+
+class Group(_message.Message):
+    __slots__ = ("services", "volumes", "volumes_mib")
+    SERVICES_FIELD_NUMBER: _ClassVar[int]
+    VOLUMES_FIELD_NUMBER: _ClassVar[int]
+    VOLUMES_MIB_FIELD_NUMBER: _ClassVar[int]
+    services: _containers.RepeatedCompositeFieldContainer[Service]
+    volumes: _containers.RepeatedCompositeFieldContainer[Volume]
+    volumes_mib: int
+    def __init__(self, services: _Optional[_Iterable[_Union[Service, _Mapping]]] = ..., volumes: _Optional[_Iterable[_Union[Volume, _Mapping]]] = ..., volumes_mib: _Optional[int] = ...) -> None: ...
+
+class Service(_message.Message):
+    __slots__ = ("name", "image", "registry_auth", "after_pull", "pinned_image", "entrypoint", "command", "idle", "env", "user", "working_dir", "cpu_millis", "cpu_request_millis", "memory_mib", "memory_request_mib", "disk_mib", "disk_request_mib", "max_processes", "networks", "aliases", "hostname", "internal", "mounts", "depends_on", "health_check", "open_stdin", "network_of")
+    class EnvEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    IMAGE_FIELD_NUMBER: _ClassVar[int]
+    REGISTRY_AUTH_FIELD_NUMBER: _ClassVar[int]
+    AFTER_PULL_FIELD_NUMBER: _ClassVar[int]
+    PINNED_IMAGE_FIELD_NUMBER: _ClassVar[int]
+    ENTRYPOINT_FIELD_NUMBER: _ClassVar[int]
+    COMMAND_FIELD_NUMBER: _ClassVar[int]
+    IDLE_FIELD_NUMBER: _ClassVar[int]
+    ENV_FIELD_NUMBER: _ClassVar[int]
+    USER_FIELD_NUMBER: _ClassVar[int]
+    WORKING_DIR_FIELD_NUMBER: _ClassVar[int]
+    CPU_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    CPU_REQUEST_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    MEMORY_MIB_FIELD_NUMBER: _ClassVar[int]
+    MEMORY_REQUEST_MIB_FIELD_NUMBER: _ClassVar[int]
+    DISK_MIB_FIELD_NUMBER: _ClassVar[int]
+    DISK_REQUEST_MIB_FIELD_NUMBER: _ClassVar[int]
+    MAX_PROCESSES_FIELD_NUMBER: _ClassVar[int]
+    NETWORKS_FIELD_NUMBER: _ClassVar[int]
+    ALIASES_FIELD_NUMBER: _ClassVar[int]
+    HOSTNAME_FIELD_NUMBER: _ClassVar[int]
+    INTERNAL_FIELD_NUMBER: _ClassVar[int]
+    MOUNTS_FIELD_NUMBER: _ClassVar[int]
+    DEPENDS_ON_FIELD_NUMBER: _ClassVar[int]
+    HEALTH_CHECK_FIELD_NUMBER: _ClassVar[int]
+    OPEN_STDIN_FIELD_NUMBER: _ClassVar[int]
+    NETWORK_OF_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    image: str
+    registry_auth: RegistryAuth
+    after_pull: Pull
+    pinned_image: bytes
+    entrypoint: _containers.RepeatedScalarFieldContainer[str]
+    command: _containers.RepeatedScalarFieldContainer[str]
+    idle: bool
+    env: _containers.ScalarMap[str, str]
+    user: str
+    working_dir: str
+    cpu_millis: int
+    cpu_request_millis: int
+    memory_mib: int
+    memory_request_mib: int
+    disk_mib: int
+    disk_request_mib: int
+    max_processes: int
+    networks: _containers.RepeatedScalarFieldContainer[str]
+    aliases: _containers.RepeatedScalarFieldContainer[str]
+    hostname: str
+    internal: bool
+    mounts: _containers.RepeatedCompositeFieldContainer[Mount]
+    depends_on: _containers.RepeatedCompositeFieldContainer[Dependency]
+    health_check: HealthCheck
+    open_stdin: bool
+    network_of: str
+    def __init__(self, name: _Optional[str] = ..., image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., after_pull: _Optional[_Union[Pull, _Mapping]] = ..., pinned_image: _Optional[bytes] = ..., entrypoint: _Optional[_Iterable[str]] = ..., command: _Optional[_Iterable[str]] = ..., idle: bool = ..., env: _Optional[_Mapping[str, str]] = ..., user: _Optional[str] = ..., working_dir: _Optional[str] = ..., cpu_millis: _Optional[int] = ..., cpu_request_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., memory_request_mib: _Optional[int] = ..., disk_mib: _Optional[int] = ..., disk_request_mib: _Optional[int] = ..., max_processes: _Optional[int] = ..., networks: _Optional[_Iterable[str]] = ..., aliases: _Optional[_Iterable[str]] = ..., hostname: _Optional[str] = ..., internal: bool = ..., mounts: _Optional[_Iterable[_Union[Mount, _Mapping]]] = ..., depends_on: _Optional[_Iterable[_Union[Dependency, _Mapping]]] = ..., health_check: _Optional[_Union[HealthCheck, _Mapping]] = ..., open_stdin: bool = ..., network_of: _Optional[str] = ...) -> None: ...
+
+class Dependency(_message.Message):
+    __slots__ = ("service", "condition")
+    class Condition(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        started: _ClassVar[Dependency.Condition]
+        healthy: _ClassVar[Dependency.Condition]
+        succeeded: _ClassVar[Dependency.Condition]
+    started: Dependency.Condition
+    healthy: Dependency.Condition
+    succeeded: Dependency.Condition
+    SERVICE_FIELD_NUMBER: _ClassVar[int]
+    CONDITION_FIELD_NUMBER: _ClassVar[int]
+    service: str
+    condition: Dependency.Condition
+    def __init__(self, service: _Optional[str] = ..., condition: _Optional[_Union[Dependency.Condition, str]] = ...) -> None: ...
+
+class HealthCheck(_message.Message):
+    __slots__ = ("command", "interval_s", "timeout_s", "retries", "start_period_s", "start_interval_s")
+    COMMAND_FIELD_NUMBER: _ClassVar[int]
+    INTERVAL_S_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_S_FIELD_NUMBER: _ClassVar[int]
+    RETRIES_FIELD_NUMBER: _ClassVar[int]
+    START_PERIOD_S_FIELD_NUMBER: _ClassVar[int]
+    START_INTERVAL_S_FIELD_NUMBER: _ClassVar[int]
+    command: _containers.RepeatedScalarFieldContainer[str]
+    interval_s: float
+    timeout_s: float
+    retries: int
+    start_period_s: float
+    start_interval_s: float
+    def __init__(self, command: _Optional[_Iterable[str]] = ..., interval_s: _Optional[float] = ..., timeout_s: _Optional[float] = ..., retries: _Optional[int] = ..., start_period_s: _Optional[float] = ..., start_interval_s: _Optional[float] = ...) -> None: ...
+
+class Volume(_message.Message):
+    __slots__ = ("name", "archive")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    ARCHIVE_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    archive: bytes
+    def __init__(self, name: _Optional[str] = ..., archive: _Optional[bytes] = ...) -> None: ...
+
+class Mount(_message.Message):
+    __slots__ = ("volume", "path", "read_only", "subpath")
+    VOLUME_FIELD_NUMBER: _ClassVar[int]
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    READ_ONLY_FIELD_NUMBER: _ClassVar[int]
+    SUBPATH_FIELD_NUMBER: _ClassVar[int]
+    volume: str
+    path: str
+    read_only: bool
+    subpath: str
+    def __init__(self, volume: _Optional[str] = ..., path: _Optional[str] = ..., read_only: bool = ..., subpath: _Optional[str] = ...) -> None: ...
+
+class StopServiceRequest(_message.Message):
+    __slots__ = ("id", "service")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    SERVICE_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    service: str
+    def __init__(self, id: _Optional[str] = ..., service: _Optional[str] = ...) -> None: ...
+
+class ServiceStatus(_message.Message):
+    __slots__ = ("name", "phase", "image_digest", "exit", "stdout", "stderr", "truncated", "memory_kills")
+    class Phase(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        waiting: _ClassVar[ServiceStatus.Phase]
+        checking: _ClassVar[ServiceStatus.Phase]
+        up: _ClassVar[ServiceStatus.Phase]
+        ended: _ClassVar[ServiceStatus.Phase]
+    waiting: ServiceStatus.Phase
+    checking: ServiceStatus.Phase
+    up: ServiceStatus.Phase
+    ended: ServiceStatus.Phase
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    PHASE_FIELD_NUMBER: _ClassVar[int]
+    IMAGE_DIGEST_FIELD_NUMBER: _ClassVar[int]
+    EXIT_FIELD_NUMBER: _ClassVar[int]
+    STDOUT_FIELD_NUMBER: _ClassVar[int]
+    STDERR_FIELD_NUMBER: _ClassVar[int]
+    TRUNCATED_FIELD_NUMBER: _ClassVar[int]
+    MEMORY_KILLS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    phase: ServiceStatus.Phase
+    image_digest: str
+    exit: ExecEvent.Exit
+    stdout: bytes
+    stderr: bytes
+    truncated: bool
+    memory_kills: int
+    def __init__(self, name: _Optional[str] = ..., phase: _Optional[_Union[ServiceStatus.Phase, str]] = ..., image_digest: _Optional[str] = ..., exit: _Optional[_Union[ExecEvent.Exit, _Mapping]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., truncated: bool = ..., memory_kills: _Optional[int] = ...) -> None: ...
+
+class ReportUnscoredRequest(_message.Message):
+    __slots__ = ("run", "counts")
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    COUNTS_FIELD_NUMBER: _ClassVar[int]
+    run: str
+    counts: _containers.RepeatedCompositeFieldContainer[Unscored]
+    def __init__(self, run: _Optional[str] = ..., counts: _Optional[_Iterable[_Union[Unscored, _Mapping]]] = ...) -> None: ...
+
+class Unscored(_message.Message):
+    __slots__ = ("cause", "reruns", "spoiled")
+    class Cause(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        other: _ClassVar[Unscored.Cause]
+        lost: _ClassVar[Unscored.Cause]
+        result_lost: _ClassVar[Unscored.Cause]
+        snapshot_lost: _ClassVar[Unscored.Cause]
+        evicted: _ClassVar[Unscored.Cause]
+        killed: _ClassVar[Unscored.Cause]
+        frozen: _ClassVar[Unscored.Cause]
+        starved: _ClassVar[Unscored.Cause]
+        waited: _ClassVar[Unscored.Cause]
+        not_started: _ClassVar[Unscored.Cause]
+        memory: _ClassVar[Unscored.Cause]
+        download: _ClassVar[Unscored.Cause]
+    other: Unscored.Cause
+    lost: Unscored.Cause
+    result_lost: Unscored.Cause
+    snapshot_lost: Unscored.Cause
+    evicted: Unscored.Cause
+    killed: Unscored.Cause
+    frozen: Unscored.Cause
+    starved: Unscored.Cause
+    waited: Unscored.Cause
+    not_started: Unscored.Cause
+    memory: Unscored.Cause
+    download: Unscored.Cause
+    CAUSE_FIELD_NUMBER: _ClassVar[int]
+    RERUNS_FIELD_NUMBER: _ClassVar[int]
+    SPOILED_FIELD_NUMBER: _ClassVar[int]
+    cause: Unscored.Cause
+    reruns: int
+    spoiled: int
+    def __init__(self, cause: _Optional[_Union[Unscored.Cause, str]] = ..., reruns: _Optional[int] = ..., spoiled: _Optional[int] = ...) -> None: ...
 
 class RegistryAuth(_message.Message):
-    __slots__ = ("username", "password", "tenant")
+    __slots__ = ("username", "password", "tenant", "if_needed")
     USERNAME_FIELD_NUMBER: _ClassVar[int]
     PASSWORD_FIELD_NUMBER: _ClassVar[int]
     TENANT_FIELD_NUMBER: _ClassVar[int]
+    IF_NEEDED_FIELD_NUMBER: _ClassVar[int]
     username: str
     password: str
     tenant: str
-    def __init__(self, username: _Optional[str] = ..., password: _Optional[str] = ..., tenant: _Optional[str] = ...) -> None: ...
+    if_needed: bool
+    def __init__(self, username: _Optional[str] = ..., password: _Optional[str] = ..., tenant: _Optional[str] = ..., if_needed: bool = ...) -> None: ...
 
 class PrepareImageRequest(_message.Message):
     __slots__ = ("image", "registry_auth", "wait_s", "waited_s")
@@ -288,14 +535,16 @@ class StoredImage(_message.Message):
     def __init__(self, name: _Optional[str] = ..., digest: _Optional[str] = ..., stored_bytes: _Optional[int] = ..., used_us: _Optional[int] = ...) -> None: ...
 
 class RemoveImageRequest(_message.Message):
-    __slots__ = ("image", "registry_auth", "key")
+    __slots__ = ("image", "registry_auth", "key", "began_us")
     IMAGE_FIELD_NUMBER: _ClassVar[int]
     REGISTRY_AUTH_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    BEGAN_US_FIELD_NUMBER: _ClassVar[int]
     image: str
     registry_auth: RegistryAuth
     key: str
-    def __init__(self, image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., key: _Optional[str] = ...) -> None: ...
+    began_us: int
+    def __init__(self, image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., key: _Optional[str] = ..., began_us: _Optional[int] = ...) -> None: ...
 
 class ImageConfig(_message.Message):
     __slots__ = ("command", "env", "working_dir", "user", "entrypoint_words", "shell", "on_build", "labels")
@@ -332,7 +581,7 @@ class ImageConfig(_message.Message):
     def __init__(self, command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., working_dir: _Optional[str] = ..., user: _Optional[str] = ..., entrypoint_words: _Optional[int] = ..., shell: _Optional[_Iterable[str]] = ..., on_build: _Optional[_Iterable[str]] = ..., labels: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class BuildRequest(_message.Message):
-    __slots__ = ("run", "dockerfile", "dockerignore", "build_args", "target", "secrets", "registry_auth", "allow_network", "no_network", "no_cache_key", "cpu_millis", "memory_mib", "disk_mib", "tag", "files", "listed", "shown", "waited_s")
+    __slots__ = ("run", "dockerfile", "dockerignore", "build_args", "target", "secrets", "registry_auth", "ask_for_logins", "allow_network", "no_network", "no_cache_key", "cpu_millis", "memory_mib", "disk_mib", "tag", "isolation", "files", "listed", "shown", "waited_s")
     class BuildArgsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -368,6 +617,7 @@ class BuildRequest(_message.Message):
     TARGET_FIELD_NUMBER: _ClassVar[int]
     SECRETS_FIELD_NUMBER: _ClassVar[int]
     REGISTRY_AUTH_FIELD_NUMBER: _ClassVar[int]
+    ASK_FOR_LOGINS_FIELD_NUMBER: _ClassVar[int]
     ALLOW_NETWORK_FIELD_NUMBER: _ClassVar[int]
     NO_NETWORK_FIELD_NUMBER: _ClassVar[int]
     NO_CACHE_KEY_FIELD_NUMBER: _ClassVar[int]
@@ -375,6 +625,7 @@ class BuildRequest(_message.Message):
     MEMORY_MIB_FIELD_NUMBER: _ClassVar[int]
     DISK_MIB_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
+    ISOLATION_FIELD_NUMBER: _ClassVar[int]
     FILES_FIELD_NUMBER: _ClassVar[int]
     LISTED_FIELD_NUMBER: _ClassVar[int]
     SHOWN_FIELD_NUMBER: _ClassVar[int]
@@ -386,6 +637,7 @@ class BuildRequest(_message.Message):
     target: str
     secrets: _containers.ScalarMap[str, bytes]
     registry_auth: _containers.MessageMap[str, RegistryAuth]
+    ask_for_logins: bool
     allow_network: _containers.RepeatedScalarFieldContainer[str]
     no_network: bool
     no_cache_key: str
@@ -393,11 +645,12 @@ class BuildRequest(_message.Message):
     memory_mib: int
     disk_mib: int
     tag: str
+    isolation: str
     files: _containers.RepeatedCompositeFieldContainer[ContextFile]
     listed: _containers.RepeatedScalarFieldContainer[bytes]
     shown: _containers.ScalarMap[str, int]
     waited_s: float
-    def __init__(self, run: _Optional[str] = ..., dockerfile: _Optional[bytes] = ..., dockerignore: _Optional[bytes] = ..., build_args: _Optional[_Mapping[str, str]] = ..., target: _Optional[str] = ..., secrets: _Optional[_Mapping[str, bytes]] = ..., registry_auth: _Optional[_Mapping[str, RegistryAuth]] = ..., allow_network: _Optional[_Iterable[str]] = ..., no_network: bool = ..., no_cache_key: _Optional[str] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., disk_mib: _Optional[int] = ..., tag: _Optional[str] = ..., files: _Optional[_Iterable[_Union[ContextFile, _Mapping]]] = ..., listed: _Optional[_Iterable[bytes]] = ..., shown: _Optional[_Mapping[str, int]] = ..., waited_s: _Optional[float] = ...) -> None: ...
+    def __init__(self, run: _Optional[str] = ..., dockerfile: _Optional[bytes] = ..., dockerignore: _Optional[bytes] = ..., build_args: _Optional[_Mapping[str, str]] = ..., target: _Optional[str] = ..., secrets: _Optional[_Mapping[str, bytes]] = ..., registry_auth: _Optional[_Mapping[str, RegistryAuth]] = ..., ask_for_logins: bool = ..., allow_network: _Optional[_Iterable[str]] = ..., no_network: bool = ..., no_cache_key: _Optional[str] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., disk_mib: _Optional[int] = ..., tag: _Optional[str] = ..., isolation: _Optional[str] = ..., files: _Optional[_Iterable[_Union[ContextFile, _Mapping]]] = ..., listed: _Optional[_Iterable[bytes]] = ..., shown: _Optional[_Mapping[str, int]] = ..., waited_s: _Optional[float] = ...) -> None: ...
 
 class ContextFile(_message.Message):
     __slots__ = ("path", "mode", "size", "modified_ns", "target", "sha256")
@@ -444,18 +697,20 @@ class BuildFailure(_message.Message):
     def __init__(self, line: _Optional[int] = ..., message: _Optional[str] = ..., exit: _Optional[_Union[ExecEvent.Exit, _Mapping]] = ..., output: _Optional[bytes] = ...) -> None: ...
 
 class BuildNeed(_message.Message):
-    __slots__ = ("list", "hash", "upload", "look_ahead_files", "look_ahead_skips")
+    __slots__ = ("list", "hash", "upload", "look_ahead_files", "look_ahead_skips", "login")
     LIST_FIELD_NUMBER: _ClassVar[int]
     HASH_FIELD_NUMBER: _ClassVar[int]
     UPLOAD_FIELD_NUMBER: _ClassVar[int]
     LOOK_AHEAD_FILES_FIELD_NUMBER: _ClassVar[int]
     LOOK_AHEAD_SKIPS_FIELD_NUMBER: _ClassVar[int]
+    LOGIN_FIELD_NUMBER: _ClassVar[int]
     list: _containers.RepeatedScalarFieldContainer[bytes]
     hash: _containers.RepeatedScalarFieldContainer[bytes]
     upload: _containers.RepeatedCompositeFieldContainer[BuildPiece]
     look_ahead_files: int
     look_ahead_skips: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, list: _Optional[_Iterable[bytes]] = ..., hash: _Optional[_Iterable[bytes]] = ..., upload: _Optional[_Iterable[_Union[BuildPiece, _Mapping]]] = ..., look_ahead_files: _Optional[int] = ..., look_ahead_skips: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    login: str
+    def __init__(self, list: _Optional[_Iterable[bytes]] = ..., hash: _Optional[_Iterable[bytes]] = ..., upload: _Optional[_Iterable[_Union[BuildPiece, _Mapping]]] = ..., look_ahead_files: _Optional[int] = ..., look_ahead_skips: _Optional[_Iterable[bytes]] = ..., login: _Optional[str] = ...) -> None: ...
 
 class BuildPiece(_message.Message):
     __slots__ = ("name", "parts")
@@ -485,16 +740,18 @@ class UploadBuildPieceRequest(_message.Message):
     def __init__(self, run: _Optional[str] = ..., name: _Optional[str] = ..., data: _Optional[bytes] = ...) -> None: ...
 
 class CreateSnapshotRequest(_message.Message):
-    __slots__ = ("id", "key", "keep_s", "as_template")
+    __slots__ = ("id", "key", "keep_s", "as_template", "end")
     ID_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     KEEP_S_FIELD_NUMBER: _ClassVar[int]
     AS_TEMPLATE_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
     id: str
     key: str
     keep_s: float
     as_template: bool
-    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., keep_s: _Optional[float] = ..., as_template: bool = ...) -> None: ...
+    end: bool
+    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., keep_s: _Optional[float] = ..., as_template: bool = ..., end: bool = ...) -> None: ...
 
 class GetSnapshotRequest(_message.Message):
     __slots__ = ("image", "wait_s")
@@ -549,7 +806,7 @@ class Snapshot(_message.Message):
     def __init__(self, image: _Optional[str] = ..., state: _Optional[_Union[Snapshot.State, str]] = ..., sandbox: _Optional[str] = ..., digest: _Optional[str] = ..., expires_us: _Optional[int] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., fork: _Optional[_Union[CreateRequest, _Mapping]] = ...) -> None: ...
 
 class Sandbox(_message.Message):
-    __slots__ = ("id", "worker", "state", "stale", "run", "exit_code", "reason", "result_stored", "result_lost", "labels", "eviction", "paused")
+    __slots__ = ("id", "worker", "state", "stale", "run", "exit_code", "reason", "result_stored", "result_lost", "labels", "eviction", "notice", "paused")
     class LabelsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -568,6 +825,7 @@ class Sandbox(_message.Message):
     RESULT_LOST_FIELD_NUMBER: _ClassVar[int]
     LABELS_FIELD_NUMBER: _ClassVar[int]
     EVICTION_FIELD_NUMBER: _ClassVar[int]
+    NOTICE_FIELD_NUMBER: _ClassVar[int]
     PAUSED_FIELD_NUMBER: _ClassVar[int]
     id: str
     worker: str
@@ -580,8 +838,9 @@ class Sandbox(_message.Message):
     result_lost: bool
     labels: _containers.ScalarMap[str, str]
     eviction: Eviction
+    notice: Notice
     paused: bool
-    def __init__(self, id: _Optional[str] = ..., worker: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., stale: bool = ..., run: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., result_stored: bool = ..., result_lost: bool = ..., labels: _Optional[_Mapping[str, str]] = ..., eviction: _Optional[_Union[Eviction, _Mapping]] = ..., paused: bool = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., worker: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., stale: bool = ..., run: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., result_stored: bool = ..., result_lost: bool = ..., labels: _Optional[_Mapping[str, str]] = ..., eviction: _Optional[_Union[Eviction, _Mapping]] = ..., notice: _Optional[_Union[Notice, _Mapping]] = ..., paused: bool = ...) -> None: ...
 
 class CreateBatchRequest(_message.Message):
     __slots__ = ("requests", "void", "date")
@@ -668,7 +927,7 @@ class WaitRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., wait_s: _Optional[float] = ...) -> None: ...
 
 class Result(_message.Message):
-    __slots__ = ("id", "exit_code", "reason", "stdout", "stderr", "files", "truncated", "run", "key", "labels", "accepted_us", "started_us", "ended_us", "unread_files", "tag", "image_digest", "snapshot", "usage", "refused_destinations", "cold_reason", "worker", "commands", "unscorable")
+    __slots__ = ("id", "exit_code", "reason", "stdout", "stderr", "files", "truncated", "run", "key", "labels", "accepted_us", "started_us", "ended_us", "unread_files", "tag", "image_digest", "snapshot", "usage", "refused_destinations", "cold_reason", "worker", "commands", "unscorable", "services")
     class LabelsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -699,6 +958,7 @@ class Result(_message.Message):
     WORKER_FIELD_NUMBER: _ClassVar[int]
     COMMANDS_FIELD_NUMBER: _ClassVar[int]
     UNSCORABLE_FIELD_NUMBER: _ClassVar[int]
+    SERVICES_FIELD_NUMBER: _ClassVar[int]
     id: str
     exit_code: int
     reason: Reason
@@ -722,21 +982,24 @@ class Result(_message.Message):
     worker: str
     commands: _containers.RepeatedCompositeFieldContainer[CommandRecord]
     unscorable: str
-    def __init__(self, id: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., truncated: bool = ..., run: _Optional[str] = ..., key: _Optional[str] = ..., labels: _Optional[_Mapping[str, str]] = ..., accepted_us: _Optional[int] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., unread_files: _Optional[_Iterable[_Union[UnreadFile, _Mapping]]] = ..., tag: _Optional[bytes] = ..., image_digest: _Optional[str] = ..., snapshot: _Optional[str] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ..., refused_destinations: _Optional[_Iterable[str]] = ..., cold_reason: _Optional[str] = ..., worker: _Optional[str] = ..., commands: _Optional[_Iterable[_Union[CommandRecord, _Mapping]]] = ..., unscorable: _Optional[str] = ...) -> None: ...
+    services: _containers.RepeatedCompositeFieldContainer[ServiceStatus]
+    def __init__(self, id: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., truncated: bool = ..., run: _Optional[str] = ..., key: _Optional[str] = ..., labels: _Optional[_Mapping[str, str]] = ..., accepted_us: _Optional[int] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., unread_files: _Optional[_Iterable[_Union[UnreadFile, _Mapping]]] = ..., tag: _Optional[bytes] = ..., image_digest: _Optional[str] = ..., snapshot: _Optional[str] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ..., refused_destinations: _Optional[_Iterable[str]] = ..., cold_reason: _Optional[str] = ..., worker: _Optional[str] = ..., commands: _Optional[_Iterable[_Union[CommandRecord, _Mapping]]] = ..., unscorable: _Optional[str] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ...) -> None: ...
 
 class Usage(_message.Message):
-    __slots__ = ("cpu_s", "peak_memory_mib", "stalled_s", "frozen_s", "starved")
+    __slots__ = ("cpu_s", "peak_memory_mib", "stalled_s", "frozen_s", "starved", "queued_s")
     CPU_S_FIELD_NUMBER: _ClassVar[int]
     PEAK_MEMORY_MIB_FIELD_NUMBER: _ClassVar[int]
     STALLED_S_FIELD_NUMBER: _ClassVar[int]
     FROZEN_S_FIELD_NUMBER: _ClassVar[int]
     STARVED_FIELD_NUMBER: _ClassVar[int]
+    QUEUED_S_FIELD_NUMBER: _ClassVar[int]
     cpu_s: float
     peak_memory_mib: float
     stalled_s: float
     frozen_s: float
     starved: bool
-    def __init__(self, cpu_s: _Optional[float] = ..., peak_memory_mib: _Optional[float] = ..., stalled_s: _Optional[float] = ..., frozen_s: _Optional[float] = ..., starved: bool = ...) -> None: ...
+    queued_s: float
+    def __init__(self, cpu_s: _Optional[float] = ..., peak_memory_mib: _Optional[float] = ..., stalled_s: _Optional[float] = ..., frozen_s: _Optional[float] = ..., starved: bool = ..., queued_s: _Optional[float] = ...) -> None: ...
 
 class UnreadFile(_message.Message):
     __slots__ = ("path", "error")
@@ -747,7 +1010,15 @@ class UnreadFile(_message.Message):
     def __init__(self, path: _Optional[str] = ..., error: _Optional[str] = ...) -> None: ...
 
 class ExecRequest(_message.Message):
-    __slots__ = ("id", "command", "env", "stdin", "cwd", "timeout_s", "cpu_time_s", "key", "offset", "open_stdin", "terminal", "drop_unread", "follower", "call", "user")
+    __slots__ = ("id", "command", "env", "stdin", "cwd", "timeout_s", "cpu_time_s", "key", "offset", "open_stdin", "terminal", "drop_unread", "follower", "call", "user", "output_is_verdict", "kill_scope", "background", "service", "shown_as")
+    class KillScope(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        session: _ClassVar[ExecRequest.KillScope]
+        process: _ClassVar[ExecRequest.KillScope]
+        descendants: _ClassVar[ExecRequest.KillScope]
+    session: ExecRequest.KillScope
+    process: ExecRequest.KillScope
+    descendants: ExecRequest.KillScope
     class EnvEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -770,6 +1041,11 @@ class ExecRequest(_message.Message):
     FOLLOWER_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
     USER_FIELD_NUMBER: _ClassVar[int]
+    OUTPUT_IS_VERDICT_FIELD_NUMBER: _ClassVar[int]
+    KILL_SCOPE_FIELD_NUMBER: _ClassVar[int]
+    BACKGROUND_FIELD_NUMBER: _ClassVar[int]
+    SERVICE_FIELD_NUMBER: _ClassVar[int]
+    SHOWN_AS_FIELD_NUMBER: _ClassVar[int]
     id: str
     command: _containers.RepeatedScalarFieldContainer[str]
     env: _containers.ScalarMap[str, str]
@@ -785,7 +1061,12 @@ class ExecRequest(_message.Message):
     follower: str
     call: CallID
     user: str
-    def __init__(self, id: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., cwd: _Optional[str] = ..., timeout_s: _Optional[float] = ..., cpu_time_s: _Optional[float] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., open_stdin: bool = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ..., drop_unread: bool = ..., follower: _Optional[str] = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., user: _Optional[str] = ...) -> None: ...
+    output_is_verdict: bool
+    kill_scope: ExecRequest.KillScope
+    background: bool
+    service: str
+    shown_as: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, id: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., cwd: _Optional[str] = ..., timeout_s: _Optional[float] = ..., cpu_time_s: _Optional[float] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., open_stdin: bool = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ..., drop_unread: bool = ..., follower: _Optional[str] = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., user: _Optional[str] = ..., output_is_verdict: bool = ..., kill_scope: _Optional[_Union[ExecRequest.KillScope, str]] = ..., background: bool = ..., service: _Optional[str] = ..., shown_as: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Terminal(_message.Message):
     __slots__ = ("rows", "columns")
@@ -886,16 +1167,18 @@ class WriteStdinResponse(_message.Message):
     def __init__(self, offset: _Optional[int] = ..., unwritten: _Optional[int] = ...) -> None: ...
 
 class SignalExecRequest(_message.Message):
-    __slots__ = ("id", "key", "signal", "call")
+    __slots__ = ("id", "key", "signal", "call", "cancel")
     ID_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     SIGNAL_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
+    CANCEL_FIELD_NUMBER: _ClassVar[int]
     id: str
     key: str
     signal: int
     call: CallID
-    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., signal: _Optional[int] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
+    cancel: bool
+    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., signal: _Optional[int] = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., cancel: bool = ...) -> None: ...
 
 class ResizeTerminalRequest(_message.Message):
     __slots__ = ("id", "key", "terminal", "call")
@@ -910,20 +1193,22 @@ class ResizeTerminalRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
 
 class CommandRecord(_message.Message):
-    __slots__ = ("number", "command", "started_us", "ended_us", "exit", "last_output")
+    __slots__ = ("number", "command", "started_us", "ended_us", "exit", "last_output", "output_dropped")
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     COMMAND_FIELD_NUMBER: _ClassVar[int]
     STARTED_US_FIELD_NUMBER: _ClassVar[int]
     ENDED_US_FIELD_NUMBER: _ClassVar[int]
     EXIT_FIELD_NUMBER: _ClassVar[int]
     LAST_OUTPUT_FIELD_NUMBER: _ClassVar[int]
+    OUTPUT_DROPPED_FIELD_NUMBER: _ClassVar[int]
     number: int
     command: _containers.RepeatedScalarFieldContainer[str]
     started_us: int
     ended_us: int
     exit: ExecEvent.Exit
     last_output: bytes
-    def __init__(self, number: _Optional[int] = ..., command: _Optional[_Iterable[str]] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., exit: _Optional[_Union[ExecEvent.Exit, _Mapping]] = ..., last_output: _Optional[bytes] = ...) -> None: ...
+    output_dropped: bool
+    def __init__(self, number: _Optional[int] = ..., command: _Optional[_Iterable[str]] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., exit: _Optional[_Union[ExecEvent.Exit, _Mapping]] = ..., last_output: _Optional[bytes] = ..., output_dropped: bool = ...) -> None: ...
 
 class SetNetworkRequest(_message.Message):
     __slots__ = ("id", "allow_network", "call", "if_version")
@@ -957,8 +1242,18 @@ class SetTimeoutRequest(_message.Message):
     call: CallID
     def __init__(self, id: _Optional[str] = ..., timeout_s: _Optional[float] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
 
+class SetCpuRequestRequest(_message.Message):
+    __slots__ = ("id", "cpu_request_millis", "call")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    CPU_REQUEST_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    CALL_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    cpu_request_millis: int
+    call: CallID
+    def __init__(self, id: _Optional[str] = ..., cpu_request_millis: _Optional[int] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
+
 class Details(_message.Message):
-    __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands", "entrypoint", "network", "paused", "pause_calls", "usage", "memory_kills", "tag")
+    __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands", "entrypoint", "network", "paused", "pause_calls", "cpu_request_millis", "full_cpu_request_millis", "awaited_cpu_request_millis", "usage", "memory_kills", "tag", "services", "isolation")
     class Command(_message.Message):
         __slots__ = ("key", "pid", "command", "cwd", "terminal", "elapsed_s")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -983,9 +1278,14 @@ class Details(_message.Message):
     NETWORK_FIELD_NUMBER: _ClassVar[int]
     PAUSED_FIELD_NUMBER: _ClassVar[int]
     PAUSE_CALLS_FIELD_NUMBER: _ClassVar[int]
+    CPU_REQUEST_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    FULL_CPU_REQUEST_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    AWAITED_CPU_REQUEST_MILLIS_FIELD_NUMBER: _ClassVar[int]
     USAGE_FIELD_NUMBER: _ClassVar[int]
     MEMORY_KILLS_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
+    SERVICES_FIELD_NUMBER: _ClassVar[int]
+    ISOLATION_FIELD_NUMBER: _ClassVar[int]
     started_us: int
     deadline_us: int
     cpu_millis: int
@@ -995,10 +1295,77 @@ class Details(_message.Message):
     network: Network
     paused: bool
     pause_calls: int
+    cpu_request_millis: int
+    full_cpu_request_millis: int
+    awaited_cpu_request_millis: int
     usage: Usage
     memory_kills: int
     tag: bytes
-    def __init__(self, started_us: _Optional[int] = ..., deadline_us: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., commands: _Optional[_Iterable[_Union[Details.Command, _Mapping]]] = ..., entrypoint: _Optional[_Iterable[str]] = ..., network: _Optional[_Union[Network, _Mapping]] = ..., paused: bool = ..., pause_calls: _Optional[int] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ..., memory_kills: _Optional[int] = ..., tag: _Optional[bytes] = ...) -> None: ...
+    services: _containers.RepeatedCompositeFieldContainer[ServiceStatus]
+    isolation: str
+    def __init__(self, started_us: _Optional[int] = ..., deadline_us: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., commands: _Optional[_Iterable[_Union[Details.Command, _Mapping]]] = ..., entrypoint: _Optional[_Iterable[str]] = ..., network: _Optional[_Union[Network, _Mapping]] = ..., paused: bool = ..., pause_calls: _Optional[int] = ..., cpu_request_millis: _Optional[int] = ..., full_cpu_request_millis: _Optional[int] = ..., awaited_cpu_request_millis: _Optional[int] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ..., memory_kills: _Optional[int] = ..., tag: _Optional[bytes] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., isolation: _Optional[str] = ...) -> None: ...
+
+class ReadLogsRequest(_message.Message):
+    __slots__ = ("id", "service", "stdout_offset", "stderr_offset", "wait_s")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    SERVICE_FIELD_NUMBER: _ClassVar[int]
+    STDOUT_OFFSET_FIELD_NUMBER: _ClassVar[int]
+    STDERR_OFFSET_FIELD_NUMBER: _ClassVar[int]
+    WAIT_S_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    service: str
+    stdout_offset: int
+    stderr_offset: int
+    wait_s: float
+    def __init__(self, id: _Optional[str] = ..., service: _Optional[str] = ..., stdout_offset: _Optional[int] = ..., stderr_offset: _Optional[int] = ..., wait_s: _Optional[float] = ...) -> None: ...
+
+class Logs(_message.Message):
+    __slots__ = ("stdout", "stderr", "more", "ended", "truncated")
+    STDOUT_FIELD_NUMBER: _ClassVar[int]
+    STDERR_FIELD_NUMBER: _ClassVar[int]
+    MORE_FIELD_NUMBER: _ClassVar[int]
+    ENDED_FIELD_NUMBER: _ClassVar[int]
+    TRUNCATED_FIELD_NUMBER: _ClassVar[int]
+    stdout: bytes
+    stderr: bytes
+    more: bool
+    ended: bool
+    truncated: bool
+    def __init__(self, stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., more: bool = ..., ended: bool = ..., truncated: bool = ...) -> None: ...
+
+class GetStatsRequest(_message.Message):
+    __slots__ = ("id", "service", "window_s")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    SERVICE_FIELD_NUMBER: _ClassVar[int]
+    WINDOW_S_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    service: str
+    window_s: float
+    def __init__(self, id: _Optional[str] = ..., service: _Optional[str] = ..., window_s: _Optional[float] = ...) -> None: ...
+
+class Stats(_message.Message):
+    __slots__ = ("read_us", "cpu_s", "cpu_used_millis", "cpu_millis", "memory_used_mib", "cached_mib", "peak_memory_mib", "memory_mib", "disk_used_mib", "disk_mib")
+    READ_US_FIELD_NUMBER: _ClassVar[int]
+    CPU_S_FIELD_NUMBER: _ClassVar[int]
+    CPU_USED_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    CPU_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    MEMORY_USED_MIB_FIELD_NUMBER: _ClassVar[int]
+    CACHED_MIB_FIELD_NUMBER: _ClassVar[int]
+    PEAK_MEMORY_MIB_FIELD_NUMBER: _ClassVar[int]
+    MEMORY_MIB_FIELD_NUMBER: _ClassVar[int]
+    DISK_USED_MIB_FIELD_NUMBER: _ClassVar[int]
+    DISK_MIB_FIELD_NUMBER: _ClassVar[int]
+    read_us: int
+    cpu_s: float
+    cpu_used_millis: float
+    cpu_millis: int
+    memory_used_mib: float
+    cached_mib: float
+    peak_memory_mib: float
+    memory_mib: int
+    disk_used_mib: float
+    disk_mib: int
+    def __init__(self, read_us: _Optional[int] = ..., cpu_s: _Optional[float] = ..., cpu_used_millis: _Optional[float] = ..., cpu_millis: _Optional[int] = ..., memory_used_mib: _Optional[float] = ..., cached_mib: _Optional[float] = ..., peak_memory_mib: _Optional[float] = ..., memory_mib: _Optional[int] = ..., disk_used_mib: _Optional[float] = ..., disk_mib: _Optional[int] = ...) -> None: ...
 
 class ExecBatchRequest(_message.Message):
     __slots__ = ("requests",)
@@ -1022,28 +1389,58 @@ class ExecBatchEvents(_message.Message):
     def __init__(self, events: _Optional[_Iterable[_Union[ExecBatchEvents.Item, _Mapping]]] = ...) -> None: ...
 
 class ReadFileRequest(_message.Message):
-    __slots__ = ("id", "path", "user")
+    __slots__ = ("id", "path", "user", "service", "offset", "max_bytes")
     ID_FIELD_NUMBER: _ClassVar[int]
     PATH_FIELD_NUMBER: _ClassVar[int]
     USER_FIELD_NUMBER: _ClassVar[int]
+    SERVICE_FIELD_NUMBER: _ClassVar[int]
+    OFFSET_FIELD_NUMBER: _ClassVar[int]
+    MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
     id: str
     path: str
     user: str
-    def __init__(self, id: _Optional[str] = ..., path: _Optional[str] = ..., user: _Optional[str] = ...) -> None: ...
+    service: str
+    offset: int
+    max_bytes: int
+    def __init__(self, id: _Optional[str] = ..., path: _Optional[str] = ..., user: _Optional[str] = ..., service: _Optional[str] = ..., offset: _Optional[int] = ..., max_bytes: _Optional[int] = ...) -> None: ...
 
 class WriteFileRequest(_message.Message):
-    __slots__ = ("id", "file", "call", "user", "permissions")
+    __slots__ = ("id", "file", "call", "user", "permissions", "service", "staged")
     ID_FIELD_NUMBER: _ClassVar[int]
     FILE_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
     USER_FIELD_NUMBER: _ClassVar[int]
     PERMISSIONS_FIELD_NUMBER: _ClassVar[int]
+    SERVICE_FIELD_NUMBER: _ClassVar[int]
+    STAGED_FIELD_NUMBER: _ClassVar[int]
     id: str
     file: File
     call: CallID
     user: str
     permissions: Permissions
-    def __init__(self, id: _Optional[str] = ..., file: _Optional[_Union[File, _Mapping]] = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., user: _Optional[str] = ..., permissions: _Optional[_Union[Permissions, _Mapping]] = ...) -> None: ...
+    service: str
+    staged: StagedFile
+    def __init__(self, id: _Optional[str] = ..., file: _Optional[_Union[File, _Mapping]] = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., user: _Optional[str] = ..., permissions: _Optional[_Union[Permissions, _Mapping]] = ..., service: _Optional[str] = ..., staged: _Optional[_Union[StagedFile, _Mapping]] = ...) -> None: ...
+
+class StagedFile(_message.Message):
+    __slots__ = ("name", "size")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    SIZE_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    size: int
+    def __init__(self, name: _Optional[str] = ..., size: _Optional[int] = ...) -> None: ...
+
+class StageFileRequest(_message.Message):
+    __slots__ = ("id", "file", "offset", "content")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    FILE_FIELD_NUMBER: _ClassVar[int]
+    OFFSET_FIELD_NUMBER: _ClassVar[int]
+    CONTENT_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    file: StagedFile
+    offset: int
+    content: bytes
+    def __init__(self, id: _Optional[str] = ..., file: _Optional[_Union[StagedFile, _Mapping]] = ..., offset: _Optional[int] = ..., content: _Optional[bytes] = ...) -> None: ...
 
 class Permissions(_message.Message):
     __slots__ = ("mode", "uid", "gid")
@@ -1184,18 +1581,20 @@ class PauseRunResponse(_message.Message):
     def __init__(self, missing: _Optional[_Union[Missing, _Mapping]] = ...) -> None: ...
 
 class KillRunRequest(_message.Message):
-    __slots__ = ("run", "key", "partial", "abandoned_keys", "began_us")
+    __slots__ = ("run", "key", "partial", "abandoned_keys", "began_us", "first_attempt")
     RUN_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     PARTIAL_FIELD_NUMBER: _ClassVar[int]
     ABANDONED_KEYS_FIELD_NUMBER: _ClassVar[int]
     BEGAN_US_FIELD_NUMBER: _ClassVar[int]
+    FIRST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     run: str
     key: str
     partial: bool
     abandoned_keys: _containers.RepeatedScalarFieldContainer[str]
     began_us: int
-    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., partial: bool = ..., abandoned_keys: _Optional[_Iterable[str]] = ..., began_us: _Optional[int] = ...) -> None: ...
+    first_attempt: bool
+    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., partial: bool = ..., abandoned_keys: _Optional[_Iterable[str]] = ..., began_us: _Optional[int] = ..., first_attempt: bool = ...) -> None: ...
 
 class KillRunResponse(_message.Message):
     __slots__ = ("missing",)
@@ -1252,7 +1651,7 @@ class Resources(_message.Message):
     def __init__(self, slots: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ...) -> None: ...
 
 class Tenant(_message.Message):
-    __slots__ = ("name", "share", "cap", "reserve", "tokens", "held", "creates_per_s", "exits_per_s")
+    __slots__ = ("name", "share", "cap", "reserve", "tokens", "held", "creates_per_s", "exits_per_s", "isolation")
     NAME_FIELD_NUMBER: _ClassVar[int]
     SHARE_FIELD_NUMBER: _ClassVar[int]
     CAP_FIELD_NUMBER: _ClassVar[int]
@@ -1261,6 +1660,7 @@ class Tenant(_message.Message):
     HELD_FIELD_NUMBER: _ClassVar[int]
     CREATES_PER_S_FIELD_NUMBER: _ClassVar[int]
     EXITS_PER_S_FIELD_NUMBER: _ClassVar[int]
+    ISOLATION_FIELD_NUMBER: _ClassVar[int]
     name: str
     share: int
     cap: Resources
@@ -1269,7 +1669,8 @@ class Tenant(_message.Message):
     held: Resources
     creates_per_s: float
     exits_per_s: float
-    def __init__(self, name: _Optional[str] = ..., share: _Optional[int] = ..., cap: _Optional[_Union[Resources, _Mapping]] = ..., reserve: _Optional[_Union[Resources, _Mapping]] = ..., tokens: _Optional[int] = ..., held: _Optional[_Union[Resources, _Mapping]] = ..., creates_per_s: _Optional[float] = ..., exits_per_s: _Optional[float] = ...) -> None: ...
+    isolation: str
+    def __init__(self, name: _Optional[str] = ..., share: _Optional[int] = ..., cap: _Optional[_Union[Resources, _Mapping]] = ..., reserve: _Optional[_Union[Resources, _Mapping]] = ..., tokens: _Optional[int] = ..., held: _Optional[_Union[Resources, _Mapping]] = ..., creates_per_s: _Optional[float] = ..., exits_per_s: _Optional[float] = ..., isolation: _Optional[str] = ...) -> None: ...
 
 class Tenants(_message.Message):
     __slots__ = ("tenants", "version")
@@ -1280,7 +1681,7 @@ class Tenants(_message.Message):
     def __init__(self, tenants: _Optional[_Iterable[_Union[Tenant, _Mapping]]] = ..., version: _Optional[int] = ...) -> None: ...
 
 class SetTenantRequest(_message.Message):
-    __slots__ = ("name", "share", "cap", "reserve", "token_sha256", "revoke_tokens", "key", "unchanged_since")
+    __slots__ = ("name", "share", "cap", "reserve", "token_sha256", "revoke_tokens", "key", "unchanged_since", "isolation")
     NAME_FIELD_NUMBER: _ClassVar[int]
     SHARE_FIELD_NUMBER: _ClassVar[int]
     CAP_FIELD_NUMBER: _ClassVar[int]
@@ -1289,6 +1690,7 @@ class SetTenantRequest(_message.Message):
     REVOKE_TOKENS_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     UNCHANGED_SINCE_FIELD_NUMBER: _ClassVar[int]
+    ISOLATION_FIELD_NUMBER: _ClassVar[int]
     name: str
     share: int
     cap: Resources
@@ -1297,7 +1699,8 @@ class SetTenantRequest(_message.Message):
     revoke_tokens: bool
     key: str
     unchanged_since: int
-    def __init__(self, name: _Optional[str] = ..., share: _Optional[int] = ..., cap: _Optional[_Union[Resources, _Mapping]] = ..., reserve: _Optional[_Union[Resources, _Mapping]] = ..., token_sha256: _Optional[str] = ..., revoke_tokens: bool = ..., key: _Optional[str] = ..., unchanged_since: _Optional[int] = ...) -> None: ...
+    isolation: str
+    def __init__(self, name: _Optional[str] = ..., share: _Optional[int] = ..., cap: _Optional[_Union[Resources, _Mapping]] = ..., reserve: _Optional[_Union[Resources, _Mapping]] = ..., token_sha256: _Optional[str] = ..., revoke_tokens: bool = ..., key: _Optional[str] = ..., unchanged_since: _Optional[int] = ..., isolation: _Optional[str] = ...) -> None: ...
 
 class RemoveTenantRequest(_message.Message):
     __slots__ = ("name", "key", "unchanged_since")
@@ -1398,12 +1801,14 @@ class Fleet(_message.Message):
     def __init__(self, cells: _Optional[_Iterable[_Union[Fleet.Cell, _Mapping]]] = ..., workers: _Optional[_Iterable[_Union[Fleet.Worker, _Mapping]]] = ...) -> None: ...
 
 class DrainRequest(_message.Message):
-    __slots__ = ("worker", "began_us")
+    __slots__ = ("worker", "began_us", "within_s")
     WORKER_FIELD_NUMBER: _ClassVar[int]
     BEGAN_US_FIELD_NUMBER: _ClassVar[int]
+    WITHIN_S_FIELD_NUMBER: _ClassVar[int]
     worker: str
     began_us: int
-    def __init__(self, worker: _Optional[str] = ..., began_us: _Optional[int] = ...) -> None: ...
+    within_s: float
+    def __init__(self, worker: _Optional[str] = ..., began_us: _Optional[int] = ..., within_s: _Optional[float] = ...) -> None: ...
 
 class AcceptKeyLossRequest(_message.Message):
     __slots__ = ("cell", "began_us")

@@ -12,7 +12,7 @@ from verifiers.v1.interception.tunnel.custom import CustomTunnel
 
 from swarmbox import AsyncClient, AsyncSandbox
 
-from . import shell_harness
+from . import shell_harness, starving
 from .common import IMAGE, kill_worker
 
 sys.modules["shell_harness"] = shell_harness
@@ -30,6 +30,8 @@ class Sum(vf.Task[vf.TaskData]):  # type: ignore[misc]
 
     @vf.reward  # type: ignore[untyped-decorator]
     async def is_right(self, trace: Any, runtime: Any) -> float:
+        if "unseen" in self.data.prompt:
+            return 1
         if "kill" in self.data.prompt:
             kill_worker()
         if "swallow" in self.data.prompt:
@@ -70,8 +72,11 @@ async def main() -> None:
             await verdict("true"),
             await verdict(solve, network={"block": ["example.com"]}),
             await verdict(solve + " # swallow"),
-            await verdict(solve + " # kill"),
         ]
+        with starving.every_command():  # which spoils a grader, but no set-up or agent
+            starved = [await verdict(solve + " # unseen"), await verdict(solve)]
+        assert starved == [1, "SandboxError"], starved
+        verdicts.append(await verdict(solve + " # kill"))
         assert verdicts == [1, 1, 0, *["SandboxError"] * 3], verdicts
         assert {rule for call in asked.call_args_list for rule in call.args[1]} == {
             f"127.0.0.1:{port}"
