@@ -182,6 +182,11 @@ func (r *run) clusterConfig(registry string) cluster.Config {
 	if config.Runtime == "simulated" {
 		config.Flags[cluster.Worker] = append(r.Workload.Fleet.SimulatedWorkerFlags(), config.Flags[cluster.Worker]...)
 	}
+	// A drain would otherwise wait a minute after its last sandbox, in case commands' output is read again.
+	if longestS, isBounded := r.Workload.LifetimeS.Most(); isBounded && r.Workload.Execs.Fraction > 0 && r.Workload.Does(workload.Restart) {
+		const handOverS = 15
+		config.Flags[cluster.Worker] = append([]string{fmt.Sprintf("--drain-timeout=%.0fs", longestS+handOverS)}, config.Flags[cluster.Worker]...)
+	}
 	if r.Workload.NetworkChangers > 0 {
 		config.PermitNetwork = []string{"localhost:1024-65535"}
 	}
@@ -386,6 +391,7 @@ func newMeta(s *report.Setting, end history.Time, clockError time.Duration) *his
 			ResultP99Ms: limit(e.ResultP99Ms), ExecP99Ms: limit(e.ExecP99Ms),
 			MinAcceptedFraction: limit(e.MinAcceptedFraction), MinShapeFraction: limit(e.MinShapeFraction),
 			WorstSecondFraction: limit(e.WorstSecondFraction), AttemptsPerCreate: limit(e.MaxAttempts), Floods: floods, FairWithinS: e.FairWithinS,
+			AnsweredWithinS: e.AnsweredWithinS, MinAnswers: e.MinAnswers,
 		},
 	}
 }

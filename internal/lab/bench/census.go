@@ -20,14 +20,8 @@ const censusFile = "census.json"
 // A census lists the nodes of a cluster that others started, so that a fault log can name hosts.
 type census struct {
 	Setting *report.Setting `json:"setting"`
-	Nodes   []placedNode    `json:"nodes"`
+	Nodes   []history.Node  `json:"nodes"`
 	Runtime string          `json:"-"`
-}
-
-type placedNode struct {
-	history.Node
-	// Host is the host part of the node's address.
-	Host string `json:"host"`
 }
 
 // takeCensus names every node but a worker by its address. The cluster's word on a worker's
@@ -38,8 +32,8 @@ func takeCensus(fleet *apiv1.Fleet, schedulers []load.Scheduler, kinds []workloa
 	}
 	c := &census{Runtime: fleet.Workers[0].Runtime}
 	add := func(address string, node history.Node) {
-		host, _, _ := net.SplitHostPort(address)
-		c.Nodes = append(c.Nodes, placedNode{node, host})
+		node.Host, _, _ = net.SplitHostPort(address)
+		c.Nodes = append(c.Nodes, node)
 	}
 	for _, w := range fleet.Workers {
 		has := workload.Workers{Slots: int(w.Capacity.GetSlots()), CPUMillis: int(w.Capacity.GetCpuMillis()), MemoryMiB: int(w.Capacity.GetMemoryMib())}

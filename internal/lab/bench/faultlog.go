@@ -18,15 +18,14 @@ import (
 
 const (
 	faultsSource = "faults"
-	// Only a log can have these faults: a machine is gone for good, or stops with all that is on it.
-	destroy = "destroy"
-	freeze  = "freeze"
+	// Only a log can have this fault: a machine stops with all that is on it.
+	freeze = "freeze"
 	// A logged fault stands for one of the workload's if it began within this long of it.
 	matchWithinS = 15
 )
 
 // onWholeMachine is what some of a workload's faults become when they hit a whole machine.
-var onWholeMachine = map[string]string{workload.Partition: workload.Split, workload.Pause: freeze, workload.WipeDisk: destroy}
+var onWholeMachine = map[string]string{workload.Partition: workload.Split, workload.Pause: freeze, workload.WipeDisk: workload.Destroy}
 
 // A LoggedFault was injected from outside. Its times are seconds since 1970, as in history.Fault.
 type LoggedFault struct {
@@ -90,7 +89,7 @@ func (c *census) resolve(l LoggedFault) (history.Fault, error) {
 		From: at(l.From), InForce: at(cmp.Or(l.InForce, l.From)), Undoing: at(cmp.Or(l.Undoing, l.Until)), Until: at(l.Until),
 	}
 	switch {
-	case l.Do != destroy && l.Do != freeze && !workload.IsFault(l.Do):
+	case l.Do != freeze && !workload.IsFault(l.Do):
 		return f, fmt.Errorf("there is no fault called %q", l.Do)
 	case f.From < c.Setting.Start || f.InForce < f.From || f.Undoing != 0 && (f.Undoing < f.InForce || f.Until < f.Undoing):
 		return f, errors.New("its times must be in the order: the load's start, from, in_force, undoing, until")
@@ -114,7 +113,7 @@ func (c *census) resolve(l LoggedFault) (history.Fault, error) {
 	return f, nil
 }
 
-func hasRole(node placedNode, role string) bool {
+func hasRole(node history.Node, role string) bool {
 	return role == node.Role || role == workload.All || role == workload.State && node.Role == history.Ledger
 }
 
@@ -125,7 +124,7 @@ func (c *census) missingFrom(done []history.Fault) (missing []string) {
 		i := slices.IndexFunc(unused, func(f history.Fault) bool {
 			alike := f.Do == want.Do || f.Do == onWholeMachine[want.Do]
 			return alike && math.Abs(f.From.Sub(c.Setting.Start).Seconds()-float64(want.AtS)) <= matchWithinS &&
-				slices.ContainsFunc(c.Nodes, func(n placedNode) bool { return hasRole(n, want.Role) && slices.Contains(f.Nodes, n.Name) })
+				slices.ContainsFunc(c.Nodes, func(n history.Node) bool { return hasRole(n, want.Role) && slices.Contains(f.Nodes, n.Name) })
 		})
 		if i < 0 {
 			missing = append(missing, want.String()+": it is not in the fault log")

@@ -120,7 +120,7 @@ func (s Shard) describeCluster(ctx context.Context, generator *load.Generator) (
 	}
 	census.Setting = setting
 	for _, node := range census.Nodes {
-		s.History.Add(&node.Node)
+		s.History.Add(&node)
 	}
 	return setting, report.WriteJSON(filepath.Join(s.HistoryDir, censusFile), census)
 }

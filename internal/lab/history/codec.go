@@ -40,6 +40,10 @@ const (
 	kindBuild
 	kindReward
 	kindTrespass
+	kindGroup
+	kindGuest
+	kindTurn
+	kindLogs
 )
 
 var blanks = [...]func() Record{
@@ -61,6 +65,10 @@ var blanks = [...]func() Record{
 	kindGap:      func() Record { return new(Gap) },
 	kindStall:    func() Record { return new(Stall) },
 	kindNetwork:  func() Record { return new(Network) },
+	kindGroup:    func() Record { return new(Group) },
+	kindGuest:    func() Record { return new(Guest) },
+	kindLogs:     func() Record { return new(Logs) },
+	kindTurn:     func() Record { return new(Turn) },
 	kindPause:    func() Record { return new(Pause) },
 	kindTrespass: func() Record { return new(Trespass) },
 	kindExec:     func() Record { return new(Exec) },

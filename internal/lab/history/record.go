@@ -62,7 +62,7 @@ type Create struct {
 func (c *Create) Answered(a *apiv1.Answer) *Create {
 	s := a.GetSandbox()
 	c.Code, c.Retryable, c.Attempts = a.GetError().GetCode(), a.GetError().GetRetryable(), a.GetAttempts()
-	c.ID, c.Worker, c.State, c.Stale = s.GetId(), s.GetWorker(), s.GetState(), s.GetStale()
+	c.ID, c.Worker, c.State, c.Stale = s.GetId(), FirstGeneration(s.GetWorker()), s.GetState(), s.GetStale()
 	return c
 }
 

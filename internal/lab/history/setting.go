@@ -1,6 +1,7 @@
 package history
 
 import (
+	"strings"
 	"time"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -40,6 +41,8 @@ type Expect struct {
 	MinShapeFraction    float64 `json:"min_shape_fraction,omitempty"`
 	WorstSecondFraction float64 `json:"worst_second_fraction,omitempty"`
 	AttemptsPerCreate   float64 `json:"attempts_per_create,omitempty"`
+	AnsweredWithinS     float64 `json:"answered_within_s,omitempty"`
+	MinAnswers          int     `json:"min_answers,omitempty"`
 	// FairWithinS is checked unless it is nil.
 	FairWithinS *float64 `json:"fair_within_s,omitempty"`
 	// Floods are when more is offered than can be started, from and until so long after the start.
@@ -59,6 +62,8 @@ const (
 type Node struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
+	// Host is the host part of its address, in a run on many machines.
+	Host string `json:"host,omitempty"`
 	// Cell is not used for schedulers and stores.
 	Cell int `json:"cell"`
 	// A worker's capacity.
@@ -67,6 +72,15 @@ type Node struct {
 	MemoryMiB int64 `json:"memory_mib,omitempty"`
 	// Joined is set for a worker that was added after the load began.
 	Joined Time `json:"joined,omitempty"`
+}
+
+// GenerationMark follows a worker's name in those of its successors. A history knows them all by that name, as one worker.
+const GenerationMark = "_generation-"
+
+// FirstGeneration returns that name.
+func FirstGeneration(worker string) string {
+	first, _, _ := strings.Cut(worker, GenerationMark)
+	return first
 }
 
 // Fault is one fault, done to some nodes.

@@ -6,8 +6,10 @@ import apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 type Snapshot struct {
 	ID, Worker string
 	// Want is what one of its files had when the first call was sent, and until a call had succeeded.
-	Want  string
-	Calls []SnapshotCall
+	Want string
+	// Unconfirmed is what a write that failed may have put there instead.
+	Unconfirmed string `json:",omitempty"`
+	Calls       []SnapshotCall
 }
 
 // What a SnapshotCall does, and its Answer.
@@ -15,6 +17,11 @@ const (
 	Take = "take" // the snapshot's name and digest
 	Get  = "get"  // its state
 	Fork = "fork" // what a new sandbox has in that file
+	// Write is to the sandbox, after a call for a snapshot that was to end it has succeeded.
+	Write  = "write"
+	Delete = "delete"
+	// Recover is the same as Fork, for a sandbox that was lost. It is the only call of its record.
+	Recover = "recover"
 )
 
 // A SnapshotCall includes the client's retries.

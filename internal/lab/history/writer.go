@@ -86,9 +86,17 @@ func (w *Writer) Add(record Record) {
 			w.put(BucketOf(r.ID), &Binding{ID: r.ID, Key: r.Key})
 			w.put(BucketOf(r.Worker), &Hold{Worker: r.Worker, ID: r.ID, At: r.Returned, CPUMillis: r.CPUMillis, MemoryMiB: r.MemoryMiB})
 		}
+	case *Logs:
+		w.put(BucketOf(r.ID), r)
+	case *Guest:
+		w.put(BucketOf(r.ID), r)
+	case *Turn:
+		w.put(BucketOf(r.Worker), r)
 	case *Pause:
 		w.put(BucketOf(r.ID), r)
 	case *Trespass:
+		w.put(BucketOf(r.ID), r)
+	case *Group:
 		w.put(BucketOf(r.ID), r)
 	case *Network:
 		w.put(BucketOf(r.ID), r)

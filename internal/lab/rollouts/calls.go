@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 
@@ -16,6 +18,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/internal/lab/history"
+	"github.com/swarmbox/swarmbox/internal/lab/rollouts/oracle"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -33,6 +38,12 @@ type box struct {
 	origin     origin
 	request    *apiv1.CreateRequest
 	id, worker string
+	// steps are those that its rollout has done, of which stepsElsewhere were in sandboxes that were lost to a notice.
+	steps, stepsElsewhere int
+	// spoiled are its commands that could not have been scored.
+	spoiled []oracle.Spoiled
+	// hasEnded says that its snapshot has ended it.
+	hasEnded bool
 }
 
 func agent(verb string) []string { return []string{"/usr/bin/python3", "/agent.py", verb} }
@@ -45,13 +56,28 @@ func (r *run) newBox(key, verb string, in origin) *box {
 
 func (t *trainer) create(ctx context.Context, b *box) error {
 	made, err := t.api.Create(ctx, b.request)
-	b.id, b.worker = made.GetId(), made.GetWorker()
+	b.id, b.worker = made.GetId(), firstName(made.GetWorker())
 	return err
+}
+
+// upgradedName matches that of a machine's one worker, once `swarmbox fleet` has upgraded it.
+var upgradedName = regexp.MustCompile(`-[1-9]000$`)
+
+// firstName is that by which the record knows all of a worker's generations.
+func firstName(worker string) string {
+	return upgradedName.ReplaceAllString(history.FirstGeneration(worker), "-0")
 }
 
 func (t *trainer) kill(ctx context.Context, b *box) {
 	if b.id != "" {
 		_, _ = t.api.Kill(ctx, b.id) // the run's end kills what is left
+	}
+}
+
+// discard deletes a snapshot that has served. One that it cannot delete expires with the run's results.
+func (t *trainer) discard(snapshot origin) {
+	if err := t.api.RemoveImage(t.lasting, snapshot.image, nil); err != nil && t.lasting.Err() == nil {
+		log.Printf("%.0f s: delete %s: %v", t.now(), snapshot.image, err)
 	}
 }
 
@@ -71,6 +97,10 @@ func (t *trainer) exec(ctx context.Context, b *box, key string, command []string
 	began := time.Now()
 	r.exit, err = t.api.Exec(ctx, &apiv1.ExecRequest{Id: b.id, Key: key, Command: command, Stdin: []byte(stdin), TimeoutS: t.Commands.TimeoutS}, &stdout, &stderr)
 	r.output, r.tookS = stdout.Bytes(), time.Since(began).Seconds()
+	if why := sandbox.WhyUnscorable(r.exit); why != "" {
+		ranS := max(r.tookS, r.exit.Usage.GetFrozenS()) // after the pause, the call only reads an exit again
+		b.spoiled = append(b.spoiled, oracle.Spoiled{Why: why, Worker: b.worker, FromS: t.now() - ranS, UntilS: t.now()})
+	}
 	if err == nil && (r.exit.Reason != apiv1.Reason_completed || r.exit.ExitCode != 0) {
 		err = fmt.Errorf("its command %s ended with %v: %s", key, r.exit, &stderr)
 	}
@@ -91,8 +121,25 @@ func (t *trainer) ask(ctx context.Context, b *box, key string, call ...any) (rep
 	return r, err
 }
 
-// snapshot also records how long the sandbox's own clock stood still.
-func (t *trainer) snapshot(ctx context.Context, b *box) (origin, error) {
+// One snapshot in liveEvery lets its sandbox run on, so that the stop is measured. The others end theirs, which has done its work.
+const liveEvery = 9
+
+// snapshot takes the last of a sandbox, which has a number among its kind.
+func (t *trainer) snapshot(ctx context.Context, b *box, number int) (origin, error) {
+	if number%liveEvery == 0 {
+		return t.snapshotLive(ctx, b)
+	}
+	if err := ctx.Err(); err != nil {
+		return origin{}, err
+	}
+	made := origin{worker: b.worker, takenS: t.now()}
+	taken, err := t.api.CreateSnapshot(t.lasting, &apiv1.CreateSnapshotRequest{Id: b.id, Key: "last", End: true}) // the next trainer could not find it
+	made.image, b.hasEnded = taken.GetImage(), err == nil
+	return made, err
+}
+
+// snapshotLive also records how long the sandbox's own clock stood still.
+func (t *trainer) snapshotLive(ctx context.Context, b *box) (origin, error) {
 	if _, err := t.ask(ctx, b, t.key("watch"), "watch", 0.01); err != nil {
 		return origin{}, err
 	}
@@ -114,7 +161,7 @@ func (r *run) post(ctx context.Context, path, key string, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for i := rand.IntN(len(r.config.URLs)); ; i++ {
-		status, body, err := r.fetch(ctx, http.MethodPost, r.config.URLs[i%len(r.config.URLs)]+path, fmt.Sprintf(`{"key": %q}`, key))
+		status, body, err := fetch(ctx, r.web, r.config.Token, http.MethodPost, r.config.URLs[i%len(r.config.URLs)]+path, fmt.Sprintf(`{"key": %q}`, key))
 		if err == nil && status == http.StatusOK {
 			return json.Unmarshal(body, answer)
 		}
@@ -132,7 +179,7 @@ func (r *run) post(ctx context.Context, path, key string, answer any) error {
 	}
 }
 
-func (a access) fetch(ctx context.Context, method, url, content string) (status int, body []byte, err error) {
+func fetch(ctx context.Context, web *http.Client, token, method, url, content string) (status int, body []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, client.DefaultAttemptTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(content))
@@ -140,8 +187,8 @@ func (a access) fetch(ctx context.Context, method, url, content string) (status 
 		return 0, nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set("Authorization", "Bearer "+a.config.Token)
-	response, err := a.web.Do(request)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := web.Do(request)
 	if err != nil {
 		return 0, nil, err
 	}

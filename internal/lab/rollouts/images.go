@@ -6,9 +6,9 @@ import (
 	_ "embed"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"runtime"
 	"sync"
-	"sync/atomic"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
@@ -22,10 +22,25 @@ import (
 //go:embed agent.py
 var agentProgram string
 
-// A catalogue is the workload's images: Debian, the agent, a base and a layer of their own.
+// A catalogue is some of the workload's images: Debian, the agent, a base and a layer of their own.
 type catalogue struct {
-	names      []string
-	layerBytes atomic.Int64
+	// Names are by the images' numbers.
+	Names map[int]string
+	// LayerBytes is the compressed size of each layer, by its name.
+	LayerBytes map[string]int64
+}
+
+func newCatalogue() *catalogue { return &catalogue{map[int]string{}, map[string]int64{}} }
+
+func (c *catalogue) add(other *catalogue) {
+	maps.Copy(c.Names, other.Names)
+	maps.Copy(c.LayerBytes, other.LayerBytes)
+}
+
+// A share is one machine's part of the images. All images of one base are in the same share.
+type share struct {
+	index, of int
+	debian    func() ([]byte, error) // reads the bottom layer
 }
 
 // content returns a file's bytes. Every other 64 are zeros, so it compresses less than twice.
@@ -47,31 +62,29 @@ func hashOf(w *oracle.Workload, files []oracle.File) (total uint64) {
 	return total
 }
 
-// prepareImages returns once all the images are in the cluster's store.
-func prepareImages(ctx context.Context, w *oracle.Workload, registry *imagetest.Registry, api *client.Client) (*catalogue, error) {
-	debian, err := imagetest.Debian()
+// prepareImages returns once a share of the images is in the cluster's store.
+func prepareImages(ctx context.Context, w *oracle.Workload, own share, registry *imagetest.Registry, api *client.Client) (*catalogue, error) {
+	debian, err := own.debian()
 	if err != nil {
 		return nil, err
 	}
-	c := &catalogue{names: make([]string, w.Images.Count)}
 	system := imagetest.Image(v1.Config{}, debian, imagetest.Layer(imagetest.File("agent.py", 0o644, agentProgram)))
-	shared, err := system.Layers()
-	if err != nil {
-		return nil, err
-	}
-	if err := c.count(shared[0]); err != nil {
-		return nil, err
-	}
-	layers := map[oracle.Layer]func() (v1.Layer, error){}
-	for i := range c.names {
-		for _, l := range w.LayersOf(i) {
-			layers[l] = sync.OnceValues(func() (v1.Layer, error) { return c.generate(w, registry, l) })
+	var numbers []int
+	generated := map[oracle.Layer]func() (v1.Layer, error){}
+	for i := range w.Images.Count {
+		if layers := w.LayersOf(i); layers[0].Index%own.of == own.index {
+			numbers = append(numbers, i)
+			for _, l := range layers {
+				generated[l] = sync.OnceValues(func() (v1.Layer, error) { return generate(w, registry, l) })
+			}
 		}
 	}
-	return c, inParallel(len(c.names), func(i int) (err error) {
-		image := system
+	var mu sync.Mutex
+	c := newCatalogue()
+	return c, inParallel(len(numbers), func(n int) (err error) {
+		i, image := numbers[n], system
 		for _, l := range w.LayersOf(i) {
-			layer, err := layers[l]()
+			layer, err := generated[l]()
 			if err != nil {
 				return err
 			}
@@ -79,16 +92,29 @@ func prepareImages(ctx context.Context, w *oracle.Workload, registry *imagetest.
 				return err
 			}
 		}
-		if c.names[i], err = registry.Push(ctx, fmt.Sprintf("task-%d:latest", i), image); err != nil {
+		name, err := registry.Push(ctx, fmt.Sprintf("task-%d:latest", i), image)
+		if err != nil {
 			return err
 		}
-		_, err = api.PrepareImage(ctx, c.names[i], nil)
-		return err
+		if _, err := api.PrepareImage(ctx, name, nil); err != nil {
+			return err
+		}
+		manifest, err := image.Manifest()
+		if err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		c.Names[i] = name
+		for place, layer := range w.LayerNames(i) {
+			c.LayerBytes[layer] = manifest.Layers[place].Size
+		}
+		return nil
 	})
 }
 
-func (c *catalogue) generate(w *oracle.Workload, registry *imagetest.Registry, l oracle.Layer) (v1.Layer, error) {
-	layer, err := registry.Generate(func(yield func(imagetest.Entry) bool) {
+func generate(w *oracle.Workload, registry *imagetest.Registry, l oracle.Layer) (v1.Layer, error) {
+	return registry.Generate(func(yield func(imagetest.Entry) bool) {
 		for n := range w.Images.Files {
 			f := oracle.File{Layer: l, Number: n}
 			if !yield(imagetest.File(f.Path(), 0o644, string(content(w, f)))) {
@@ -96,16 +122,6 @@ func (c *catalogue) generate(w *oracle.Workload, registry *imagetest.Registry, l
 			}
 		}
 	})
-	if err != nil {
-		return nil, err
-	}
-	return layer, c.count(layer)
-}
-
-func (c *catalogue) count(layer v1.Layer) error {
-	n, err := layer.Size()
-	c.layerBytes.Add(n)
-	return err
 }
 
 // inParallel calls do with each number below n, on all CPUs.

@@ -1,7 +1,8 @@
-// Rollouts runs workloads/rollouts.json on a cluster of its own, and prints the oracle's gates. See docs/rollouts.md.
+// Rollouts runs workloads/rollouts.json on a cluster of its own or on a fleet, and prints the oracle's gates. See docs/rollouts.md.
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,18 +15,25 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/swarmbox/swarmbox/internal/lab/bench/report"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
 	"github.com/swarmbox/swarmbox/internal/lab/rollouts/oracle"
+	"github.com/swarmbox/swarmbox/internal/textfile"
 )
 
-// examplesShown bounds the errors, and the wrong verdicts, that are printed. The record has them all.
-const examplesShown = 10
-
 var (
-	file       = flag.String("workload", "workloads/rollouts.json", "the workload, of which one machine's share is run")
+	file       = flag.String("workload", "workloads/rollouts.json", "the workload, of which the machines' share is run")
 	binaryPath = flag.String("binary", "bin/swarmbox", "the build under test")
 	seed       = flag.Uint64("seed", uint64(rand.Uint32()), "decides the images and the rollouts")
 	out        = flag.String("out", "out/rollouts", "where the records and the logs are kept")
 	baseline   = flag.Bool("baseline", true, "first run at a third of the density, which one gate needs")
+	fleetFile  = flag.String("fleet", "", "describes a running cluster to use, with the seed and the run's length")
+	serveAs    = flag.String("serve-as", "", "with -fleet, run the instruments of this host of it, and no trainer")
+	sparseFile = flag.String("baseline-record", "", "the record of an earlier run with -sparse, in place of a new one")
+	sparse     = flag.Bool("sparse", false, "only run at a third of the density")
+	workers    = flag.Int("workers", 0, "without -fleet, run the share of so many workers (default: the workload's for one machine)")
+	length     = flag.Float64("seconds", 0, "without -fleet, begin rollouts for so long (default: the workload's for one machine)")
+	recordFile = flag.String("record", "", "run nothing, and judge and explain this record")
 )
 
 func main() {
@@ -39,56 +47,86 @@ func main() {
 }
 
 func runAndJudge(ctx context.Context) error {
-	w, err := readWorkload(*file, *seed)
-	if err != nil {
-		return err
-	}
-	var sparse *oracle.Record
-	if *baseline {
-		if sparse, err = performAndKeep(ctx, w.Baseline()); err != nil {
+	var record, base *oracle.Record
+	if *sparseFile != "" {
+		if err := report.ReadJSON(*sparseFile, &base); err != nil {
 			return err
 		}
 	}
-	record, err := performAndKeep(ctx, w)
+	if *recordFile != "" {
+		if err := report.ReadJSON(*recordFile, &record); err != nil {
+			return err
+		}
+		return judge(os.Stdout, record, base)
+	}
+	whole, err := readWorkload(*file, *seed)
 	if err != nil {
 		return err
 	}
-	var wrong []string
-	for _, o := range record.Rollouts {
-		if record.Wrong(o) {
-			wrong = append(wrong, fmt.Sprintf("rollout %d: got %#v, want %#v", o.Number, *o.Verdict, w.Verdict(w.Plan(o.Number))))
+	w, run := whole.OnOneMachine(), locally
+	if *workers > 0 {
+		w = shareOf(*whole, *workers, w.Seconds)
+	}
+	w.Seconds = cmp.Or(*length, w.Seconds)
+	if *fleetFile != "" {
+		f, err := readFleet(*fleetFile)
+		if err != nil {
+			return err
+		}
+		if w, run = f.shareOf(*whole), f.perform; *serveAs != "" {
+			return f.serveAs(ctx, w, *serveAs)
 		}
 	}
-	for _, lines := range [][]string{record.Errors, wrong} {
-		for _, line := range lines[:min(len(lines), examplesShown)] {
-			fmt.Println(line)
+	if *coldLaunches > 0 {
+		return runCold(ctx, w, run)
+	}
+	if *sparse {
+		w = w.Baseline()
+	} else if *baseline && base == nil && *fleetFile == "" {
+		if base, err = keep(ctx, w.Baseline(), run); err != nil {
+			return err
 		}
 	}
-	fmt.Printf("seed %d: %d rollouts, %.0f graded an hour\n", w.Seed, len(record.Rollouts), record.GradedPerHour())
-	for _, gate := range oracle.Judge(record, sparse) {
-		fmt.Println(gate)
-		if !gate.Passed() {
-			err = errors.New("the run did not pass")
-		}
+	if record, err = keep(ctx, w, run); err != nil {
+		return err
 	}
-	return err
+	return judge(os.Stdout, record, base)
+}
+
+// shareOf keeps the whole workload's density on so many workers.
+func shareOf(w oracle.Workload, count int, seconds float64) *oracle.Workload {
+	workers := w.Fleet.Workers[0]
+	for each, unit := range map[*int]int{&w.Density.Live: oracle.GroupSize, &w.Cold.Count: oracle.GroupSize, &w.Images.Bases: 1, &w.Images.Count: 1} {
+		*each = max(1, *each*count/workers.Count/unit) * unit
+	}
+	workers.Count = count
+	w.Seconds, w.Fleet.Workers = seconds, []workload.Workers{workers}
+	return &w
 }
 
 func readWorkload(path string, seed uint64) (*oracle.Workload, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
 	w, err := oracle.Parse(text)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, cmp.Or(textfile.UnmarshalJSON(text, new(oracle.Workload)), err)) // that one gives a line
 	}
 	w.Seed = seed
-	return w.OnOneMachine(), nil
+	return w, nil
 }
 
-// performAndKeep leaves the run's record and its nodes' logs in a new directory.
-func performAndKeep(ctx context.Context, w *oracle.Workload) (*oracle.Record, error) {
+// locally leaves its nodes' logs in dir.
+func locally(ctx context.Context, w *oracle.Workload, dir string) (*oracle.Record, error) {
+	nodes := filepath.Join(dir, "cluster")
+	defer os.RemoveAll(nodes)
+	record, err := performLocally(ctx, w, *binaryPath, nodes)
+	return record, errors.Join(err, os.Rename(filepath.Join(nodes, "logs"), filepath.Join(dir, "logs")))
+}
+
+// keep leaves a run's record in a new directory.
+func keep(ctx context.Context, w *oracle.Workload, perform func(context.Context, *oracle.Workload, string) (*oracle.Record, error)) (*oracle.Record, error) {
 	if err := os.MkdirAll(*out, 0o755); err != nil {
 		return nil, err
 	}
@@ -97,12 +135,10 @@ func performAndKeep(ctx context.Context, w *oracle.Workload) (*oracle.Record, er
 		return nil, err
 	}
 	log.Printf("running %d live in %s", w.Density.Live, dir)
-	nodes := filepath.Join(dir, "cluster")
-	defer os.RemoveAll(nodes)
-	record, err := perform(ctx, w, *binaryPath, nodes)
-	if err := errors.Join(err, os.Rename(filepath.Join(nodes, "logs"), filepath.Join(dir, "logs"))); err != nil {
+	record, err := perform(ctx, w, dir)
+	if record == nil {
 		return nil, err
 	}
-	text, err := json.Marshal(record)
-	return record, errors.Join(err, os.WriteFile(filepath.Join(dir, "record.json"), text, 0o644))
+	text, encodeErr := json.Marshal(record)
+	return record, errors.Join(err, encodeErr, os.WriteFile(filepath.Join(dir, "record.json"), text, 0o644))
 }

@@ -3,10 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
-
-	"golang.org/x/sys/unix"
+	"sync"
 
 	"github.com/swarmbox/swarmbox/internal/lab/rollouts/oracle"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -14,6 +14,9 @@ import (
 
 // swapWithinS is how long a pause has to free memory.
 const swapWithinS = 120
+
+// stopWithinS is how long a pause has to stop a sandbox.
+const stopWithinS = 5
 
 // killTrainer waits until the cold launch has been answered, and some rollout is acting. In a small run, all may be with graders.
 func (r *run) killTrainer(life context.Context, kill func()) {
@@ -26,6 +29,37 @@ func (r *run) killTrainer(life context.Context, kill func()) {
 	}
 }
 
+// spanPause begins a command that outlasts the pause, since the fixed one has ended before a pause can reach it. It returns once that is running.
+// The function that it returns ends the command, and records its exit.
+func (t *trainer) spanPause(ctx context.Context) (end func()) {
+	if t.Pause.ForS <= stopWithinS {
+		return func() {}
+	}
+	b := t.newBox("spanning", "serve", origin{image: t.images.Names[t.ImageOf(0)]})
+	if err := t.create(ctx, b); err != nil {
+		t.complain(err)
+		return func() {}
+	}
+	var running sync.WaitGroup
+	output, said := io.Pipe()
+	running.Go(func() {
+		defer said.Close()
+		command := []string{"/bin/bash", "-c", "echo; until [ -e /resumed ]; do sleep 0.1; done"}
+		exit, err := t.api.Exec(ctx, &apiv1.ExecRequest{Id: b.id, Command: command, TimeoutS: t.Commands.TimeoutS}, said, io.Discard)
+		t.complain(err)
+		t.note(func() {
+			if p := t.record.Pause; err == nil && p != nil {
+				p.Spanning = append(p.Spanning, oracle.Spanning{Reason: fmt.Sprint(exit.Reason), FrozenS: exit.Usage.GetFrozenS()})
+			}
+		})
+	})
+	_, _ = output.Read(make([]byte, 1)) // Exec reports any error
+	return func() {
+		t.complain(t.api.WriteFile(ctx, b.id, &apiv1.File{Path: "/resumed"}))
+		running.Wait()
+	}
+}
+
 // pause pauses a run whose trainer has just been killed, and resumes it.
 func (r *run) pause(ctx context.Context) error {
 	p, heldMiB := &oracle.Pause{CalledS: r.now(), Sleepers: map[int]*oracle.Sleeper{}}, 0
@@ -35,15 +69,15 @@ func (r *run) pause(ctx context.Context) error {
 			p.Sleepers[number], heldMiB = &oracle.Sleeper{}, heldMiB+r.Plan(number).HoldMiB
 		}
 	})
-	var before, after unix.Sysinfo_t
-	_ = unix.Sysinfo(&before) // it cannot fail
+	before := r.readMachines(ctx)
 	if err := r.post(ctx, "/v1/runs/"+r.template.Run+"/pause", "pause", &struct{}{}); err != nil {
 		return err
 	}
 	_ = r.sleepUntil(ctx, p.CalledS+min(swapWithinS, r.Pause.ForS)) // the next call sees its error
-	_ = unix.Sysinfo(&after)
-	if after.Totalswap > 0 {
-		p.SwappedFraction = new((float64(before.Freeswap) - float64(after.Freeswap)) * float64(after.Unit) / float64(max(heldMiB, 1)<<20))
+	swapped, err := swappedBytes(before, r.readMachines(ctx))
+	r.complain(err)
+	if swapped != nil {
+		p.SwappedFraction = new(*swapped / float64(max(heldMiB, 1)<<20))
 	}
 	_ = r.sleepUntil(ctx, p.CalledS+r.Pause.ForS)
 	p.ResumedS = r.now()
@@ -92,13 +126,14 @@ func (t *trainer) wake(ctx context.Context, o *oracle.Rollout, b *box) (steps in
 	p, epoch := t.record.Pause, float64(t.start.UnixMicro())/1e6
 	*p.Sleepers[o.Number] = oracle.Sleeper{StoppedS: state.Gap[0] - epoch, WokeS: state.Gap[1] - epoch, AnsweredS: t.now()}
 	if state.Steps == 0 {
-		return 0, nil
+		return b.stepsElsewhere, nil
 	}
-	last, err := t.step(ctx, b, t.Plan(o.Number), state.Steps-1)
+	steps = b.stepsElsewhere + state.Steps
+	last, err := t.step(ctx, b, t.Plan(o.Number), steps-1)
 	if last.exit != nil && (err != nil || last.Ended-epoch > p.ResumedS) {
 		t.note(func() {
 			p.Spanning = append(p.Spanning, oracle.Spanning{Reason: fmt.Sprint(last.exit.Reason), FrozenS: last.exit.Usage.GetFrozenS()})
 		})
 	}
-	return state.Steps, err
+	return steps, err
 }

@@ -4,14 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log"
 	"math"
-	"net/http"
-	"path/filepath"
-	"regexp"
-	"slices"
-	"strconv"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,11 +15,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/swarmbox/swarmbox/client"
-	"github.com/swarmbox/swarmbox/internal/cli/cluster"
-	"github.com/swarmbox/swarmbox/internal/lab/bench/faults"
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
-	"github.com/swarmbox/swarmbox/internal/lab/history"
-	"github.com/swarmbox/swarmbox/internal/lab/imagetest"
 	"github.com/swarmbox/swarmbox/internal/lab/rollouts/oracle"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -32,13 +24,10 @@ import (
 // patience is how long a call is retried, and how long the last rollouts have beyond their commands' time.
 const patience = 5 * time.Minute
 
-var fetchedSeries = regexp.MustCompile(`(?m)^swarmbox_image_fetched_bytes_total\S* (\S+)$`)
-
 // A run is the cluster, and the observer that outlives its trainers.
 type run struct {
 	*oracle.Workload
-	rig *faults.Rig
-	access
+	*testBed
 	images        *catalogue
 	template      *apiv1.CreateRequest
 	firstCommands []firstCommand
@@ -62,72 +51,50 @@ type firstCommand struct {
 	hash  uint64
 }
 
-// perform runs a workload on a new cluster in dir.
-func perform(ctx context.Context, w *oracle.Workload, binary, dir string) (*oracle.Record, error) {
+// perform runs a workload on a cluster whose workers have none of its images.
+func perform(ctx context.Context, w *oracle.Workload, bed *testBed) (*oracle.Record, error) {
 	r := &run{
-		Workload: w, template: &apiv1.CreateRequest{}, acting: map[int]*box{}, results: map[string]oracle.Verdict{},
-		record: &oracle.Record{Workload: w, FetchedBytes: map[string]int64{}},
+		Workload: w, testBed: bed, template: &apiv1.CreateRequest{}, acting: map[int]*box{}, results: map[string]oracle.Verdict{},
+		record: &oracle.Record{Workload: w, Machines: map[string]oracle.Machine{}},
 	}
 	if err := protojson.Unmarshal(w.Sandbox, r.template); err != nil {
 		return nil, fmt.Errorf("the workload's sandbox: %w", err)
 	}
 	r.template.Run = w.Name
-	// The oracle fails a run for each fault that is left out.
-	known := slices.DeleteFunc(slices.Clone(w.Faults), func(f workload.Fault) bool { return !workload.IsFault(f.Do) })
-	config := cluster.Config{Binary: binary, Dir: dir, Metrics: true, Plan: cluster.Plan{
-		Cells: w.Fleet.Cells, Schedulers: w.Fleet.Schedulers, LedgersPerCell: w.Fleet.LedgersPerCell, Zones: w.Fleet.Zones, TLS: w.Tenants != nil,
-		Workers: []cluster.Workers{cluster.Workers(w.Fleet.Workers[0])},
-	}, Flags: map[cluster.Role][]string{cluster.Ledger: w.Fleet.LedgerFlags()}}
-	var err error
-	if r.rig, err = faults.NewRig(config, "", &workload.Workload{Seed: w.Seed, Fleet: w.Fleet, Faults: known}); err != nil {
-		return nil, err
-	}
-	defer r.rig.Close()
-	registry, err := imagetest.Listen(r.rig.ClientHost() + ":0")
-	if err != nil {
-		return nil, err
-	}
-	defer registry.Close()
-	for _, n := range r.rig.Role(cluster.Collector) {
-		n.Command = append(n.Command, "--insecure-registry", registry.Host)
-	}
-	if err := r.rig.Start(ctx); err != nil {
-		return nil, err
-	}
-	if r.access, err = accessTo(r.rig.Cluster); err != nil {
-		return nil, err
-	}
 	api, err := client.New(r.config)
 	if err != nil {
 		return nil, err
 	}
 	defer api.Close()
-	if err := r.prepare(ctx, registry, api); err != nil {
+	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
-	r.train(ctx, api)
-	for _, n := range r.rig.Crashed() {
-		r.complain(fmt.Errorf("%s ended by itself (%s): %s", n.Name, n.Outcome(), n.LogTail()))
+	if r.launchAfter != "" {
+		log.Printf("waiting for %s", r.launchAfter)
+		for range ctxtime.Ticks(ctx, 100*time.Millisecond) {
+			if _, err := os.Stat(r.launchAfter); err == nil {
+				break
+			}
+		}
 	}
+	if *coldLaunches > 0 {
+		return nil, r.timeColdLaunches(ctx, api)
+	}
+	r.train(ctx, api)
 	return r.record, ctx.Err()
 }
 
 // prepare does all that comes before the clock starts.
-func (r *run) prepare(ctx context.Context, registry *imagetest.Registry, api *client.Client) (err error) {
+func (r *run) prepare(ctx context.Context) (err error) {
 	began := time.Now()
-	if r.images, err = prepareImages(ctx, r.Workload, registry, api); err != nil {
+	if r.images, err = r.awaitImages(ctx); err != nil {
 		return fmt.Errorf("prepare the images: %w", err)
 	}
-	r.record.LayerBytes = r.images.layerBytes.Load()
-	_ = filepath.WalkDir(r.rig.Store, func(_ string, entry fs.DirEntry, err error) error { // temporary files may vanish meanwhile
-		if err == nil && !entry.IsDir() {
-			if info, err := entry.Info(); err == nil {
-				r.record.StoreBytes += info.Size()
-			}
-		}
-		return nil
-	})
-	log.Printf("made and stored %d images, of %d MB of layers, in %.0f s", r.Images.Count, r.record.LayerBytes/1e6, time.Since(began).Seconds())
+	r.record.LayerBytes = r.images.LayerBytes
+	if r.record.StoreBytes, err = r.storeBytes(ctx); err != nil {
+		return fmt.Errorf("measure the store: %w", err)
+	}
+	log.Printf("made and stored %d images, of %d MB in the store, in %.0f s", r.Images.Count, r.record.StoreBytes/1e6, time.Since(began).Seconds())
 	r.firstCommands = make([]firstCommand, r.Cold.Count)
 	return inParallel(r.Cold.Count, func(n int) error {
 		files := r.ColdFiles(n)
@@ -142,13 +109,26 @@ func (r *run) prepare(ctx context.Context, registry *imagetest.Registry, api *cl
 
 // train runs the trainers and the faults side by side.
 func (r *run) train(ctx context.Context, api *client.Client) {
-	ctx, cancel := context.WithTimeout(ctx, seconds(r.Seconds+float64(r.Commands.Most)*r.Commands.EveryS)+patience)
+	r.start = time.Now().Add(r.lead)
+	log.Printf("the launch is due at %.1f, in seconds since 1970", float64(r.start.UnixMilli())/1000)
+	ctx, cancel := context.WithTimeout(ctx, r.lead+seconds(r.Seconds+float64(r.Commands.Most)*r.Commands.EveryS)+patience)
 	defer cancel()
-	r.start, r.lasting = time.Now(), ctx
+	r.lasting = ctx
+	_ = r.sleepUntil(ctx, 0) // every call sees its error
+	metering, stopMetering := context.WithCancel(ctx)
+	var meter sync.WaitGroup
+	meter.Go(func() { r.meterMachines(metering) })
+	defer meter.Wait()
+	defer stopMetering()
 	r.livingWorkers.Store(int64(r.Fleet.WorkerCount()))
 	go r.countWorkers(ctx, api)
+	go r.logProgress(ctx)
 	var faulting, training sync.WaitGroup
-	faulting.Go(func() { r.inject(ctx) })
+	faulting.Go(func() {
+		done, err := r.faults(ctx, r.start)
+		r.complain(err)
+		r.note(func() { r.record.Faults = done })
+	})
 	if r.Tenants != nil {
 		faulting.Go(func() { r.complain(r.flood(ctx, api)) })
 	}
@@ -158,8 +138,10 @@ func (r *run) train(ctx context.Context, api *client.Client) {
 	defer kill()
 	training.Go(func() { t.launch(life); kill() })
 	if r.Pause != nil && r.sleepUntil(ctx, r.Pause.AtS) == nil {
+		endSpanning := t.spanPause(ctx)
 		r.killTrainer(life, kill)
 		r.complain(r.pause(ctx))
+		endSpanning()
 		training.Wait()
 		r.complain((&trainer{run: r, api: api, generation: 1}).takeOver(ctx))
 	}
@@ -169,19 +151,16 @@ func (r *run) train(ctx context.Context, api *client.Client) {
 	r.complain(errors.Join(t.timeAlone(ctx), t.rereadResults(ctx), api.KillRun(ctx, r.template.Run)))
 }
 
-func (r *run) inject(ctx context.Context) {
-	clock := history.NewClock(0)
-	for _, outcome := range r.rig.Inject(ctx, clock, r.start, func(news string) { log.Printf("%.0f s: %s", r.now(), news) }) {
-		if f := outcome.Done; outcome.Err == nil {
-			r.record.Faults = append(r.record.Faults, oracle.Fault{Do: f.Do, Nodes: f.Nodes, FromS: f.From.Sub(clock.At(r.start)).Seconds()})
-		}
-	}
-}
-
 func (r *run) countWorkers(ctx context.Context, api *client.Client) {
 	for r.sleepUntil(ctx, r.now()+1) == nil {
 		if fleet, err := api.Fleet(ctx); err == nil {
-			r.livingWorkers.Store(int64(len(fleet.Workers)))
+			living := map[string]bool{}
+			for _, w := range fleet.Workers {
+				if w.Capacity.GetSlots() >= oracle.GroupSize { // a smaller one is there to be a witness
+					living[firstName(w.Name)] = true
+				}
+			}
+			r.livingWorkers.Store(int64(len(living)))
 		}
 	}
 }
@@ -245,24 +224,28 @@ func (r *run) answered(o *oracle.Rollout, b *box) {
 	})
 }
 
-// leaves ends a rollout's acting, unless its trainer has been killed: it is then the next one's.
-func (r *run) leaves(trainer context.Context, o *oracle.Rollout) (left bool) {
+// leaves ends a rollout's acting, unless its trainer has been killed: a live one is then the next one's.
+func (r *run) leaves(trainer context.Context, o *oracle.Rollout, b *box) (left bool) {
 	r.note(func() {
-		if left = trainer.Err() == nil; left {
+		if left = trainer.Err() == nil || b.hasEnded; left {
 			delete(r.acting, o.Number)
+		}
+		if p := r.record.Pause; p != nil && trainer.Err() != nil && b.hasEnded {
+			delete(p.Sleepers, o.Number)
 		}
 	})
 	return left
 }
 
-func (r *run) noteFetched(ctx context.Context, worker string) {
-	_, page, err := r.fetch(ctx, http.MethodGet, r.metricsURL(r.rig.Node(worker).MetricsAddress), "")
-	r.complain(err)
-	var total float64
-	for _, series := range fetchedSeries.FindAllSubmatch(page, -1) {
-		n, err := strconv.ParseFloat(string(series[1]), 64)
-		r.complain(err)
-		total += n
+// countReads returns a function that records how often the store has been read meanwhile.
+func (r *run) countReads(ctx context.Context) (stop func()) {
+	before, beforeErr := r.storeReads(ctx)
+	return func() {
+		after, err := r.storeReads(ctx)
+		if err = errors.Join(beforeErr, err); err != nil {
+			r.complain(fmt.Errorf("count the store's reads: %w", err))
+			return
+		}
+		r.note(func() { r.record.LaunchReads = new(after - before) })
 	}
-	r.note(func() { r.record.FetchedBytes[worker] = max(r.record.FetchedBytes[worker], int64(total)) })
 }

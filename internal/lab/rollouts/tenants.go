@@ -5,14 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"sync"
 
 	"github.com/swarmbox/swarmbox/client"
-	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/lab/rollouts/oracle"
-	"github.com/swarmbox/swarmbox/internal/rpc"
-	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -26,34 +22,6 @@ const (
 	// The rivals' sandboxes live for rivalLifeS on average. The second comes secondAfterS after the flood, and is measured in windows of windowS.
 	rivalLifeS, secondAfterS, windowS = 1.0, 5, 5
 )
-
-// access is how the trainer reaches its cluster, which has credentials if it is to have tenants.
-type access struct {
-	config client.Config
-	web    *http.Client
-}
-
-func accessTo(c *cluster.Cluster) (a access, err error) {
-	a = access{client.Config{URLs: c.URLs(), RetryFor: patience, RetryRefusedFor: patience}, http.DefaultClient}
-	if !c.TLS {
-		return a, nil
-	}
-	set := cluster.CredentialsIn(c.Dir)
-	monitor, err := credentials.Load(set.RoleDir(credentials.Monitor))
-	if err != nil {
-		return a, err
-	}
-	a.web = &http.Client{Transport: &http.Transport{TLSClientConfig: monitor.MutualTLS()}}
-	a.config.CAFile, a.config.Token, err = set.ClientSettings()
-	return a, err
-}
-
-func (a access) metricsURL(address string) string {
-	if a.config.Token != "" && !rpc.IsLoopback(address) {
-		return "https://" + address + "/metrics"
-	}
-	return "http://" + address + "/metrics"
-}
 
 // A stay is one sandbox of a rival.
 type stay struct{ fromS, lifeS float64 }

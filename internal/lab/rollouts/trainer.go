@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -40,11 +41,13 @@ func together(n int, do func(int)) {
 func (t *trainer) launch(ctx context.Context) {
 	var cold sync.WaitGroup
 	cold.Add(t.Cold.Count)
+	launched := sync.OnceFunc(t.countReads(ctx))
 	together(t.lanes(), func(lane int) {
 		if first := lane * oracle.GroupSize; t.IsCold(first) {
 			together(oracle.GroupSize, func(i int) { t.coldRollout(ctx, lane, first+i, cold.Done) })
 		}
 		cold.Wait()
+		launched()
 		t.launched.Store(true)
 		t.churn(ctx, lane)
 	})
@@ -68,7 +71,7 @@ func (t *trainer) rolloutBox(lane int, o *oracle.Rollout, in origin) *box {
 
 func (t *trainer) coldRollout(ctx context.Context, lane, number int, answered func()) {
 	o, first := t.begin(number), t.firstCommands[number]
-	b := t.rolloutBox(lane, o, origin{image: t.images.names[t.ImageOf(number)]})
+	b := t.rolloutBox(lane, o, origin{image: t.images.Names[t.ImageOf(number)]})
 	var r reply
 	err := t.create(ctx, b)
 	if err == nil {
@@ -77,11 +80,9 @@ func (t *trainer) coldRollout(ctx context.Context, lane, number int, answered fu
 	if err == nil {
 		t.answered(o, b)
 		var hash uint64
-		t.note(func() { _, err = fmt.Sscan(string(r.output), &hash, &t.record.InterpreterBytes) })
-		if hash != first.hash {
+		if _, err = fmt.Sscan(string(r.output), &hash); hash != first.hash {
 			err = errors.New("its image's files had the wrong bytes")
 		}
-		t.noteFetched(ctx, b.worker)
 	}
 	answered()
 	t.finish(ctx, lane, o, b, 0, err)
@@ -92,8 +93,16 @@ func (t *trainer) forkGroup(ctx context.Context, lane, group int) {
 	for i := range members {
 		members[i] = t.begin(group*oracle.GroupSize + i)
 	}
-	parent := t.newBox(fmt.Sprint("set-up-", group), "serve", origin{image: t.images.names[t.ImageOf(members[0].Number)]})
+	parent := t.newBox(fmt.Sprint("set-up-", group), "serve", origin{image: t.images.Names[t.ImageOf(members[0].Number)]})
 	setUp, err := t.setUp(ctx, parent, group)
+	for t.hadNotice(ctx, parent, err) { // a set-up that was cut short is done anew
+		t.failed(ctx, parent, err, members[:]...)
+		parent = t.newBox(parent.request.Key+"-again", "serve", parent.origin)
+		setUp, err = t.setUp(ctx, parent, group)
+	}
+	for _, o := range members {
+		o.Spoiled = slices.Clone(parent.spoiled)
+	}
 	if err != nil {
 		t.failed(ctx, parent, err, members[:]...)
 		t.kill(ctx, parent)
@@ -113,6 +122,9 @@ func (t *trainer) forkGroup(ctx context.Context, lane, group int) {
 		}
 		t.finish(ctx, lane, o, b, 0, err)
 	})
+	if ctx.Err() == nil { // or its forks are the next trainer's
+		go t.discard(setUp)
+	}
 }
 
 func (t *trainer) setUp(ctx context.Context, b *box, group int) (origin, error) {
@@ -122,7 +134,7 @@ func (t *trainer) setUp(ctx context.Context, b *box, group int) (origin, error) 
 	if _, err := t.ask(ctx, b, "set-up", "set_up", group, t.SetUp.Files, t.SetUp.MB*1e6/t.SetUp.Files); err != nil {
 		return origin{}, err
 	}
-	return t.snapshot(ctx, b)
+	return t.snapshot(ctx, b, group)
 }
 
 // finish takes a rollout from one of its commands to its verdict, unless it has already failed with err.
@@ -131,12 +143,22 @@ func (t *trainer) finish(ctx context.Context, lane int, o *oracle.Rollout, b *bo
 	if err == nil {
 		files, err = t.act(ctx, lane, o, b, from)
 	}
+	for t.hadNotice(ctx, b, err) {
+		t.failed(ctx, b, err, o)
+		lostID := b.id
+		if err = t.recover(ctx, o, b); err == nil {
+			files, err = t.act(ctx, lane, o, b, b.steps)
+		} else if b.id == lostID {
+			break
+		}
+	}
 	if err != nil {
 		t.failed(ctx, b, err, o)
 	}
-	if !t.leaves(ctx, o) {
+	if !t.leaves(ctx, o, b) {
 		return
 	}
+	o.Spoiled = append(o.Spoiled, b.spoiled...)
 	// What is being graded is not its trainer's any more, so the next trainer does not wait for it.
 	waiting, graded := context.WithCancel(ctx)
 	t.grading.Go(func() {
@@ -147,6 +169,7 @@ func (t *trainer) finish(ctx context.Context, lane int, o *oracle.Rollout, b *bo
 		t.kill(t.lasting, b)
 		if err == nil {
 			t.grade(t.lasting, o, files)
+			go t.discard(files)
 		}
 	})
 	<-waiting.Done()
@@ -155,6 +178,7 @@ func (t *trainer) finish(ctx context.Context, lane int, o *oracle.Rollout, b *bo
 // act runs the commands, and returns a snapshot of what they left.
 func (t *trainer) act(ctx context.Context, lane int, o *oracle.Rollout, b *box, from int) (origin, error) {
 	plan, held := t.Plan(o.Number), 0
+	b.steps = from
 	// Agents do not keep in step.
 	next := t.now() + t.Commands.EveryS*float64(t.Random("phase", o.Number).Uint64()%1000)/1000
 	for step := from; step < len(plan.OutputBytes); step++ {
@@ -172,11 +196,12 @@ func (t *trainer) act(ctx context.Context, lane int, o *oracle.Rollout, b *box, 
 		if err != nil {
 			return origin{}, err
 		}
+		b.steps = step + 1
 		t.note(func() {
 			t.record.Commands = append(t.record.Commands, oracle.Command{TookS: r.tookS, OwnS: r.Ended - r.Began})
 		})
 	}
-	return t.snapshot(ctx, b)
+	return t.snapshot(ctx, b, o.Number)
 }
 
 // step runs the fixed command.
@@ -205,16 +230,23 @@ func (t *trainer) grade(ctx context.Context, o *oracle.Rollout, files origin) {
 		b := t.newBox(fmt.Sprint("grade-", o.Number, "-", try), "grade", files)
 		b.request.TimeoutS, b.request.Labels = t.Grading.TimeoutS, map[string]string{"grades": strconv.Itoa(o.Number)}
 		if try > 0 { // as the SDK does
-			b.request.CpuRequestMillis, b.request.MemoryRequestMib, b.request.DiskRequestMib = 0, 0, 0
+			b.request.CpuRequestMillis, b.request.MemoryRequestMib = 0, 0
+		}
+		if try > 1 {
+			b.request.DiskRequestMib = 0
 		}
 		var result *apiv1.Result
+		beganS := t.now()
 		err := t.create(ctx, b)
 		if err == nil {
 			result, err = t.api.WaitResult(ctx, b.id)
 		}
 		if err != nil {
 			t.failed(ctx, b, err, o)
-		} else if sandbox.CheckScorable(result) == nil {
+		} else if why := sandbox.WhyUnscorable(result); why != "" {
+			o.Spoiled = append(o.Spoiled, oracle.Spoiled{Why: why, Worker: b.worker, FromS: beganS, UntilS: t.now()})
+		} else {
+			o.Grader = &oracle.Grader{Worker: b.worker, CPUS: result.Usage.GetCpuS(), StalledS: result.Usage.GetStalledS()}
 			o.Verdict, o.GradedS = new(verdictOf(result)), t.now()
 			t.note(func() { t.results[b.id] = *o.Verdict })
 			return
@@ -247,7 +279,7 @@ func (t *trainer) failed(ctx context.Context, b *box, err error, rollouts ...*or
 
 // timeAlone runs the fixed command with nothing beside it.
 func (t *trainer) timeAlone(ctx context.Context) error {
-	b, plan := t.newBox("alone", "serve", origin{image: t.images.names[t.ImageOf(0)]}), t.Plan(0)
+	b, plan := t.newBox("alone", "serve", origin{image: t.images.Names[t.ImageOf(0)]}), t.Plan(0)
 	if err := t.create(ctx, b); err != nil {
 		return err
 	}
@@ -274,6 +306,7 @@ func (t *trainer) rereadResults(ctx context.Context) error {
 			return err
 		}
 		for _, result := range page.Results {
+			t.record.SandboxCPUS += result.Usage.GetCpuS()
 			if t.results[result.Id] == verdictOf(result) {
 				delete(t.results, result.Id)
 			}

@@ -26,17 +26,14 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (runtime.Com
 	const firstPid = 3
 	c := &command{ctx: ctx, process: p, timeoutS: req.TimeoutS, started: time.Now(), signals: make(chan int, 1)}
 	err := p.whileRunning(func() error {
-		if p.over == nil {
-			p.over = make(chan struct{})
-		}
-		c.gone, c.pid = p.over, firstPid+p.commands
+		c.gone, c.pid = p.whenOver(), firstPid+p.commands
 		p.commands++
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	c.script, c.startErr = p.plan(req.Command, req.Stdin)
+	c.script, c.startErr = p.plan(req.Command, contentOf(ctx, req.Stdin))
 	for twin := range c.script.twins {
 		twin.Start(p.enclosure.stage, p.id.String())
 	}
@@ -116,5 +113,7 @@ func (c *command) Signal(signal int) {
 	default:
 	}
 }
+
+func (c *command) Cancel() { c.Signal(sandbox.SIGKILL) }
 
 func (c *command) Resize(*apiv1.Terminal) {}

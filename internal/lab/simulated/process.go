@@ -2,6 +2,8 @@ package simulated
 
 import (
 	"context"
+	"hash/maphash"
+	"io"
 	"math"
 	"path"
 	"strings"
@@ -74,6 +76,14 @@ func (p *process) Kill() {
 func (p *process) alive() bool {
 	_, ok := p.enclosure.live[p]
 	return ok
+}
+
+// whenOver needs the enclosure's mu, and a sandbox that is alive.
+func (p *process) whenOver() <-chan struct{} {
+	if p.over == nil {
+		p.over = make(chan struct{})
+	}
+	return p.over
 }
 
 // endedBeforeFence needs the enclosure's mu.
@@ -156,6 +166,8 @@ func (p *process) planEnd(timeout time.Duration) {
 	p.timeout, p.ends, p.reason = timeout, p.started.Add(lifetime+p.pauses.total(time.Now())), reason
 }
 
+var identities = maphash.MakeSeed()
+
 func (p *process) ReadFile(_ context.Context, req *apiv1.ReadFileRequest, emit func(*nodev1.FilePiece) error) error {
 	var file *apiv1.File
 	err := p.whileAlive(func() error {
@@ -167,23 +179,36 @@ func (p *process) ReadFile(_ context.Context, req *apiv1.ReadFileRequest, emit f
 		}
 		return sandbox.NotFound("%s: no such file or directory", req.Path)
 	})
-	if err == nil {
-		err = emit(&nodev1.FilePiece{Size: uint64(len(file.Content)), Executable: file.Executable})
-	}
 	if err != nil {
 		return err
 	}
-	return emit(&nodev1.FilePiece{Content: file.Content})
+	first, content := &nodev1.FilePiece{Size: uint64(len(file.Content)), Executable: file.Executable}, file.Content
+	if req.MaxBytes > 0 {
+		first.Identity = maphash.Comparable(identities, file) | 1
+		content = content[min(req.Offset, first.Size):min(req.Offset+uint64(req.MaxBytes), first.Size)]
+	}
+	if err := emit(first); err != nil {
+		return err
+	}
+	return emit(&nodev1.FilePiece{Content: content})
 }
 
-func (p *process) WriteFile(_ context.Context, req *apiv1.WriteFileRequest) error {
+func (p *process) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) error {
+	file := &apiv1.File{Path: req.File.Path, Executable: req.File.Executable, Content: contentOf(ctx, req.File.Content)}
 	return p.whileRunning(func() error {
 		if p.isDirectory(req.File.Path) {
 			return sandbox.BadRequest("%s: is a directory", req.File.Path)
 		}
-		p.store(req.File)
+		p.store(file)
 		return nil
 	})
+}
+
+func contentOf(ctx context.Context, field []byte) []byte {
+	reader := runtime.ContentOf(ctx, field).Open()
+	defer reader.Close()
+	content, _ := io.ReadAll(reader) // the checker finds one that is cut short
+	return content
 }
 
 func (p *process) Dial(context.Context, uint16) (tunnel.End, error) {

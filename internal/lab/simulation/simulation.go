@@ -50,6 +50,8 @@ type Config struct {
 	Reshapes bool
 	// Pauses adds pauses and resumes to the kills of runs, and late attempts of all three.
 	Pauses bool
+	// Direct has half of the candidates claimed with no relay.
+	Direct bool
 	// Plant, if set, breaks one rule.
 	Plant Bug
 	// Trace, if set, gets the story of the run.

@@ -70,6 +70,10 @@ func TestPromisesHold(t *testing.T) {
 	holds(t, Config{}, *seeds, "fast path", "slow path", "refused", "fenced", "abandoned", "adopted", "copied a disk", "old disk", "handed over", "key used again", "restored")
 }
 
+func TestPromisesHoldWhenSomeClaimsSkipTheRelay(t *testing.T) {
+	holds(t, Config{Direct: true}, max(1, *seeds/10), "fast path", "slow path", "key used again")
+}
+
 func TestPromisesHoldWhenPublishesAreFull(t *testing.T) {
 	holds(t, Config{FullPublishes: true}, max(1, *seeds/6), "fenced", "adopted", "slow bulk publish")
 }

@@ -368,7 +368,11 @@ func (w *worker) place(home uint32, req *nodev1.PlaceRequest, age time.Duration)
 // resolve returns the winner of a claim's key, or nil if ctx ends first.
 func (w *world) resolve(ctx context.Context, claimant *claim.Claimant, b *nodev1.Binding) (winner *nodev1.Binding) {
 	home := w.cells[claimant.Home(sandbox.KeyFrom(b.Key), nil)]
-	_ = claimant.Resolve(ctx, home.number, []*nodev1.Binding{b}, func(_ int, found *nodev1.Binding) {
+	resolve := claimant.Resolve
+	if w.Direct && b.Id.GetSeq()%2 == 1 {
+		resolve = claimant.ResolveDirectly
+	}
+	_ = resolve(ctx, home.number, []*nodev1.Binding{b}, func(_ int, found *nodev1.Binding) {
 		winner = found
 		w.note(home.pathOf(b.Key), "%s finds %s", sandbox.IDOf(b.Id), sandbox.IDOf(winner.Id))
 	})
@@ -401,7 +405,7 @@ func (w *worker) claim(b *box, ticket *admission.Ticket) *nodev1.Placement {
 		return placed
 	}
 	w.require(b.inc.enclosed(), "P8", "%s was started after its fence", b.id)
-	w.desk.Started(w.clock(), ticket)
+	w.desk.Started(w.clock(), ticket, true)
 	w.started(b)
 	b.inc.lease.Note(b.change(apiv1.State_running))
 	w.tell()

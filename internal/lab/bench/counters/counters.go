@@ -98,6 +98,23 @@ func readAll(ctx context.Context, nodes []Node, at time.Time) []*reading {
 }
 
 func read(ctx context.Context, address string) (*reading, error) {
+	page, err := Read(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	r := &reading{at: time.Now(), counts: map[string]float64{}}
+	r.startedS, r.openFiles = page.Sum("process_start_time_seconds", ""), page.Sum("process_open_fds", "")
+	for name, counter := range counted {
+		r.counts[name] = page.Sum(counter.family, counter.label)
+	}
+	return r, nil
+}
+
+// A Page is one node's metrics, by name.
+type Page map[string]*dto.MetricFamily
+
+// Read returns a node's metrics as they are now.
+func Read(ctx context.Context, address string) (Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
@@ -114,22 +131,13 @@ func read(ctx context.Context, address string) (*reading, error) {
 	if resp.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s answered %s", address, resp.Status)
 	}
-	r := &reading{at: time.Now(), counts: map[string]float64{}}
 	parser := expfmt.NewTextParser(model.LegacyValidation)
-	families, err := parser.TextToMetricFamilies(resp.Body)
-	if err != nil {
-		return nil, err
-	}
-	r.startedS, r.openFiles = sum(families["process_start_time_seconds"], ""), sum(families["process_open_fds"], "")
-	for name, counter := range counted {
-		r.counts[name] = sum(families[counter.family], counter.label)
-	}
-	return r, nil
+	return parser.TextToMetricFamilies(resp.Body)
 }
 
-// sum adds up the series whose first label has this value, or all of them if it is empty.
-func sum(family *dto.MetricFamily, label string) (total float64) {
-	for _, series := range family.GetMetric() {
+// Sum adds up the series whose first label has this value, or all of them if it is empty.
+func (p Page) Sum(name, label string) (total float64) {
+	for _, series := range p[name].GetMetric() {
 		if label == "" || len(series.Label) > 0 && series.Label[0].GetValue() == label {
 			total += series.GetCounter().GetValue() + series.GetGauge().GetValue()
 		}

@@ -20,7 +20,12 @@ import (
 
 var errOwnNetworks = errors.New("an address cannot pass to another node in a run that has network faults")
 
-func (t *target) node() *cluster.Node { return t.process.(*cluster.Node) }
+func (t *target) node() *cluster.Node {
+	if all, ok := t.process.(generations); ok {
+		return all.newest()
+	}
+	return t.process.(*cluster.Node)
+}
 
 func (r *Rig) swapAddresses(victims []*target) (undo, error) {
 	if r.network != nil {

@@ -92,6 +92,9 @@ func (r *Rig) inject(ctx context.Context, i int, clock history.Clock, start time
 	done.Undoing = clock.Now()
 	err = errors.Join(err, undo())
 	done.Until = clock.Now()
+	if f.Do == workload.Notice { // only now is the machine surely gone, and it never comes back
+		done.InForce, done.Undoing, done.Until = done.Until, 0, 0
+	}
 	announce(fmt.Sprintf("end of %s %s", f.Do, someOf(done.Nodes)))
 	return done, err
 }
@@ -104,10 +107,14 @@ func (r *Rig) arm(ctx context.Context, f workload.Fault, victims []*target) (do 
 	switch f.Do {
 	case workload.ClockJump:
 		return nil, errors.New("the nodes share this machine's wall clock, which no namespace covers; step it from outside, on a machine of their own")
+	case workload.Destroy:
+		return nil, errors.New("it takes whole machines, so it needs swarmbox bench machine")
 	case workload.AddCell, workload.DrainCell:
 		return func() (undo, error) { return r.reshape(ctx, f, victims) }, nil
 	case workload.MoveReplica:
 		return func() (undo, error) { return r.moveReplicas(ctx, victims) }, nil
+	case workload.Upgrade:
+		return func() (undo, error) { return r.upgrade(ctx, victims) }, nil
 	case workload.SwapAddresses:
 		return func() (undo, error) { return r.swapAddresses(victims) }, nil
 	case workload.Impostor:
@@ -145,6 +152,8 @@ func onTarget(f workload.Fault, t *target, restore func() error) (undo, error) {
 		return t.kill(nil)
 	case workload.Pause:
 		return t.pause()
+	case workload.Notice:
+		return t.giveNotice(f.ForS.Duration())
 	case workload.Starve:
 		return t.starve(f.Amount)
 	case workload.PowerLoss:
@@ -159,6 +168,8 @@ func onTarget(f workload.Fault, t *target, restore func() error) (undo, error) {
 		return t.kill(func() error { return t.scribble(0, tornBytes) })
 	case workload.CorruptSpool:
 		return t.kill(func() error { return t.scribble(corruptBytes, corruptBytes) })
+	case workload.DamageCache:
+		return func() error { return nil }, t.damageCache()
 	case workload.DamageSegments:
 		_, err := t.damageSegments(int(f.Amount))
 		return func() error { return nil }, err

@@ -70,7 +70,7 @@ func NewRig(config cluster.Config, weed string, w *workload.Workload) (_ *Rig, e
 		return nil, errors.Join(hostErr, err)
 	}
 	r.listTargets()
-	return r, r.mountDisks()
+	return r, errors.Join(r.supervise(w), r.mountDisks())
 }
 
 func (r *Rig) enterHost(n *cluster.Node, cmd *exec.Cmd) error {
@@ -85,7 +85,7 @@ func (r *Rig) listTargets() {
 		if n.Role == cluster.Ledger {
 			t.role = workload.State
 		}
-		if n.Role == cluster.Ledger || n.Role == cluster.Worker {
+		if n.Role != cluster.Scheduler {
 			t.dir = n.Dir
 		}
 		if r.IsSpare(n) {
@@ -129,8 +129,8 @@ func (r *Rig) HasDisk(name string) bool {
 // Crashed lists the nodes that are down though no fault holds them down.
 func (r *Rig) Crashed() (crashed []*cluster.Node) {
 	for _, t := range r.targets {
-		if node, ok := t.process.(*cluster.Node); ok && t.crashed() && !(t.mayDrain.Load() && node.Wait() == nil) {
-			crashed = append(crashed, node)
+		if t.role != workload.Store {
+			crashed = append(crashed, t.crashedGenerations()...)
 		}
 	}
 	return crashed

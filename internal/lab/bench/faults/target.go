@@ -217,3 +217,29 @@ func (t *target) scribble(beforeEnd, junkBytes int64) error {
 	_, err = file.WriteAt(junk, max(0, end-beforeEnd))
 	return err
 }
+
+// damageCache leaves most blocks sound, so that a part is found damaged after some of it has been served.
+func (t *target) damageCache() error {
+	const everyBytes = 1<<20 + 4099
+	file, err := os.OpenFile(filepath.Join(t.dir, "parts"), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	damaged := 0
+	for at, b := int64(0), make([]byte, 1); ; at += everyBytes {
+		if _, err := file.ReadAt(b, at); err != nil {
+			break
+		}
+		if b[0] != 0 { // which may be a hole
+			if _, err := file.WriteAt([]byte{^b[0]}, at); err != nil {
+				return err
+			}
+			damaged++
+		}
+	}
+	if damaged == 0 {
+		return errors.New("it has cached nothing")
+	}
+	return nil
+}

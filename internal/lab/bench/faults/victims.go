@@ -9,6 +9,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/lab/history"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -63,7 +64,8 @@ func (r *Rig) onDuty(ctx context.Context) (_ map[string]bool, err error) {
 			onDuty[cell.Leader] = true
 		}
 		for _, worker := range fleet.Workers {
-			onDuty[worker.Name] = onDuty[worker.Name] || worker.Witness
+			name := history.FirstGeneration(worker.Name)
+			onDuty[name] = onDuty[name] || worker.Witness
 		}
 		return onDuty, nil
 	}

@@ -2,12 +2,14 @@
 package images
 
 import (
+	"cmp"
 	"context"
 	crand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
@@ -15,10 +17,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/report"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
 	"github.com/swarmbox/swarmbox/internal/lab/imagetest"
 	"github.com/swarmbox/swarmbox/internal/lab/payload"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
 const (
@@ -26,6 +30,10 @@ const (
 	fileBytes = 32 << 10
 	// pullsAtOnce keeps every collector busy.
 	pullsAtOnce = 32
+	// The sandboxes of cache_first ask for so much memory and disk, and are offered for so long.
+	fillerMiB, cacheWithin = 16, 2 * time.Minute
+	// Schedulers keep room for their shape until fillersForgotten, and workers what they have prepared for more of them.
+	fillersForgotten = 33 * time.Second
 )
 
 // A Registry has a workload's images. Its methods do nothing if it is nil, as it is for a workload with none.
@@ -62,7 +70,7 @@ func Serve(ctx context.Context, address string, w *workload.Workload) (*Registry
 		r.notes.MiB += float64(bytes) / (1 << 20)
 		group.Go(func() error { return r.push(ctx, i, bytes) })
 	}
-	if w.Images.Builders > 0 {
+	if w.Images.Builders+w.Images.Groupers > 0 {
 		group.Go(func() error {
 			layer, err := imagetest.Busybox()
 			if err == nil {
@@ -119,24 +127,48 @@ func (r *Registry) BeforeLoad(ctx context.Context, host string, config client.Co
 	if r == nil || !r.workload.Images.PullFirst {
 		return nil
 	}
+	config.RetryRefusedFor = cacheWithin
 	api, err := client.New(config)
 	if err != nil {
 		return err
 	}
 	defer api.Close()
 	began := time.Now()
-	group, ctx := errgroup.WithContext(ctx)
+	group, pulling := errgroup.WithContext(ctx)
 	group.SetLimit(pullsAtOnce)
 	for i := range r.workload.Images.Count {
 		group.Go(func() error {
-			_, err := api.PrepareImage(ctx, workload.ImageName(host, i), nil)
+			_, err := api.PrepareImage(pulling, workload.ImageName(host, i), nil)
 			return err
 		})
 	}
 	err = group.Wait()
 	r.notes.PullS = time.Since(began).Seconds()
+	for i := 0; i < r.workload.Images.Count && r.workload.Images.CacheFirst && err == nil; i++ {
+		err = cacheEverywhere(ctx, api, workload.ImageName(host, i), r.workload.Fleet.Workers[0])
+	}
+	if err == nil && r.workload.Images.CacheFirst {
+		ctxtime.Sleep(ctx, fillersForgotten)
+	}
 	if r.workload.Images.RegistryDown {
 		r.Close()
+	}
+	return err
+}
+
+// cacheEverywhere gives each worker one sandbox of the image, and returns once they have all ended.
+func cacheEverywhere(ctx context.Context, api *client.Client, image string, workers workload.Workers) error {
+	fill := &apiv1.CreateRequest{
+		Run: "cache-" + strings.ToLower(crand.Text()), Image: image, WholeImage: true, Idle: true, Root: payload.Root,
+		CpuMillis: uint32(workers.CPUMillis), MemoryMib: fillerMiB, DiskRequestMib: fillerMiB,
+	}
+	answers := api.CreateBatch(ctx, slices.Repeat([]*apiv1.CreateRequest{fill}, workers.Count))
+	err := api.KillRun(ctx, fill.Run)
+	for _, answer := range answers {
+		if err = cmp.Or(err, answer.Err); err != nil {
+			return fmt.Errorf("cache %s on every worker: %w", image, err)
+		}
+		_, err = api.Wait(ctx, answer.Sandbox.Id)
 	}
 	return err
 }

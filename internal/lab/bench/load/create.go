@@ -106,6 +106,7 @@ func newCreate(j job, purpose history.Purpose) *create {
 	return &create{job: j, purpose: purpose, request: apiv1.CreateRequest{
 		Run: j.run, Key: j.spec.Key, Command: commandIn(j.imageDir, j.spec), Root: payload.Root, Image: j.image, Labels: j.labels,
 		CpuMillis: j.shape.CPUMillis, CpuRequestMillis: j.shape.CPURequestMillis, MemoryMib: j.shape.MemoryMiB, MemoryRequestMib: j.shape.MemoryRequestMiB,
+		DiskRequestMib: j.shape.DiskRequestMiB,
 		MaxResultBytes: uint32(j.spec.ResultBytes + resultSlackBytes),
 		TimeoutS:       (j.spec.Lifetime + timeoutSlack).Seconds(),
 	}}

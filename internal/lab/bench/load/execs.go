@@ -26,6 +26,9 @@ func (g *Generator) startAgent(ctx context.Context, j job, id string) {
 	rng := rand.New(rand.NewPCG(g.Workload.Seed, stream|uint64(j.seq)))
 	if rng.Float64() < g.Workload.Execs.Fraction {
 		g.calls.Go(func() { agent{g, j.spec.Key, id, j.imageDir}.run(ctx, rng) })
+		if j.seq%followLogsOf == 0 {
+			g.calls.Go(func() { g.followLogs(ctx, id) })
+		}
 	}
 }
 
@@ -37,6 +40,9 @@ func (a agent) run(ctx context.Context, rng *rand.Rand) {
 	seconds := func(of workload.Distribution) time.Duration { return workload.Seconds(of.Draw(rng)).Duration() }
 	for number, live := 0, true; live; number++ {
 		pause := seconds(w.Execs.PauseS)
+		if number == 0 && w.Execs.FirstPauseS.IsSet() {
+			pause = seconds(w.Execs.FirstPauseS)
+		}
 		intended := a.Clock.Now().Add(pause)
 		select {
 		case <-time.After(pause):

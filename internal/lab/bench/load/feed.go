@@ -107,7 +107,7 @@ func (g *Generator) recordPage(r *reader, page *apiv1.ReadFeedResponse) {
 	for _, id := range page.ResultLost {
 		g.History.Add(&history.Loss{Run: r.run, ID: id, At: now, Exited: true})
 	}
-	g.meter.read(len(page.Results), bytes, len(page.Lost)+len(page.ResultLost))
+	g.meter.read(len(page.Results), bytes, len(page.Lost), len(page.ResultLost))
 }
 
 // lookAgain fetches a reader's sample by ID, to show that what was once read is still stored.

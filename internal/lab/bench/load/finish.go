@@ -28,6 +28,8 @@ const (
 	// to ship, or to be declared lost. And a shard cannot tell what the others are still owed.
 	quietAlone = 500 * time.Millisecond
 	quietLong  = 15 * time.Second
+	// A worker that was fenced with no fault still has its disk, and so owes its recorded results within 60 s.
+	quietAfterFence = 65 * time.Second
 
 	// So many sandboxes, and the lost ones, have their keys sent again and their states read at the end.
 	lastLooks     = 1000
@@ -70,6 +72,9 @@ func (g *Generator) drain(ctx context.Context) error {
 		if totals.Results+totals.Losses > delivered {
 			delivered, progressAt, busyAt = totals.Results+totals.Losses, now, now
 		}
+		if totals.ResultsLost > 0 && !g.Faulty {
+			quiet = quietAfterFence
+		}
 		running, idle := g.askCluster(ctx)
 		if !idle || countable && delivered < totals.Accepted {
 			busyAt = now
@@ -92,7 +97,7 @@ func (g *Generator) drain(ctx context.Context) error {
 		switch {
 		case !slices.ContainsFunc(g.readers, func(r *reader) bool { return history.Time(r.dryAt.Load()) <= busyAt }) && now.Sub(busyAt) > quiet:
 			return nil
-		case now.Sub(progressAt) > patience:
+		case now.Sub(progressAt) > patience+max(quiet-quietLong, 0):
 			return errors.New("results stopped coming before every sandbox was accounted for")
 		case !ctxtime.Sleep(ctx, pollEvery):
 			return context.Cause(ctx)

@@ -128,8 +128,14 @@ func (g *Generator) run(ctx context.Context, start time.Time, calm <-chan struct
 	calls, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	g.calls.Go(func() { g.followUp(calls, g.offered) })
+	for n := range g.Workload.Guests {
+		g.calls.Go(func() { g.runGuests(calls, n) })
+	}
 	for n := range g.Workload.Pausers {
 		g.calls.Go(func() { g.pauseAgainAndAgain(calls, n) })
+	}
+	for n := range g.Workload.Packers {
+		g.calls.Go(func() { g.takeTurns(calls, n) })
 	}
 	for range g.Workload.Scorers {
 		g.calls.Go(func() { g.score(calls) })
@@ -143,6 +149,7 @@ func (g *Generator) run(ctx context.Context, start time.Time, calm <-chan struct
 	trainers := g.startTrainers(ctx, start)
 	g.startBuilders(calls)
 	g.startForkers(calls)
+	g.startGroupers(calls)
 	g.offer(calls, start)
 	select {
 	case <-calm:

@@ -15,6 +15,8 @@ import (
 type Totals struct {
 	Offered, Accepted, Refused, Failed int64
 	Results, ResultBytes, Losses       int64
+	// ResultsLost are those of the Losses that had exited. Their results may still come.
+	ResultsLost int64
 	// Extra counts the client's probes and retries.
 	Extra int64
 	// LastError is the latest answer that was neither success, refusal nor unknown.
@@ -68,12 +70,13 @@ func (m *meter) answered(err error, took time.Duration) {
 	}
 }
 
-func (m *meter) read(results, bytes, losses int) {
+func (m *meter) read(results, bytes, lost, resultsLost int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.totals.Results += int64(results)
 	m.totals.ResultBytes += int64(bytes)
-	m.totals.Losses += int64(losses)
+	m.totals.Losses += int64(lost + resultsLost)
+	m.totals.ResultsLost += int64(resultsLost)
 }
 
 func (m *meter) sawError(err error) {

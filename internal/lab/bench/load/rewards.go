@@ -12,7 +12,7 @@ import (
 
 // rewardProgram prints whether it is warm and a random number. Then it prints its inputs, and whatever an earlier one has left.
 const rewardProgram = `import os, sys
-warm = "numpy" in sys.modules
+warm = "swarmbox-template" in open("/proc/self/maps").read()
 import numpy
 print(warm, numpy.random.rand())
 print(os.environ["SWARMBOX_ID"], sys.argv[1], os.environ["WORD"], input(), getattr(numpy, "left", "-"), os.listdir("/tmp"))

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"time"
 
@@ -60,12 +61,18 @@ func (g *Generator) trespass(ctx context.Context) {
 			id = owner.accepted.newest() // which its ledger may not have heard of
 		}
 		ctx, cancel := context.WithTimeout(ctx, trespassTimeout)
-		record := &history.Trespass{ID: id, Sent: g.Clock.Now(), Call: []string{"inspect", "kill", "get"}[rng.IntN(3)]}
+		record := &history.Trespass{ID: id, Sent: g.Clock.Now(), Call: []string{"inspect", "kill", "get", "logs", "stats"}[rng.IntN(5)]}
 		var shown *apiv1.Sandbox
 		var err error
 		switch record.Call {
 		case "inspect":
 			_, err = stranger.Inspect(ctx, id)
+			record.Revealed = err == nil
+		case "logs":
+			err = stranger.Logs(id).Copy(ctx, io.Discard, io.Discard)
+			record.Revealed = err == nil
+		case "stats":
+			_, err = stranger.Stats(ctx, id, 0)
 			record.Revealed = err == nil
 		case "kill":
 			shown, err = stranger.Kill(ctx, id)

@@ -24,6 +24,9 @@ func (m *machine) canInject(f workload.Fault) bool {
 	if f.Role == workload.Store {
 		return m.Weed != "" && f.Fraction == 1 && (f.Do == workload.Kill || f.Do == workload.Pause)
 	}
+	if f.Do == workload.Destroy {
+		return f.Role != workload.Worker || f.Among == "" || len(m.Layout.with(Witnesses)) > 0
+	}
 	known := f.Among == "" || f.Among == workload.Witnesses && len(m.Layout.with(Witnesses)) > 0
 	return known && len(f.Names) == 0 && slices.Contains([]string{workload.Kill, workload.Pause, workload.WipeDisk}, f.Do)
 }
@@ -32,15 +35,27 @@ func (m *machine) outsideFaults() []workload.Fault {
 	return slices.DeleteFunc(slices.Clone(m.Workload.Faults), m.canInject)
 }
 
-// victims returns this machine's share of the ith fault's, which every machine draws alike.
-func (m *machine) victims(i int) (names []string, nodes []*cluster.Node) {
-	f := m.Workload.Faults[i]
-	candidates := m.where(func(n place) bool {
+// candidates returns the nodes that a fault may hit. Their duties are those that they had when the load began.
+func (m *machine) candidates(f workload.Fault) []place {
+	return m.where(func(n place) bool {
+		onDuty := n.witness() || n.role == cluster.Ledger && slices.Contains(m.start.Leaders, m.address(n))
+		isAmong := f.Among == "" || onDuty == (f.Among == workload.Witnesses || f.Among == workload.Leaders)
 		hasRole := f.Role == string(n.role) || f.Role == workload.All || f.Role == workload.State && n.role == cluster.Ledger
 		inZone := f.Zone == nil || *f.Zone == n.machine%m.Workload.Fleet.Zones
-		return hasRole && inZone && (f.Among == "" || n.witness()) && (f.Cell == nil || *f.Cell == n.cell && n.role != cluster.Scheduler)
+		return hasRole && inZone && isAmong && (f.Cell == nil || *f.Cell == n.cell && n.role != cluster.Scheduler)
 	})
-	for _, n := range workload.Draw(m.Workload.Seed, i, f, candidates) {
+}
+
+// victims returns this machine's share of the ith fault's, which every machine draws alike.
+func (m *machine) victims(i int) (names []string, nodes []*cluster.Node) {
+	var drawn []place
+	if f := m.Workload.Faults[i]; f.Do == workload.Destroy {
+		doomed := m.doomed(i)
+		drawn = m.where(func(n place) bool { return slices.Contains(doomed, n.machine) })
+	} else {
+		drawn = workload.Draw(m.Workload.Seed, i, f, m.candidates(f))
+	}
+	for _, n := range drawn {
 		if n.machine == m.Number {
 			names, nodes = append(names, m.name(n)), append(nodes, m.own[m.name(n)])
 		}
@@ -48,20 +63,20 @@ func (m *machine) victims(i int) (names []string, nodes []*cluster.Node) {
 	return names, nodes
 }
 
-// leftDown reports whether a fault that is never undone hits a node.
-func (m *machine) leftDown(name string) bool {
+// leftDown returns this machine's nodes that are hit by a fault that is never undone.
+func (m *machine) leftDown() (all []string) {
 	for i, f := range m.Workload.Faults {
-		if names, _ := m.victims(i); m.canInject(f) && f.ForS == nil && slices.Contains(names, name) {
-			return true
+		if names, _ := m.victims(i); m.canInject(f) && f.ForS == nil {
+			all = append(all, names...)
 		}
 	}
-	return false
+	return all
 }
 
 // inject does and undoes this machine's share of the ith fault, and logs it.
 func (m *machine) inject(ctx context.Context, i int) error {
 	f := m.Workload.Faults[i]
-	at := m.start.Add(f.AtS.Duration())
+	at := m.start.At.Add(f.AtS.Duration())
 	if !m.canInject(f) || time.Now().After(at) {
 		return nil
 	}
@@ -104,7 +119,10 @@ func (m *machine) means(ctx context.Context, i int) (names []string, do, undo fu
 	each := func(step func(*cluster.Node)) func() error {
 		return func() error { cluster.Each(nodes, step); return nil }
 	}
-	if f.Do == workload.Pause {
+	switch f.Do {
+	case workload.Destroy:
+		return names, m.destroy, nil
+	case workload.Pause:
 		return names, each((*cluster.Node).Pause), each((*cluster.Node).Resume)
 	}
 	return names, func() (err error) {

@@ -3,16 +3,14 @@
 package machines
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"math"
-	"os"
 	"slices"
 
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/textfile"
 )
 
 // A Duty is something that a group of machines shares out evenly.
@@ -48,13 +46,12 @@ type Group struct {
 
 // Read reads a layout's file.
 func Read(path string) (*Layout, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	l, decoder := new(Layout), json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	err = decoder.Decode(l)
+	l := new(Layout)
+	err = textfile.UnmarshalJSON(text, l)
 	if err == nil {
 		err = l.check()
 	}
@@ -107,6 +104,13 @@ func (l *Layout) with(duty Duty) (machines []int) {
 func (l *Layout) deal(duty Duty, i, of int) int {
 	machines := l.with(duty)
 	return machines[i*len(machines)/of]
+}
+
+// seat returns the machine for one of a cell's witnesses. Neighbouring cells share their ledgers' machines, and so get different
+// ones here: a cell that loses a witness and its ledger's leader together decides no key until the election.
+func (l *Layout) seat(cell, number int) int {
+	machines := l.with(Witnesses)
+	return machines[(cell+number*len(machines)/witnessesPerCell)%len(machines)]
 }
 
 // What one machine of 8 cores and 32 GiB takes with room to spare; see docs/benchmarks/many-machines.md.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,10 +52,12 @@ type machine struct {
 	Config
 	*plan
 	board    *board
-	start    time.Time                // of the load
+	start    start
 	own      map[string]*cluster.Node // by their names in the history
 	store    *seaweed.Server
 	registry *images.Registry // on the lead
+	deafMu   sync.Mutex
+	deaf     []int // the sockets of nodes that were destroyed
 }
 
 func (m *machine) host() string { return m.Hosts[m.Number] }
@@ -86,6 +89,11 @@ func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
 	if outside := m.outsideFaults(); len(outside) > 0 && m.FaultLog == "" {
 		return nil, fmt.Errorf("these faults must be done from outside, and named in a fault log: %v", outside)
 	}
+	for i, f := range m.Workload.Faults {
+		if f.Among != workload.Leaders && f.Do == workload.Destroy && len(m.doomed(i)) < max(1, f.Count) {
+			return nil, fmt.Errorf("%v: too few machines have such nodes, and neither load nor a store", f)
+		}
+	}
 	board, server, err := openBoard(cmp.Or(m.ListenHost, m.host()))
 	if err != nil {
 		return nil, err
@@ -100,6 +108,7 @@ func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
 		}
 		defer m.registry.Close()
 	}
+	defer m.closeDeafSockets()
 	defer m.stopStore()
 	defer m.stopNodes()
 	recording, fail := context.WithCancelCause(ctx)
@@ -158,8 +167,9 @@ func (m *machine) record(ctx context.Context) (problems []string, _ error) {
 	if err := faults.Wait(); err != nil {
 		problems = append(problems, m.host()+": "+err.Error())
 	}
+	leftDown := m.leftDown()
 	for name, n := range m.own {
-		if !n.Running() && !m.leftDown(name) {
+		if !n.Running() && !slices.Contains(leftDown, name) {
 			problems = append(problems, fmt.Sprintf("%s ended by itself (%s)", name, n.Outcome()))
 		}
 	}
@@ -225,7 +235,7 @@ func (m *machine) offer(ctx context.Context) error {
 	defer m.board.post(loaded, true)
 	shard := bench.Shard{
 		Config: load.Config{Workload: m.Workload, Shard: number, Shards: len(shards), Readers: m.Readers, Registry: m.registryHost()},
-		Start:  m.start, HistoryDir: m.path("history"), ClockError: m.ClockError, Binary: m.Binary, Progress: m.Progress,
+		Start:  m.start.At, HistoryDir: m.path("history"), ClockError: m.ClockError, Binary: m.Binary, Progress: m.Progress,
 	}
 	for _, n := range m.where(func(n place) bool { return n.role == cluster.Scheduler }) {
 		shard.Schedulers = append(shard.Schedulers, load.Scheduler{Name: m.name(n), Address: m.address(n)})

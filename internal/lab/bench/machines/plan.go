@@ -83,7 +83,7 @@ func newPlan(l *Layout, w *workload.Workload, hosts []string) (*plan, error) {
 		size := []string{fmt.Sprint("--slots=", kind.Slots), fmt.Sprint("--cpu-millis=", kind.CPUMillis), fmt.Sprint("--memory-mib=", kind.MemoryMiB)}
 		for range kind.Count {
 			if i < witnesses {
-				add(cluster.Worker, l.deal(Witnesses, i, witnesses), i%l.Cells, append(size, preferredWitness)...)
+				add(cluster.Worker, l.seat(i%l.Cells, i/l.Cells), i%l.Cells, append(size, preferredWitness)...)
 			} else if n := add(cluster.Worker, l.deal(Workers, i-witnesses, workers-witnesses), i%l.Cells, size...); n.index == workersAtMost {
 				return nil, fmt.Errorf("%s would have over %d workers", hosts[n.machine], workersAtMost)
 			}

@@ -39,3 +39,31 @@ func TestTheCustomersLayoutSurvivesAnyOneMachine(t *testing.T) {
 		require.Equal(t, 30_000/layout.Cells, n)
 	}
 }
+
+func TestDyingMachinesCostFewCellsBothAWitnessAndALedger(t *testing.T) {
+	w, err := workload.Read("../../../../workloads/kestrel-singles-dying.json")
+	require.NoError(t, err)
+	layout, err := Read("../../../../workloads/layouts/kestrel-singles-apart.json")
+	require.NoError(t, err)
+	m := &machine{Config: Config{Layout: layout, Workload: w}}
+	for i := range layout.Machines() {
+		m.Hosts = append(m.Hosts, fmt.Sprint("m", i))
+	}
+	m.plan, err = newPlan(layout, w, m.Hosts)
+	require.NoError(t, err)
+
+	shared := map[[2]int]int{}
+	for _, ledger := range m.where(func(n place) bool { return n.role == cluster.Ledger }) {
+		for _, witness := range m.where(func(n place) bool { return n.cell == ledger.cell && n.witness() }) {
+			shared[[2]int{ledger.machine, witness.machine}]++
+			require.Equal(t, 1, shared[[2]int{ledger.machine, witness.machine}])
+		}
+	}
+
+	m.start.Leaders = []string{m.plan.ledgers[5][2]}
+	for i, duty := range []Duty{Workers, Witnesses, Ledgers, Schedulers} {
+		require.Subset(t, layout.with(duty), m.doomed(i))
+		require.Len(t, m.doomed(i), []int{3, 1, 1, 1}[i])
+	}
+	require.Contains(t, m.start.Leaders[0], m.Hosts[m.doomed(2)[0]]+":")
+}

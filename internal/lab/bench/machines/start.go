@@ -22,32 +22,39 @@ const (
 	startLead = 8 * time.Second
 )
 
+// A start says when the load begins, and which ledger nodes then lead their cells.
+type start struct {
+	At      time.Time
+	Leaders []string
+}
+
 // agreeOnStart returns once every worker has joined, and the lead has said when the load begins.
 func (m *machine) agreeOnStart(ctx context.Context) (err error) {
 	if m.Number == m.lead() {
-		if err := m.awaitFleet(ctx); err != nil {
+		leaders, err := m.awaitFleet(ctx)
+		if err != nil {
 			return err
 		}
 		scheduler := m.address(m.where(func(n place) bool { return n.role == cluster.Scheduler })[0])
 		if err := m.registry.BeforeLoad(ctx, m.registryHost(), client.Config{URLs: []string{scheduler}}); err != nil {
 			return err
 		}
-		m.board.post(started, time.Now().Add(startLead).Truncate(time.Second))
+		m.board.post(started, start{time.Now().Add(startLead).Truncate(time.Second), leaders})
 	}
-	m.start, err = await[time.Time](ctx, m.Hosts[m.lead()], started)
+	m.start, err = await[start](ctx, m.Hosts[m.lead()], started)
 	if err == nil {
-		m.say("the load begins at %d, in seconds since 1970", m.start.Unix())
+		m.say("the load begins at %d, in seconds since 1970", m.start.At.Unix())
 	}
 	return err
 }
 
-func (m *machine) awaitFleet(ctx context.Context) error {
+func (m *machine) awaitFleet(ctx context.Context) (leaders []string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, joinWithin)
 	defer cancel()
 	seldom := rate.Sometimes{Interval: 5 * time.Second}
 	waiting := func(why error) { seldom.Do(func() { m.say("founding the cluster: %v", why) }) }
 	if _, _, err := cluster.Init(ctx, m.ledgers, "", waiting); err != nil {
-		return fmt.Errorf("founding the cluster: %w", err)
+		return nil, fmt.Errorf("founding the cluster: %w", err)
 	}
 	conn := rpc.Network{}.DialPublic(m.address(m.where(func(n place) bool { return n.role == cluster.Scheduler })[0]))
 	defer conn.Close()
@@ -70,13 +77,17 @@ func (m *machine) awaitFleet(ctx context.Context) error {
 			s, preferred := seatOf[w.Name]
 			return w.Free.GetSlots() == 0 || preferred && !taken[s]
 		}))
+		leaders = nil
+		for _, c := range fleet.GetCells() {
+			leaders = append(leaders, c.Leader)
+		}
 		behind := slices.DeleteFunc(fleet.GetCells(), func(c *apiv1.Fleet_Cell) bool { return c.FastPath && len(c.Collectors) > 0 })
 		m.say("%d of %d workers are ready, and %d cells are not", ready, want, len(behind))
 		if ready == want && len(behind) == 0 {
-			return nil
+			return leaders, nil
 		}
 	}
-	return fmt.Errorf("the cluster is not ready, with %d of %d workers: %w", ready, want, ctx.Err())
+	return nil, fmt.Errorf("the cluster is not ready, with %d of %d workers: %w", ready, want, ctx.Err())
 }
 
 // watchForFailure ends the run with the first failure that another machine reports. The lead watches

@@ -21,6 +21,14 @@ func (r *Report) holdToExpectations() {
 	if limit, lost := expect.MaxLost, r.Lost+r.ResultLost; limit != nil && float64(lost) > *limit {
 		r.fail(runnerRule, fmt.Sprintf("%d sandboxes or results were lost, and max_lost is %g", lost, *limit))
 	}
+	atMost := func(name string, got float64, limit *float64) {
+		if limit != nil && got > *limit {
+			r.fail(runnerRule, fmt.Sprintf("%s is %g, over the limit of %g", name, got, *limit))
+		}
+	}
+	atMost("start_p999_ms", r.Slowest.Start.P999Ms, expect.StartP999Ms)
+	atMost("start_max_ms", r.Slowest.Start.MaxMs, expect.StartMaxMs)
+	atMost("unstarted_max_ms", r.Slowest.Unstarted.MaxMs, expect.UnstartedMaxMs)
 	for _, rule := range expect.Exercises {
 		if r.Cases[rule] == 0 {
 			r.fail(runnerRule, "nothing put "+rule+" to the test")

@@ -62,7 +62,7 @@ type Report struct {
 	Cores map[string][]float64 `json:"cores"`
 	// Sizes are the most that each role took in each minute.
 	Sizes    map[string][]usage.Size `json:"sizes"`
-	Machines []usage.Machine         `json:"machines"`
+	Machines []Machine               `json:"machines"`
 }
 
 // A Fault is one that was injected. Its times count from the start of the load.
@@ -158,8 +158,7 @@ func (r *Report) addMachine(m usage.Machine) {
 			}
 		}
 	}
-	m.Samples = nil
-	r.Machines = append(r.Machines, m)
+	r.Machines = append(r.Machines, r.summarize(m))
 }
 
 func (r *Report) secondsTo(s usage.Sample) float64 {
@@ -223,6 +222,7 @@ func (r *Report) Print(w io.Writer) {
 		fmt.Fprintf(w, "images: %d, of %.0f MiB in all, pulled ahead in %.1f s; the registry answered %d requests, %d of them downloads\n",
 			r.Workload.Images.Count, i.MiB, i.PullS, i.Requests, i.Downloads)
 	}
+	r.printMachines(w)
 	var roles []string
 	for _, name := range slices.Sorted(maps.Keys(r.Roles)) {
 		roles = append(roles, fmt.Sprintf("%s %.2f cores %.0f MiB", name, r.PeakPhaseCores[name], r.Roles[name].PeakMiB))

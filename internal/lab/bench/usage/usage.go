@@ -2,6 +2,7 @@
 package usage
 
 import (
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -23,6 +24,8 @@ const (
 	sampleEvery = time.Second
 	// Only so many samples apart are sizes kept, since disks take a while to measure.
 	samplesPerSize = 20
+	// listedPerSample is how many processes are listed for each sample, on average. A node that is found late has all its CPU time counted then.
+	listedPerSample = 5000
 )
 
 // Role is what the processes of one role took. A worker's sandboxes and helpers are not in it.
@@ -37,6 +40,9 @@ type Role struct {
 type Sample struct {
 	UnixMs int64          `json:"unix_ms"`
 	CPUMs  map[string]int `json:"cpu_ms"`
+	// StolenMs is the CPU time that the hypervisor took meanwhile.
+	StolenMs     int    `json:"stolen_ms"`
+	AvailableMiB uint64 `json:"available_mib"`
 	// Sizes are in some samples only.
 	Sizes map[string]Size `json:"sizes,omitempty"`
 }
@@ -89,11 +95,11 @@ type Meter struct {
 	nodes func() map[int]string
 	dirs  map[string]string
 
-	machine    Machine
-	busyBefore float64
-	cpuOf      map[process]float64 // at the last sample
-	stop       chan struct{}
-	stopped    chan struct{}
+	machine Machine
+	before  procfs.CPUStat      // at the last sample
+	cpuOf   map[process]float64 // at the last sample
+	stop    chan struct{}
+	stopped chan struct{}
 }
 
 type process struct {
@@ -145,15 +151,16 @@ func (m *Meter) describeMachine() {
 	}
 }
 
-// measureEverything returns the CPU that the machine has used since it was last measured, and its memory.
-func (m *Meter) measureEverything() (all Role) {
+// measureEverything returns the CPU that the machine has used since it was last measured, and its memory. It notes the rest in sample.
+func (m *Meter) measureEverything(sample *Sample) (all Role) {
 	if stat, err := m.fs.Stat(); err == nil {
-		c := stat.CPUTotal
-		busy := c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ
-		all.CPUSeconds, m.busyBefore = busy-m.busyBefore, busy
+		busy := func(c procfs.CPUStat) float64 { return c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ }
+		all.CPUSeconds, sample.StolenMs = busy(stat.CPUTotal)-busy(m.before), int(math.Round(1000*(stat.CPUTotal.Steal-m.before.Steal)))
+		m.before = stat.CPUTotal
 	}
 	if memory, _ := m.fs.Meminfo(); memory.MemTotal != nil && memory.MemAvailable != nil {
 		m.machine.MemoryMiB, all.PeakMiB = *memory.MemTotal>>10, float64((*memory.MemTotal-*memory.MemAvailable)>>10)
+		sample.AvailableMiB = *memory.MemAvailable >> 10
 	}
 	return all
 }
@@ -161,14 +168,14 @@ func (m *Meter) measureEverything() (all Role) {
 func (m *Meter) sample() {
 	nodes := m.nodes()
 	nodes[os.Getpid()] = Bench
-	now, sizes := map[string]Role{Everything: m.measureEverything()}, map[string]Size{}
+	sample := Sample{UnixMs: time.Now().UnixMilli(), CPUMs: map[string]int{}}
+	now, sizes := map[string]Role{Everything: m.measureEverything(&sample)}, map[string]Size{}
 	for pid, role := range nodes {
 		if cpuSeconds, mib, ok := m.measure(pid); ok {
 			now[role] = now[role].Plus(Role{1, cpuSeconds, mib})
 			sizes[role] = Size{Memory: sizes[role].Memory.Plus(one(mib))}
 		}
 	}
-	sample := Sample{UnixMs: time.Now().UnixMilli(), CPUMs: map[string]int{}}
 	for role, sum := range now {
 		sample.CPUMs[role] = int(math.Round(sum.CPUSeconds * 1000))
 		before := m.machine.Roles[role]
@@ -198,12 +205,16 @@ func (m *Meter) measure(pid int) (cpuSeconds, mib float64, ok bool) {
 }
 
 // FindNodes returns a function for Start that finds every node on this machine by its command line.
-// It looks at each process once, since there may be tens of thousands of sandboxes among them.
+// There may be tens of thousands of sandboxes among them. So it looks at each process once, and lists them at a bounded cost.
 func FindNodes(roles []string) func() map[int]string {
-	known := map[int]string{}
+	known, nodes, credit := map[int]string{}, map[int]string{}, 0
 	return func() map[int]string {
+		if credit += listedPerSample; credit < len(known) {
+			return maps.Clone(nodes)
+		}
 		procs, _ := procfs.AllProcs()
-		nodes, seen := map[int]string{}, make(map[int]string, len(procs))
+		seen := make(map[int]string, len(procs))
+		nodes, credit = map[int]string{}, 0
 		for _, proc := range procs {
 			role, found := known[proc.PID]
 			if !found {
@@ -219,6 +230,6 @@ func FindNodes(roles []string) func() map[int]string {
 			}
 		}
 		known = seen
-		return nodes
+		return maps.Clone(nodes)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/textfile"
 )
 
 // Arrivals says how a phase's calls are spread in time. The zero value is Poisson.
@@ -25,7 +27,7 @@ func (a *Arrivals) UnmarshalJSON(text []byte) error {
 	if a.Uniform || string(text) == `"poisson"` {
 		return nil
 	}
-	if err := decodeStrictly(text, (*bursts)(a)); err != nil || a.EveryS < 0.001 {
+	if err := textfile.UnmarshalJSON(text, (*bursts)(a)); err != nil || a.EveryS < 0.001 {
 		return errors.New(`arrivals must be "poisson", "uniform" or {"every_s": n} with n at least 0.001`)
 	}
 	return nil

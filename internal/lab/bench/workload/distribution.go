@@ -47,6 +47,19 @@ func (d Distribution) Mean() (mean float64) {
 	return mean
 }
 
+// Most is the largest that it can draw, if there is one.
+func (d Distribution) Most() (most float64, isBounded bool) {
+	switch {
+	case d.Fixed != nil:
+		return *d.Fixed, true
+	case d.Uniform != nil:
+		return d.Uniform[1], true
+	case d.Lognormal != nil:
+		return d.Lognormal.Max, true
+	}
+	return 0, false
+}
+
 func (d Distribution) kinds() (n int) {
 	for _, set := range []bool{d.Fixed != nil, d.Uniform != nil, d.Exponential != nil, d.Lognormal != nil} {
 		if set {

@@ -50,6 +50,8 @@ const (
 
 	PowerLoss = "power_loss"
 	WipeDisk  = "wipe_disk"
+	// Destroy takes whole machines for good, and in silence. Fraction and Count are of the machines that have such nodes.
+	Destroy = "destroy"
 	// OldDisk kills the victims and puts back their disks as they were Amount s earlier.
 	OldDisk = "old_disk"
 	// SlowDisk makes each write wait for up to Amount ms.
@@ -59,6 +61,8 @@ const (
 	// damages the last record, which was recorded.
 	TornSpool    = "torn_spool"
 	CorruptSpool = "corrupt_spool"
+	// DamageCache flips a byte in every so many blocks of a running collector's cached layers, for good.
+	DamageCache = "damage_cache"
 	// DamageSegments flips one byte in each of the store's newest Amount segments, for good. The undo of
 	// RestoreSegments, which does the same, puts back a copy of each.
 	DamageSegments, RestoreSegments = "damage_segments", "restore_segments"
@@ -89,6 +93,10 @@ const (
 	// MoveReplica moves each victim to another address, where it begins with an empty directory. It has no end either.
 	MoveReplica = "move_replica"
 
+	// Upgrade starts a new generation beside each victim, which then drains. It has no end.
+	// Notice tells each that its machine will be taken away after ForS, and then takes it for good.
+	Upgrade, Notice = "upgrade", "notice"
+
 	// ClockJump steps the wall clock by Amount s.
 	ClockJump = "clock_jump"
 )
@@ -113,9 +121,9 @@ const (
 
 var (
 	networkFaults = []string{Partition, PartitionOneWay, PartitionInbound, Split, Delay, Loss}
-	allFaults     = append([]string{Kill, Pause, Starve, Restart, PowerLoss, WipeDisk, OldDisk, SlowDisk, FullDisk,
-		TornSpool, CorruptSpool, DamageSegments, RestoreSegments, LoseIndex, EmptyStore, SwapAddresses, Impostor, TakeOver,
-		Rebuild, AcceptLoss, RollBack, AcceptKeyLoss, AddCell, DrainCell, MoveReplica, ClockJump}, networkFaults...)
+	allFaults     = append([]string{Kill, Pause, Starve, Restart, PowerLoss, WipeDisk, Destroy, OldDisk, SlowDisk, FullDisk,
+		TornSpool, CorruptSpool, DamageCache, DamageSegments, RestoreSegments, LoseIndex, EmptyStore, SwapAddresses, Impostor, TakeOver,
+		Rebuild, AcceptLoss, RollBack, AcceptKeyLoss, AddCell, DrainCell, MoveReplica, Upgrade, Notice, ClockJump}, networkFaults...)
 	allRoles   = []string{Worker, Scheduler, State, Store, Collector, All}
 	roleOfDuty = map[string]string{Witnesses: Worker, NonWitnesses: Worker, Leaders: State, Followers: State}
 )

@@ -20,13 +20,17 @@ type Images struct {
 	// RegistryDown then stops the registry.
 	PullFirst    bool `json:"pull_first,omitempty"`
 	RegistryDown bool `json:"registry_down,omitempty"`
+	// CacheFirst then has every worker fetch them all, by holding one idle sandbox that fills it.
+	CacheFirst bool `json:"cache_first,omitempty"`
 	// Forkers is how many trainers take snapshots of a sandbox of their own, and fork it, besides the phases' load.
 	Forkers int `json:"forkers,omitempty"`
 	// Builders is how many trainers build new Dockerfiles meanwhile.
 	Builders int `json:"builders,omitempty"`
+	// Groupers is how many trainers run groups of services meanwhile.
+	Groupers int `json:"groupers,omitempty"`
 }
 
-// BuildBase is the image that builders start from. It has this machine's busybox.
+// BuildBase is the image of builders and groupers. It has this machine's busybox.
 const BuildBase = "busybox:latest"
 
 // ImageName is the name of the ith image in a registry.
@@ -41,10 +45,11 @@ func (p *problems) images(w *Workload) {
 		return
 	}
 	p.need(images.Count > 0 && images.Count <= maxImages, "images.count must be from 1 to %d", maxImages)
-	p.need(images.Forkers >= 0 && images.Builders >= 0, "images.forkers and images.builders must not be negative")
+	p.need(images.Forkers >= 0 && images.Builders >= 0 && images.Groupers >= 0, "images.forkers, builders and groupers must not be negative")
 	p.need(images.Zipf >= 0, "a zipf must not be negative")
 	p.distribution("images.mib", images.MiB, true)
 	p.need(images.PullFirst || !images.RegistryDown, "images.registry_down needs pull_first")
+	p.need(!images.CacheFirst || images.PullFirst && len(w.Fleet.Workers) == 1, "images.cache_first needs pull_first, and workers of one size")
 	p.need(w.Retries.RefusedForS > 0, "images need retries.refused_for_s, since a create is refused until a worker has its image")
 }
 

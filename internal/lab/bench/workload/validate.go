@@ -106,9 +106,12 @@ func (p *problems) behaviour(w *Workload) {
 	p.distribution("retries.delay_s", w.Retries.DelayS, w.Retries.Fraction > 0 && w.Retries.ConcurrentFraction < 1)
 	p.distribution("kills.after_s", w.Kills.AfterS, w.Kills.Fraction > 0)
 	p.distribution("execs.pause_s", w.Execs.PauseS, w.Execs.Fraction > 0)
+	p.distribution("execs.first_pause_s", w.Execs.FirstPauseS, false)
 	p.distribution("execs.lifetime_s", w.Execs.LifetimeS, w.Execs.Fraction > 0)
 	p.distribution("execs.output_bytes", w.Execs.OutputBytes, w.Execs.Fraction > 0)
 	p.fraction("execs.fraction", w.Execs.Fraction)
+	p.need(w.Expect.AnsweredWithinS == 0 && w.Expect.MinAnswers == 0 || w.Execs.Fraction == 1, "expect.answered_within_s and min_answers need an execs.fraction of 1")
+	p.need(w.Images != nil || !slices.ContainsFunc(w.Shapes, func(s Shape) bool { return s.DiskRequestMiB > 0 }), "a shape's disk_request_mib needs images")
 	p.fraction("execs.repeat_fraction", w.Execs.RepeatFraction)
 	p.distribution("runs.kill_every_s", w.Runs.KillEveryS, false)
 	p.distribution("runs.resume_after_s", w.Runs.ResumeAfterS, false)
@@ -158,6 +161,8 @@ func (p *problems) fault(field string, f Fault) {
 		p.need(f.Amount > 0 && Seconds(f.Amount) <= f.AtS, "%s.amount, the disk's age, must be above 0 and at most at_s", field)
 	case TornSpool, CorruptSpool:
 		p.need(f.Role == Worker, "%s: only workers have spools", field)
+	case DamageCache:
+		p.need(f.Role == Collector && f.ForS != nil, "%s needs the role collector, and a for_s", field)
 	case DamageSegments, RestoreSegments:
 		p.need(f.Role == Store && f.Amount >= 1 && f.ForS != nil, "%s needs the role store, an amount of segments, and a for_s", field)
 	case Restart:
@@ -170,6 +175,10 @@ func (p *problems) fault(field string, f Fault) {
 		p.need(f.Role == Worker || f.Role == Collector || f.Role == State, "%s needs the role worker, collector or state", field)
 	case MoveReplica:
 		p.need(f.Role == State && f.ForS == nil, "%s needs the role state, and no for_s", field)
+	case Upgrade, Notice:
+		p.need(f.Role == Worker && (f.ForS != nil) == (f.Do == Notice), "%s needs the role worker, and a for_s only if it is a notice", field)
+	case Destroy:
+		p.need(f.Role != Store && f.ForS == nil && len(f.Names) == 0, "%s needs nodes, and no names or for_s", field)
 	case TakeOver:
 		p.need(f.Role == Worker, "%s needs the role worker", field)
 	case AcceptKeyLoss:
@@ -181,7 +190,9 @@ func (p *problems) fault(field string, f Fault) {
 }
 
 func (p *problems) expect(e Expect) {
-	for _, limit := range []*float64{e.AcceptP99Ms, e.RunningP99Ms, e.RefuseP99Ms, e.ResultP99Ms, e.ExecP99Ms, e.MaxAttempts, e.MaxLost, e.ServingWithinS, e.RecoversWithinS} {
+	p.need(e.AnsweredWithinS >= 0 && e.MinAnswers >= 0, "expect: a limit must not be negative")
+	for _, limit := range []*float64{e.AcceptP99Ms, e.RunningP99Ms, e.RefuseP99Ms, e.ResultP99Ms, e.ExecP99Ms, e.MaxAttempts, e.MaxLost, e.ServingWithinS, e.RecoversWithinS,
+		e.StartP999Ms, e.StartMaxMs, e.UnstartedMaxMs} {
 		p.need(limit == nil || *limit >= 0, "expect: a limit must not be negative")
 	}
 	for _, limit := range []*float64{e.MinAcceptedFraction, e.MinShapeFraction, e.WorstSecondFraction} {

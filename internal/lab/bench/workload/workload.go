@@ -3,16 +3,14 @@
 package workload
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math"
-	"os"
 	"slices"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/textfile"
 )
 
 // A Workload is a fleet, the load offered to it, the faults it suffers and what is expected of it.
@@ -40,8 +38,12 @@ type Workload struct {
 	StatusReads  StatusReads `json:"status_reads"`
 	Kills        Kills       `json:"kills"`
 	Execs        Execs       `json:"execs,omitzero"`
+	// Guests is how many further jobs run under gVisor at a time.
+	Guests uint16 `json:"guests,omitzero"`
 	// Pausers is how many further sandboxes are paused and resumed throughout, half of them by their runs.
 	Pausers uint16 `json:"pausers,omitzero"`
+	// Packers is how many further sandboxes run commands throughout, for each of which they need most of the largest worker.
+	Packers uint16 `json:"packers,omitzero"`
 	// Scorers is how many further clients run Python programs with preload throughout.
 	Scorers uint16 `json:"scorers,omitzero"`
 	// NetworkChangers is how many further sandboxes open and close their networks throughout.
@@ -129,6 +131,8 @@ type Shape struct {
 	CPURequestMillis uint32 `json:"cpu_request_millis,omitempty"`
 	// MemoryRequestMiB is 0 to reserve all of MemoryMiB.
 	MemoryRequestMiB uint32 `json:"memory_request_mib,omitempty"`
+	// DiskRequestMiB is 0 to reserve all of the default disk. It needs images.
+	DiskRequestMiB uint32 `json:"disk_request_mib,omitempty"`
 	// HoldMiB is how much memory its program takes.
 	HoldMiB uint32 `json:"hold_mib,omitempty"`
 }
@@ -180,6 +184,8 @@ type Kills struct {
 // Execs says which sandboxes are sent commands, as by an agent, and what those do.
 type Execs struct {
 	Fraction float64 `json:"fraction"`
+	// FirstPauseS, if set, is from a sandbox's acceptance to its first command, in place of PauseS.
+	FirstPauseS Distribution `json:"first_pause_s,omitzero"`
 	// PauseS is from the end of one command to the start of the next.
 	PauseS      Distribution `json:"pause_s"`
 	LifetimeS   Distribution `json:"lifetime_s"`
@@ -200,6 +206,14 @@ type Expect struct {
 	WorstSecondFraction *float64 `json:"worst_second_fraction,omitempty"`
 	MaxAttempts         *float64 `json:"max_attempts_per_create,omitempty"`
 	MaxLost             *float64 `json:"max_lost,omitempty"`
+	// AnsweredWithinS limits the time from when each create was due until its first command has completed.
+	AnsweredWithinS float64 `json:"answered_within_s,omitempty"`
+	// MinAnswers is how many commands each sandbox must complete.
+	MinAnswers int `json:"min_answers,omitempty"`
+	// These limit the report's slowest.
+	StartP999Ms    *float64 `json:"start_p999_ms,omitempty"`
+	StartMaxMs     *float64 `json:"start_max_ms,omitempty"`
+	UnstartedMaxMs *float64 `json:"unstarted_max_ms,omitempty"`
 	// ServingWithinS limits the time from the end of each fault until the cluster serves again.
 	ServingWithinS *float64 `json:"serving_within_s,omitempty"`
 	// RecoversWithinS limits the time from the start of each fault until it does.
@@ -213,7 +227,7 @@ type Expect struct {
 
 // Read parses a workload file.
 func Read(path string) (*Workload, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -227,23 +241,11 @@ func Read(path string) (*Workload, error) {
 // Parse decodes a workload, fills in its defaults and checks it. An unknown field is an error.
 func Parse(text []byte) (*Workload, error) {
 	w := &Workload{Then: Wait, Runs: Runs{Count: 1}}
-	if err := decodeStrictly(text, w); err != nil {
+	if err := textfile.UnmarshalJSON(text, w); err != nil {
 		return nil, err
 	}
 	w.fillDefaults()
 	return w, w.Validate()
-}
-
-func decodeStrictly(text []byte, into any) error {
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(into); err != nil {
-		return err
-	}
-	if _, err := decoder.Token(); err != io.EOF {
-		return errors.New("there is text after the closing brace")
-	}
-	return nil
 }
 
 // The shape that a create gets when it does not say.

@@ -99,8 +99,12 @@ type bucket struct {
 	number    int
 	sandboxes map[string]*sandbox
 	rewards   []*history.Reward
+	groups    []*history.Group
 	networks  []*history.Network
+	guests    []*history.Guest
+	logs      []*history.Logs
 	pauses    []*history.Pause
+	turns     []*history.Turn
 	strangers []*history.Trespass
 	commands  map[string]map[string]*command // by the sandbox's key, and then their own
 	bindings  []*history.Binding
@@ -134,10 +138,18 @@ func (b *bucket) add(record history.Record) {
 		} else {
 			b.command(r.Key).addProc(r)
 		}
+	case *history.Logs:
+		b.logs = append(b.logs, r)
+	case *history.Guest:
+		b.guests = append(b.guests, r)
+	case *history.Turn:
+		b.turns = append(b.turns, r)
 	case *history.Pause:
 		b.pauses = append(b.pauses, r)
 	case *history.Reward:
 		b.rewards = append(b.rewards, r)
+	case *history.Group:
+		b.groups = append(b.groups, r)
 	case *history.Network:
 		b.networks = append(b.networks, r)
 	case *history.Exec:
@@ -182,11 +194,16 @@ func (j *judge) bucket(b *bucket) {
 			j.sandbox(s)
 		}
 		j.commands(uses, b.commands[key.key])
+		j.answers(uses[0], b.commands[key.key])
 		delete(b.commands, key.key)
 	}
 	j.pausesHold(b.pauses)
+	j.turnsHold(b.turns)
+	j.logsHold(b.logs)
+	j.guestsHold(b.guests)
 	j.rewards(b.rewards)
 	j.networks(b.networks)
+	j.groups(b.groups)
 	for _, strays := range b.commands {
 		j.commands(nil, strays)
 	}

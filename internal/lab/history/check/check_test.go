@@ -50,6 +50,19 @@ func TestFigures(t *testing.T) {
 	require.Equal(t, []int64{80, 0}, []int64{f.Seconds[50].Backlog, f.Seconds[51].Backlog})
 }
 
+func TestTheSlowestIncludeSandboxesThatWereKilledOrLostBeforeTheyRan(t *testing.T) {
+	s := newStory()
+	s.run("w0", 10, 20)
+	killed := s.run("w0", 10, 20).killed(12.5)
+	killed.kill(12.5)
+	lost := s.run("w1", 10, 20)
+	lost.lost(24)
+	s.drop(killed.proc, lost.proc)
+	slowest := s.judge(t).Figures.Slowest
+	require.Equal(t, []int64{2, 1}, []int64{slowest.Start.Count, slowest.Unstarted.Count})
+	require.InEpsilonSlice(t, []float64{2500, 14000}, []float64{slowest.Start.P999Ms, slowest.Unstarted.MaxMs}, 0.05)
+}
+
 func TestShardsOverHTTPAddUpToTheWhole(t *testing.T) {
 	s := newStory()
 	steadyLoad(s)["P12.no-stall: one second is slow"]()

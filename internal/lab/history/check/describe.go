@@ -44,12 +44,20 @@ func describe(start history.Time, record history.Record) string {
 		return line(r.Sent, "read %s via %s -> at %s %s", r.ID, r.Scheduler, at(r.Returned), reply(r.Code, "%s", status(r)))
 	case *history.Kill:
 		return line(r.Sent, "kill %s/%s -> at %s %s", r.Run, r.ID, at(r.Returned), reply(r.Code, "ok"))
+	case *history.Logs:
+		return line(r.Sent, "follow the logs of %s -> at %s %s, differs=%t", r.ID, at(r.Returned), reply(r.Code, "ended"), r.Differs)
+	case *history.Guest:
+		return line(r.Sent, "ran %s under gVisor on %s, for %q -> by %s %q, unscorable=%t", r.ID, r.Worker, r.Want, at(r.Read), r.Got, r.Unscorable)
+	case *history.Turn:
+		return line(r.From, "%s had its turn on %s until %s: reserved=%t, ran once=%t, stuck=%t", r.ID, r.Worker, at(r.Until), r.Reserved, r.RanOnce, r.Stuck)
 	case *history.Pause:
 		return line(r.From, "%s was paused until %s: ran=%t, escaped=%t, stuck=%t, completed=%t, frozen for %v", r.ID, at(r.Until), r.Ran, r.Escaped, r.Stuck, r.Completed, r.Frozen)
 	case *history.Reward:
 		return line(r.Sent, "ran %s with preload, for %q -> by %s %q, warm=%t, said cold=%t, drew %s", r.ID, r.Want, at(r.Read), r.Got, r.Warm, r.SaidCold, r.Draw)
 	case *history.Trespass:
 		return line(r.Sent, "another tenant's %s of %s -> by %s hidden=%t, revealed=%t", r.Call, r.ID, at(r.Returned), r.Hidden, r.Revealed)
+	case *history.Group:
+		return line(r.Sent, "created the group %s on %s, and again as %s -> by %s code=%v scorable=%t %q, for %q", r.ID, r.Worker, r.Twin, at(r.Returned), r.Code, r.Scorable, r.Found, r.Want)
 	case *history.Network:
 		return line(r.Sent, "set the network of %s (allowed=%t) -> by %s reached=%t, held=%t", r.ID, r.Allowed, at(r.Probed), r.Reached, r.Held)
 	case *history.Exec:

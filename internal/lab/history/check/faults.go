@@ -51,6 +51,7 @@ var effects = map[string]effect{
 	"slow_disk":         drags | jams,
 	"full_disk":         drags | jams,
 	"damage_segments":   damages,
+	"damage_cache":      0, // which excuses nothing
 	"restore_segments":  damages,
 	"lose_index":        0,       // It excuses one error of a feed; see cursors.
 	"empty_store":       crashes, // It excuses only what an outage of the store does.
@@ -64,6 +65,8 @@ var effects = map[string]effect{
 	"add_cell":          0, // These excuse nothing.
 	"drain_cell":        0,
 	"move_replica":      0,
+	"upgrade":           0,
+	"notice":            crashes | erases,
 	"clock_jump":        0, // It excuses nothing.
 }
 

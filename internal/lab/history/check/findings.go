@@ -25,6 +25,8 @@ type Findings struct {
 	Execs      int64            `json:"execs"`
 	Shapes     []Shape          `json:"shapes"`
 	Tenants    []TenantCounts   `json:"tenants,omitempty"`
+	// FirstAnswers are by host: see answers.go.
+	FirstAnswers map[string]Histogram `json:"first_answers,omitempty"`
 	// Damaged counts the results that only damaged bytes excuse, of which there may be MayDamage.
 	Damaged   int64 `json:"damaged"`
 	MayDamage int64 `json:"may_damage"`
@@ -155,6 +157,9 @@ func (f *Findings) add(o *Findings) {
 	for i := range f.Tenants {
 		f.Tenants[i].add(&o.Tenants[i])
 	}
+	for host, answers := range o.FirstAnswers {
+		f.addFirstAnswers(host, answers)
+	}
 	f.Latencies.add(&o.Latencies)
 	f.Execs += o.Execs
 	f.ResultLost, f.Blind, f.Damaged = f.ResultLost+o.ResultLost, f.Blind+o.Blind, f.Damaged+o.Damaged
@@ -211,6 +216,9 @@ func (j *judge) count(s *sandbox) {
 	}
 	f.addShape(ofShape)
 	j.countForTenant(s)
+	if outcome.Code != apiv1.Error_refused {
+		j.countWait(s)
+	}
 	switch {
 	case outcome.Code == apiv1.Error_refused:
 		cohort.Refused++

@@ -37,15 +37,21 @@ func (h *Histogram) add(other Histogram) {
 	}
 }
 
-// percentileMs rounds up. It is 0 if nothing was recorded.
-func (h Histogram) percentileMs(percent int64) float64 {
-	var total, seen int64
+func (h Histogram) count() (total int64) {
 	for _, n := range h {
 		total += n
 	}
+	return total
+}
+
+func (h Histogram) percentileMs(percent int64) float64 { return h.permilleMs(10 * percent) }
+
+// permilleMs rounds up. It is 0 if nothing was recorded.
+func (h Histogram) permilleMs(permille int64) float64 {
+	total, seen := h.count(), int64(0)
 	for _, step := range slices.Sorted(maps.Keys(h)) {
 		seen += h[step]
-		if seen*100 >= total*percent {
+		if seen*1000 >= total*permille {
 			return math.Ceil(math.Pow(histogramBase, float64(step))/10) / 100
 		}
 	}
@@ -62,6 +68,8 @@ const (
 	toKilledResult                // from the kill, which for a whole run is a burst
 	toExec                        // from the intended send, less the time that the program took
 	toCalmExec                    // the same, while no fault was felt
+	toStartOrKill                 // see Slowest
+	toUnstarted                   // likewise
 	latencyCount
 )
 

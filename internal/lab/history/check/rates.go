@@ -26,9 +26,12 @@ type Figures struct {
 	WorstSecondFraction float64 `json:"worst_second_fraction"`
 	AttemptsPerCreate   float64 `json:"attempts_per_create"`
 	Percentiles
+	Slowest Slowest         `json:"slowest"`
 	Shapes  []Shape         `json:"shapes"`
 	Tenants []TenantFigures `json:"tenants,omitempty"`
 	Seconds []Second        `json:"seconds"`
+	// FirstAnswers has each host's, and last the whole run's. It is empty unless the workload limits them.
+	FirstAnswers []FirstAnswers `json:"first_answers,omitempty"`
 	// Minutes are as coarse as Seconds.
 	Minutes []Percentiles `json:"minutes"`
 }
@@ -80,7 +83,7 @@ type Second struct {
 }
 
 func (f *Findings) figures() Figures {
-	fig := Figures{Execs: f.Execs, ResultLost: f.ResultLost, Shapes: f.Shapes, WorstSecondFraction: 1, Percentiles: f.Latencies.percentiles()}
+	fig := Figures{Execs: f.Execs, ResultLost: f.ResultLost, Shapes: f.Shapes, WorstSecondFraction: 1, Percentiles: f.Latencies.percentiles(), Slowest: f.Latencies.slowest()}
 	var live, backlog, attempts int64
 	for i := range f.Seconds {
 		c := &f.Seconds[i]
@@ -108,7 +111,7 @@ func (f *Findings) figures() Figures {
 		}
 		fig.Minutes = append(fig.Minutes, minute.percentiles())
 	}
-	fig.AttemptsPerCreate = ratio(attempts, fig.Accepted)
+	fig.AttemptsPerCreate, fig.FirstAnswers = ratio(attempts, fig.Accepted), f.firstAnswers()
 	return fig
 }
 

@@ -134,8 +134,17 @@ const (
 	snapshotForward
 	snapshotExplained
 	snapshotInTime
+	snapshotEnds
+	snapshotDeleted
+	noticeSaved
 	pauseHolds
+	packingTurns
+	isolationTrue
+	isolationNoEscape
+	logsTrue
 	networkHolds
+	groupWhole
+	groupExplained
 	keyExpiry
 	keyFreed
 	cursorExpiry
@@ -194,7 +203,13 @@ var rules = [ruleCount]struct{ name, promise string }{
 	execOnce:             {"exec.once", "a command's key starts at most one process, in its own sandbox"},
 	execOutput:           {"exec.output", "a command's output and exit code are its process's, whole and once, from any offset"},
 	execAnswered:         {"exec.answered", "a command completes, unless its sandbox ends"},
+	isolationTrue:        {"isolation.true", "a job that asks for gVisor runs under it, and has its program's verdict"},
+	logsTrue:             {"logs.true", "a follower of logs gets the result's output, whole and once, unless the sandbox is lost"},
+	isolationNoEscape:    {"isolation.no-escape", "no program under gVisor gets its own sandbox lost"},
 	pauseHolds:           {"pause.holds", "a sandbox stands still from a confirmed pause until its resume, runs after that, and its command says so"},
+	packingTurns:         {"packing.turns", "a packed sandbox's command gets its turn, runs once and has its full request, and no worker grants more than it has"},
+	groupWhole:           {"group.whole", "a key gives one group, and it has a result to score only if each of its services ran, and could be reached, to the end"},
+	groupExplained:       {"group.explained", "a group is lost only with its worker"},
 	networkHolds:         {"network.holds", "a sandbox reaches what the last confirmed change allows, and no more, on open connections either"},
 	execInTime:           {"exec.in-time", "a command adds at most 10 s while its worker and any scheduler are well"},
 	buildFinishes:        {"build.finishes", "a sound Dockerfile gives an image, whichever nodes fail"},
@@ -206,6 +221,9 @@ var rules = [ruleCount]struct{ name, promise string }{
 	snapshotExact:        {"snapshot.exact", "a fork has its parent's files as they were at the snapshot"},
 	snapshotForward:      {"snapshot.forward", "a snapshot that is stored or lost stays so"},
 	snapshotExplained:    {"snapshot.explained", "only a grave fault on its worker loses a snapshot, and any other can be forked"},
+	noticeSaved:          {"notice.saved", "a worker that has notice saves each sandbox in an image, with every write that was confirmed"},
+	snapshotEnds:         {"snapshot.ends", "a snapshot that is to end its sandbox does"},
+	snapshotDeleted:      {"snapshot.deleted", "a snapshot that has been deleted stays so"},
 	snapshotInTime:       {"snapshot.in-time", "a snapshot is stored within 30 s of its worker and store being up"},
 	keyExpiry:            {"expiry.key", "a key has another sandbox only after the retention of the last"},
 	keyFreed:             {"expiry.freed", "a key is free twice the retention and 30 s after its last sandbox and its last create"},

@@ -15,6 +15,8 @@ func saysStored(c history.SnapshotCall) bool {
 	return c.Do == history.Get && c.Answer == apiv1.Snapshot_stored.String()
 }
 
+func isDeletion(c history.SnapshotCall) bool { return c.Do == history.Delete && c.Code == history.OK }
+
 func (j *judge) allSnapshots() {
 	for _, s := range j.snapshots {
 		w := j.workers[s.Worker]
@@ -23,7 +25,11 @@ func (j *judge) allSnapshots() {
 			continue
 		}
 		for _, c := range s.Calls {
-			j.snapshotCall(s, w, c)
+			if c.Do == history.Recover {
+				j.recovery(s, w, c)
+			} else {
+				j.snapshotCall(s, w, c)
+			}
 		}
 	}
 }
@@ -31,6 +37,16 @@ func (j *judge) allSnapshots() {
 func (j *judge) snapshotCall(s *history.Snapshot, w *worker, c history.SnapshotCall) {
 	followed := func(kind func(history.SnapshotCall) bool) bool {
 		return slices.ContainsFunc(s.Calls, func(before history.SnapshotCall) bool { return before.Returned <= c.Sent && kind(before) })
+	}
+	switch {
+	case c.Do == history.Write:
+		j.require(snapshotEnds, c.Code != history.OK, "a sandbox took a write after a snapshot had ended it", s)
+		return
+	case c.Do == history.Delete && c.Code == history.OK:
+		return
+	case followed(isDeletion) && !saysLost(c): // one that was lost before it was deleted stays so
+		j.require(snapshotDeleted, c.Code == apiv1.Error_expired, "a snapshot that had been deleted came back", s)
+		return
 	}
 	if c.Code != history.OK || saysLost(c) {
 		// Its sandbox may have died a while before the first call.

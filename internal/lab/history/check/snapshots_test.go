@@ -17,6 +17,10 @@ func snapshots(s *story) bugs {
 		}}).Calls
 	}
 	stored, lost := snapshot("w0", "stored"), snapshot("w1", "lost")
+	deleted := add(s, &history.Snapshot{ID: "ended", Worker: "w0", Want: "state", Calls: []history.SnapshotCall{
+		call(history.Take, 10, "name"), call(history.Write, 11, ""), call(history.Delete, 12, ""), call(history.Get, 13, ""),
+	}}).Calls
+	deleted[1].Code, deleted[3].Code = apiv1.Error_conflict, apiv1.Error_expired
 	s.fault("kill", 12, 14, "w1")
 	lost[4].Code = apiv1.Error_lost
 	return bugs{
@@ -26,6 +30,8 @@ func snapshots(s *story) bugs {
 		"snapshot.forward: a lost one runs":               func() { lost[4].Code = history.OK },
 		"snapshot.explained: it is lost with no fault":    func() { stored[3].Answer, stored[4].Code = "lost", apiv1.Error_lost },
 		"snapshot.explained: a fork is blamed":            func() { lost[4].Code = apiv1.Error_bad_request },
+		"snapshot.ends: its sandbox runs on":              func() { deleted[1].Code = history.OK },
+		"snapshot.deleted: it is stored all the same":     func() { deleted[3].Code, deleted[3].Answer = history.OK, "stored" },
 		"snapshot.in-time: it stays pending":              func() { stored[3].Answer = "pending" },
 	}
 }

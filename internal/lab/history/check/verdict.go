@@ -33,7 +33,7 @@ func Conclude(shards ...*Findings) (*Verdict, error) {
 		return nil, errors.New("there are no findings")
 	}
 	all := *shards[0]
-	all.Rules, all.Latencies, all.Seconds, all.Shapes = [ruleCount]Tally{}, Latencies{}, nil, nil
+	all.Rules, all.Latencies, all.Seconds, all.Shapes, all.FirstAnswers = [ruleCount]Tally{}, Latencies{}, nil, nil, nil
 	all.ResultLost, all.Blind, all.Damaged, all.Execs = 0, 0, 0, 0
 	for _, c := range shards[0].Seconds {
 		all.Seconds = append(all.Seconds, Counts{Weather: c.Weather})
@@ -128,6 +128,10 @@ func (v *Verdict) Print(w io.Writer) {
 	if f.Execs > 0 {
 		fmt.Fprintf(w, "%d commands completed; with no fault each added %g ms at the median and %g at the p99\n", f.Execs, f.ExecP50Ms, f.ExecP99Ms)
 	}
+	for _, answers := range f.FirstAnswers {
+		fmt.Fprintln(w, answers)
+	}
+	fmt.Fprintln(w, f.Slowest)
 	fmt.Fprintf(w, "%d offered, %d accepted, %d started, %d results read, %d lost: %d rules held, %d broken\n",
 		f.Offered, f.Accepted, f.Started, f.ResultsRead, f.Lost, held, len(v.Broken()))
 }

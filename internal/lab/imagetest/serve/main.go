@@ -1,5 +1,6 @@
 // Serve runs a registry on loopback for tests in other languages. Once it has the images debian:test,
-// debian:agent (whose user is not root) and busybox:test it prints its HOST:PORT. It ends when its standard input does. Anyone may push to it.
+// debian:agent (whose user is not root), busybox:test and private:test (for tester, with the password sesame) it prints its HOST:PORT.
+// It ends when its standard input does. Anyone may push to it.
 package main
 
 import (
@@ -24,7 +25,10 @@ func main() {
 		tag    string
 		config v1.Config
 		build  func() ([]byte, error)
-	}{{"debian:test", v1.Config{}, imagetest.Debian}, {"debian:agent", agent, imagetest.Debian}, {"busybox:test", v1.Config{}, imagetest.Busybox}} {
+	}{
+		{"debian:test", v1.Config{}, imagetest.Debian}, {"debian:agent", agent, imagetest.Debian}, {"busybox:test", v1.Config{}, imagetest.Busybox},
+		{"private:test", v1.Config{}, imagetest.Debian},
+	} {
 		layer, err := image.build()
 		if err == nil {
 			_, err = registry.Push(context.Background(), image.tag, imagetest.Image(image.config, layer))
@@ -33,6 +37,7 @@ func main() {
 			log.Fatal(err)
 		}
 	}
+	registry.Protect("private", "sesame")
 	fmt.Println(registry.Host)
 	_, _ = io.Copy(io.Discard, os.Stdin)
 }

@@ -41,14 +41,14 @@ func TestTheWorkloadHasTheTermsOfItsPage(t *testing.T) {
 	require.InEpsilon(t, 50e6, bytes, 0.001)
 }
 
-// flawless is the record of a platform that meets every gate. The worker "dead" is cut off at 460 s.
+// flawless is the record of a platform that meets every gate. The worker "dead" is cut off at 460 s, and "spot" is given notice at 80 s.
 func flawless(w *Workload, rollouts int) *Record {
 	r := &Record{
 		Workload: w, AloneS: []float64{0.2}, Commands: []Command{{0.21, 0.2}}, SnapshotStopsS: []float64{0.3},
-		LayerBytes: 1000, StoreBytes: 1010, FetchedBytes: map[string]int64{"a": 1000, "b": 1000},
+		LayerBytes: map[string]int64{"debian": 2*partBytes + 1, "project-9999": partBytes}, StoreBytes: 3 * partBytes, LaunchReads: new(int64(6)),
 		Pause:  &Pause{CalledS: 260, ResumedS: 390, Sleepers: map[int]*Sleeper{1: {261, 391, 392}}, Spanning: []Spanning{{"completed", 130}}},
 		Shares: []Share{{0.5, 0.5}}, KeysRepeated: rollouts, ResultsReread: rollouts,
-		Faults: []Fault{{Do: "add_cell"}, {"upgrade", []string{"a", "b"}, 120}, {Do: "pause"}, {"partition", []string{"dead"}, 460}, {"kill", []string{"dead"}, 520}},
+		Faults: []Fault{{Do: "add_cell"}, {Notice, []string{"spot"}, 80}, {"upgrade", []string{"a", "b"}, 120}, {Do: "pause"}, {"partition", []string{"dead"}, 460}, {"kill", []string{"dead"}, 520}},
 	}
 	for n := range rollouts {
 		o := &Rollout{Number: n, Worker: []string{"a", "b"}[n%2], AnsweredS: 1, PeakMiB: w.Plan(n).HoldMiB, Verdict: new(w.Verdict(w.Plan(n))), GradedS: 100}
@@ -57,6 +57,7 @@ func flawless(w *Workload, rollouts int) *Record {
 		}
 		r.Rollouts = append(r.Rollouts, o)
 	}
+	r.Rollouts[7].Worker, r.Rollouts[7].Losses = "spot", []Loss{{AtS: 90, Worker: "spot"}}
 	return r
 }
 
@@ -73,6 +74,9 @@ func TestEachFlawFailsItsGateAndNoOther(t *testing.T) {
 	}
 	lose := func(l Loss) func(*Record) {
 		return func(r *Record) { r.Rollouts[500].Verdict, r.Rollouts[500].Losses = nil, []Loss{l} }
+	}
+	spoil := func(s Spoiled) func(*Record) {
+		return func(r *Record) { r.Rollouts[3].Spoiled, r.Rollouts[4].Spoiled = []Spoiled{s}, []Spoiled{s} }
 	}
 	evict := func(long, large bool) func(*Record) {
 		return func(r *Record) {
@@ -94,9 +98,19 @@ func TestEachFlawFailsItsGateAndNoOther(t *testing.T) {
 		{"a dead worker's pending snapshot", lose(Loss{AtS: 470, Worker: "a", SnapshotWorker: "dead", SnapshotS: 450}), nil},
 		{"little is graded", func(r *Record) { r.Rollouts = r.Rollouts[:990] }, []string{"density.graded-over-baseline"}},
 		{"commands wait for a CPU", func(r *Record) { r.Commands[0] = Command{0.41, 0.4} }, []string{"density.slowdown-p99"}},
-		{"bases are stored for each image", func(r *Record) { r.StoreBytes = 1700 }, []string{"images.stored-over-distinct"}},
-		{"whole images are fetched", func(r *Record) { r.FetchedBytes["b"] = 80e9 }, []string{"images.fetched-over-read"}},
-		{"fetches are not counted", func(r *Record) { delete(r.FetchedBytes, "b") }, []string{"images.fetched-over-read"}},
+		{"bases are stored for each image", func(r *Record) { r.StoreBytes = 5 * partBytes }, []string{"images.stored-over-distinct"}},
+		{"a part is read three times", func(r *Record) { *r.LaunchReads = 7 }, []string{"images.launch-reads-over-parts"}},
+		{"reads are not counted", func(r *Record) { r.LaunchReads = nil }, []string{"images.launch-reads-over-parts"}},
+		{"notice saves nothing", func(r *Record) { r.Rollouts[7].Verdict = nil }, []string{"faults.not-kept-after-notice"}},
+		{"notice saves no set-up", lose(Loss{AtS: 111, Worker: "spot"}), []string{"faults.not-kept-after-notice"}},
+		{"notice saves no snapshot", lose(Loss{AtS: 111, Worker: "a", SnapshotWorker: "spot", SnapshotS: 85}), []string{"faults.not-kept-after-notice"}},
+		{"the pause spoils some", spoil(Spoiled{"frozen", "a", 259, 391}), nil},
+		{"a dying machine spoils some", spoil(Spoiled{"starved", "dead", 450, 461}), nil},
+		{"some starve as the pause begins", spoil(Spoiled{"starved", "a", 250, 261}), []string{"verdicts.wasted"}},
+		{"snapshots spoil some", spoil(Spoiled{"frozen", "a", 400, 402}), []string{"verdicts.wasted"}},
+		{"lost graders are run again", func(r *Record) {
+			r.Rollouts[3].Losses, r.Rollouts[4].Losses = []Loss{{Worker: "a"}}, []Loss{{Worker: "a"}}
+		}, []string{"faults.lost-on-live-machines", "verdicts.wasted"}},
 		{"a slow launch", delay("a", true, 10.1), []string{"cold.answered-p99-s"}},
 		{"some of the launch never answers", delay("a", true, 0), []string{"cold.answered-p99-s"}},
 		{"a long stop", func(r *Record) { r.SnapshotStopsS[0] = 1.1 }, []string{"forks.stop-p99-s"}},
@@ -121,9 +135,9 @@ func TestEachFlawFailsItsGateAndNoOther(t *testing.T) {
 		{"a command runs twice", func(r *Record) { r.Rollouts[3].Verdict.Found += "step 3.0\n" }, []string{"verdicts.wrong"}},
 		{"a program is blamed", func(r *Record) { r.Rollouts[3].Verdict.Reason = "failed_to_start" }, []string{"verdicts.wrong"}},
 		{"a rollout hangs", func(r *Record) { r.Rollouts[3].Verdict = nil }, []string{"verdicts.missing"}},
-		{"small ones are evicted", evict(false, false), []string{"verdicts.evicted"}},
-		{"long ones are evicted", evict(true, false), []string{"verdicts.evicted", "verdicts.evicted-of-longest"}},
-		{"large ones are evicted", evict(false, true), []string{"verdicts.evicted", "verdicts.evicted-of-largest"}},
+		{"small ones are evicted", evict(false, false), []string{"verdicts.wasted", "verdicts.evicted"}},
+		{"long ones are evicted", evict(true, false), []string{"verdicts.wasted", "verdicts.evicted", "verdicts.evicted-of-longest"}},
+		{"large ones are evicted", evict(false, true), []string{"verdicts.wasted", "verdicts.evicted", "verdicts.evicted-of-largest"}},
 	}
 	shown := map[string]bool{}
 	for _, flaw := range flaws {

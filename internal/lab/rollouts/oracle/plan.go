@@ -96,6 +96,12 @@ func (w *Workload) LayersOf(image int) [2]Layer {
 	return [2]Layer{{"base", image % w.Images.Bases}, {"project", image}}
 }
 
+// LayerNames names all of an image's layers, from the bottom.
+func (w *Workload) LayerNames(image int) []string {
+	layers := w.LayersOf(image)
+	return []string{"debian", "agent", fmt.Sprint(layers[0].Dir, "-", layers[0].Index), fmt.Sprint(layers[1].Dir, "-", layers[1].Index)}
+}
+
 // FileBytes is the size of each file of a layer.
 func (w *Workload) FileBytes(l Layer) int {
 	if l.Dir == "base" {

@@ -10,13 +10,15 @@ type Record struct {
 	Commands []Command
 	// SnapshotStopsS are the longest gaps in each sandbox's own clock during its snapshot.
 	SnapshotStopsS []float64
-	// LayerBytes counts each layer once, compressed as its registry has it. StoreBytes is the store's size when all images were ready.
-	LayerBytes, StoreBytes int64
-	// InterpreterBytes is the size of the files that the interpreter loads.
-	InterpreterBytes int64
-	// FetchedBytes is what each worker had fetched by its last answer of the cold launch.
-	FetchedBytes map[string]int64
-	Pause        *Pause
+	// LayerBytes has each layer's size, compressed as its registry has it. StoreBytes is the store's size when all images were ready.
+	LayerBytes map[string]int64
+	StoreBytes int64
+	// LaunchReads is how often the store was read from the start of the cold launch to its last answer.
+	LaunchReads *int64
+	// Machines are the workers'. SandboxCPUS is the CPU time in the run's results.
+	Machines    map[string]Machine
+	SandboxCPUS float64
+	Pause       *Pause
 	// Shares are the second tenant's, for each 5 s from 5 s after it came.
 	Shares []Share
 	// Faults are those of the workload that were really done.
@@ -43,7 +45,26 @@ type Rollout struct {
 	GradedS      float64
 	// Losses are of its sandbox, its set-up or its graders.
 	Losses []Loss
+	// Spoiled are the commands and graders that could not be scored.
+	Spoiled []Spoiled
+	// Grader gave the Verdict.
+	Grader *Grader
 }
+
+// Spoiled is an outcome that the platform called unscorable.
+type Spoiled struct {
+	Why, Worker   string
+	FromS, UntilS float64
+}
+
+// A Grader has what its result said of its usage, for tracing a wrong verdict.
+type Grader struct {
+	Worker         string
+	CPUS, StalledS float64
+}
+
+// A Machine has the CPU time that it used during the run, and that its hypervisor took.
+type Machine struct{ BusyS, StolenS float64 }
 
 // A Loss is a sandbox, result or snapshot that the platform reported as lost.
 type Loss struct {

@@ -15,6 +15,9 @@ import (
 // GroupSize is how many rollouts fork from one set-up.
 const GroupSize = 8
 
+// Notice is the fault that tells a worker when its machine will be taken away, and then takes it.
+const Notice = "notice"
+
 // A Workload has the terms of a run. docs/rollouts.md explains them.
 type Workload struct {
 	Name       string  `json:"name"`
@@ -45,6 +48,11 @@ type Workload struct {
 		LayerMB int `json:"layer_mb"`
 		Files   int `json:"files"`
 	} `json:"images"`
+	// Store says how long it takes to answer.
+	Store struct {
+		LeastMs float64 `json:"least_ms"`
+		MostMs  float64 `json:"most_ms"`
+	} `json:"store"`
 	Cold struct {
 		Count int `json:"count"`
 		Files int `json:"files"`
@@ -96,6 +104,8 @@ func Parse(text []byte) (*Workload, error) {
 		return nil, errors.New("it needs at least one base, image, worker, file and command, on one machine too")
 	case w.Commands.Most < w.Commands.Fewest || w.Cold.Files > w.Images.Files || w.Cold.Count > w.Density.Live || w.Density.PeakEveryS <= 0:
 		return nil, errors.New("commands.most, images.files, density.live or density.peak_every_s is too small")
+	case w.Store.LeastMs < 0 || w.Store.MostMs < w.Store.LeastMs:
+		return nil, errors.New("store.least_ms must be from 0 to store.most_ms")
 	case small.Cold.Count%GroupSize != 0 || small.Density.Live%GroupSize != 0:
 		return nil, fmt.Errorf("cold.count and density.live must be multiples of %d, on one machine too", GroupSize)
 	}

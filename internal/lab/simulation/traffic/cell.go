@@ -3,6 +3,7 @@ package traffic
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -15,6 +16,7 @@ type cell struct {
 	*world
 	number    uint32
 	ledger    *process
+	followers []*process // only in a Noisy fleet
 	witnesses []*witness
 	panel     *nodev1.Panel
 	members   []*worker
@@ -24,6 +26,11 @@ type cell struct {
 func (w *world) addCell() {
 	c := &cell{world: w, number: uint32(len(w.cells)), ledger: w.newMachines(1)[0].newProcess(), slowUntil: w.now}
 	c.panel = &nodev1.Panel{Cell: c.number, Epoch: 1, Base: 1, Fast: true}
+	if w.Noisy {
+		for _, m := range w.newMachines(2) {
+			c.followers = append(c.followers, m.newProcess())
+		}
+	}
 	for seat := range seats {
 		c.addWitness(seat)
 	}
@@ -44,6 +51,17 @@ func (w *world) addCell() {
 		}
 	}
 	w.after(time.Duration(w.random.Int64N(int64(time.Second))), func() { c.sendDigests(0) })
+}
+
+// commit takes as long as the quicker follower does.
+func (c *cell) commit(then func()) {
+	if len(c.followers) == 0 {
+		c.ledger.After(2*fsyncTime, then)
+	}
+	once := sync.OnceFunc(then)
+	for _, follower := range c.followers {
+		c.ledger.send(follower, 0, func() { follower.After(fsyncTime, func() { follower.send(c.ledger, 0, once) }) })
+	}
 }
 
 // linger and the pace of digests are about the ledger's.

@@ -96,7 +96,7 @@ func (c *claimant) Decide(home uint32, req *nodev1.DecideRequest, then func(*nod
 	cell := c.cells[home]
 	call(c.process, cell.ledger, len(req.Candidates), timing.CreateWithin, then, func(reply func(*nodev1.DecideResponse)) {
 		winners := c.first(req.Candidates, func(j *Job) **nodev1.Binding { return &j.logged })
-		cell.ledger.After(2*fsyncTime, func() { reply(&nodev1.DecideResponse{Panel: cell.panel, Winners: winners}) })
+		cell.commit(func() { reply(&nodev1.DecideResponse{Panel: cell.panel, Winners: winners}) })
 	})
 }
 

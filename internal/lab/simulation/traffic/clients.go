@@ -19,7 +19,7 @@ func (w *world) offerLoad() (end time.Duration) {
 			at += w.about(time.Duration(float64(time.Second) * float64(phase.Batch) / phase.PerS))
 			if at < until {
 				w.timeline.Add(from+(at-from).Truncate(phase.Every), func() {
-					w.call(w.newJobs(phase.Batch))
+					w.send(w.newJobs(phase.Batch))
 					next(at)
 				})
 			}
@@ -51,9 +51,32 @@ func (w *world) newJobs(n int) []*Job {
 
 func (w *world) jobOf(key []byte) *Job { return w.Jobs[binary.BigEndian.Uint64(key[8:])] }
 
-// call sends jobs to any scheduler. Those that are to be sent again go together, once all are answered.
-func (w *world) call(jobs []*Job) {
-	s, left := w.schedulers[w.random.IntN(len(w.schedulers))], len(jobs)
+func (w *world) send(jobs []*Job) {
+	if len(w.clients) == 0 {
+		w.callAny(jobs)
+		return
+	}
+	home := w.cells[jobs[0].Home]
+	from, to := w.clients[w.random.IntN(len(w.clients))], w.schedulers[int(home.number)*len(w.schedulers)/w.Cells]
+	from.send(to.process, len(jobs), func() {
+		w.call(to, jobs, func(c *dispatch.Create, deliver func()) {
+			answer := func() { to.send(from, 1, deliver) }
+			if c.Winner == nil || c.Fresh {
+				answer()
+			} else { // it reads the sandbox's state
+				to.send(home.ledger, 0, func() { home.ledger.send(to.process, 0, answer) })
+			}
+		})
+	})
+}
+
+func (w *world) callAny(jobs []*Job) {
+	w.call(w.schedulers[w.random.IntN(len(w.schedulers))], jobs, func(_ *dispatch.Create, deliver func()) { deliver() })
+}
+
+// call gives jobs to a scheduler, whose answers come back by reply. Those that are to be sent again go together, once all are answered.
+func (w *world) call(s *scheduler, jobs []*Job, reply func(c *dispatch.Create, deliver func())) {
+	left := len(jobs)
 	var again []*Job
 	wait := 100 * time.Millisecond
 	answered := func(job *Job, c *dispatch.Create) {
@@ -63,7 +86,7 @@ func (w *world) call(jobs []*Job) {
 		}
 		left--
 		if len(again) > 0 && left == 0 {
-			w.after(wait+time.Duration(w.random.Int64N(int64(wait/2))), func() { w.call(again) })
+			w.after(wait+time.Duration(w.random.Int64N(int64(wait/2))), func() { w.callAny(again) })
 		}
 	}
 	creates := make([]*dispatch.Create, len(jobs))
@@ -71,7 +94,7 @@ func (w *world) call(jobs []*Job) {
 		c := &dispatch.Create{Spec: shapeOf(job.Size), Key: job.key}
 		c.Done = func() {
 			delete(w.jobs, c.Spec)
-			s.work(callCPU/time.Duration(len(jobs)), func() { answered(job, c) })
+			s.work(callCPU/time.Duration(len(jobs)), func() { reply(c, func() { answered(job, c) }) })
 		}
 		creates[i], w.jobs[c.Spec] = c, job
 	}

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"time"
 )
 
@@ -47,6 +48,9 @@ func (w *world) newMachines(n int) (machines []*machine) {
 		if w.Hiccups > 0 {
 			m.hiccupLater()
 		}
+		if w.machines++; w.Noisy {
+			m.stopAtRandom(rand.New(rand.NewPCG(w.seed, w.machines)))
+		}
 		machines = append(machines, m)
 	}
 	return machines
@@ -57,6 +61,15 @@ func (m *machine) hiccupLater() {
 		m.pausedUntil = max(m.pausedUntil, m.now+m.about(hiccup))
 		m.hiccupLater()
 	})
+}
+
+// starve stops the machine's CPUs for three quarters of the time.
+func (m *machine) starve(until time.Duration) {
+	const slice = 40 * time.Millisecond
+	if m.now < until {
+		m.cpu.pausedUntil = m.now + m.about(slice)
+		m.after(m.cpu.pausedUntil-m.now+slice/3, func() { m.starve(until) })
+	}
 }
 
 // carry returns how long a message waits in the card, or false if it is dropped.
@@ -143,6 +156,9 @@ func (p *process) transmit(to *machine, resendAfter time.Duration, arrived func(
 	}
 	if p.now < p.machine.lateUntil {
 		wait += p.machine.lateBy
+	}
+	if p.Noisy {
+		wait += p.about(wakeTime)
 	}
 	p.after(wait+oneWay, func() {
 		if wait, received := to.carry(); !received {

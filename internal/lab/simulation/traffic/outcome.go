@@ -62,6 +62,9 @@ func (j *Job) offeredTo(host int) {
 // Accepted reports whether the client got a sandbox.
 func (j *Job) Accepted() bool { return j.AnsweredAt > 0 && j.Code == apiv1.Error_code_unspecified }
 
+// Logged reports whether the ledger was asked to decide its key.
+func (j *Job) Logged() bool { return j.logged != nil }
+
 // Refused reports whether its last answer was a refusal.
 func (j *Job) Refused() bool { return j.Code == apiv1.Error_refused }
 

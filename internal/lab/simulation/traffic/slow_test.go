@@ -190,6 +190,20 @@ func TestASickHostIsLeftAloneWithinASecond(t *testing.T) {
 	})
 }
 
+// It still starts all that it is sent, so it refuses nothing.
+func TestAStarvedHostGetsLittleUntilItRecovers(t *testing.T) {
+	s := Scenario{Schedulers: 100, Cells: 2, Workers: []Group{{1000, 70}}, Hosts: 10, StartsPerS: 1000, Lifetime: 10 * second}
+	s.Phases = []Phase{steady(24*second, 2000, 1)}
+	check(t, s.with(Fault{HostStarved, 2 * second, 10 * second, 1}), func(t *testing.T, o *Outcome) {
+		firstOffered := func(j *Job) bool { return j.FirstHost == 0 }
+		during, after := o.Sent(5*second, 12*second), o.Sent(20*second, 24*second)
+		t.Logf("it was first offered %.4f, and afterwards %.4f; p99 to start %v", during.Share(firstOffered), after.Share(firstOffered), during.ToStart(99))
+		require.Equal(t, 1.0, accepted(o.Jobs))
+		require.Less(t, during.Share(firstOffered), 0.045)
+		require.Greater(t, after.Share(firstOffered), 0.07)
+	})
+}
+
 func TestAHostThatJoinsEmptyIsNotSwamped(t *testing.T) {
 	s := Scenario{Schedulers: 30, Cells: 1, Workers: []Group{{1000, 70}}, Hosts: 5, StartsPerS: 1500, Cores: 8}
 	s = s.holding(0.72, 20*second, 25*second, 10).with(Fault{HostLate, 0, 18 * second, 1})

@@ -49,3 +49,37 @@ func TestAStallCostsOnlyAsLongAsItLasts(t *testing.T) {
 		})
 	}
 }
+
+// noisy is one cell's share of the customer's launch, on machines like those of the full-size runs.
+func noisy(faults ...Fault) Scenario {
+	return Scenario{
+		Schedulers: 1, Cells: 1, Workers: []Group{{1250, 70}}, Hosts: 18, Cores: 4, Lifetime: 80 * second, Noisy: true, Clients: 8,
+		Phases: []Phase{steady(12*second, 1667, 1)}, Faults: faults,
+	}
+}
+
+func TestABusyLaneIsHurriedAtLittleCost(t *testing.T) {
+	check(t, noisy(), func(t *testing.T, o *Outcome) {
+		require.Equal(t, 1.0, accepted(o.Jobs))
+		require.Less(t, o.Sent(2*second, 12*second).ToAnswer(50), 27*ms)
+		require.Less(t, o.AttemptsEach(), 1.1)
+		require.Less(t, o.Share((*Job).Logged), 0.2)
+		require.Less(t, o.MessagesEach(2*second, 12*second), 3.0)
+	})
+}
+
+func TestADeadRelayHardlySlowsABusyLane(t *testing.T) {
+	check(t, noisy(Fault{WitnessMachinesPaused, 3 * second, 8 * second, 1}), func(t *testing.T, o *Outcome) {
+		require.Equal(t, 1.0, accepted(o.Jobs))
+		require.Less(t, o.Sent(3*second, 11*second).ToAnswer(80), 90*ms)
+	})
+}
+
+func TestAHurriedLaneOutlastsAFrozenLedger(t *testing.T) {
+	check(t, noisy(Fault{LedgerPaused, 4 * second, 5 * second, 0}), func(t *testing.T, o *Outcome) {
+		require.Equal(t, 1.0, accepted(o.Jobs))
+		for s := 4 * second; s < 9*second; s += second {
+			require.Less(t, o.Sent(s, s+second).ToAnswer(98), second)
+		}
+	})
+}

@@ -44,6 +44,11 @@ type Scenario struct {
 	PacketsPerS float64
 	// Hiccups is the mean time between the moments when a machine's processes lose their CPUs.
 	Hiccups time.Duration
+	// Noisy is explained in noise.go.
+	Noisy bool
+	// Clients, if set, are so many machines, which send each cell's single creates to one scheduler, as the Go client does.
+	// Unlike it, they never turn to a stand-in.
+	Clients int
 
 	Phases   []Phase
 	Shapes   []Group // the default is one of size 1
@@ -84,6 +89,7 @@ const (
 	LedgerPaused
 	WitnessMachinesPaused
 	SchedulersPaused
+	HostStarved // it loses most of its CPU, in slices
 	WorkersLate // all that the workers and witnesses send is Count milliseconds late
 )
 
@@ -96,10 +102,13 @@ type world struct {
 	timeline timeline.Timeline
 	now      time.Duration
 	random   *rand.Rand
+	seed     uint64
+	machines uint64 // how many have been made
 
 	hosts           []*host
 	witnessMachines []*machine
 	cells           []*cell
+	clients         []*process
 	schedulers      []*scheduler
 	workers         map[string]*worker
 	jobs            map[*sandbox.Spec]*Job // that are on their way
@@ -108,7 +117,7 @@ type world struct {
 // Run gives the same outcome for the same scenario and seed.
 func (s Scenario) Run(seed uint64) *Outcome {
 	w := &world{
-		Scenario: s, now: -warmUp, random: rand.New(rand.NewPCG(seed, 0)),
+		Scenario: s, seed: seed, now: -warmUp, random: rand.New(rand.NewPCG(seed, 0)),
 		workers: map[string]*worker{}, jobs: map[*sandbox.Spec]*Job{},
 	}
 	for range s.Hosts {
@@ -121,6 +130,9 @@ func (s Scenario) Run(seed uint64) *Outcome {
 	w.witnessMachines = w.newMachines(cmp.Or(s.WitnessMachines, seats*s.Cells))
 	for range s.Cells {
 		w.addCell()
+	}
+	for _, m := range w.newMachines(s.Clients) {
+		w.clients = append(w.clients, m.newProcess())
 	}
 	for _, fault := range s.Faults {
 		w.inject(fault)
@@ -145,6 +157,8 @@ func (w *world) inject(f Fault) {
 				w.hosts[i].kernel.pausedUntil = until
 			case StartsSlow:
 				w.hosts[i].slowUntil = until
+			case HostStarved:
+				w.hosts[i].starve(until)
 			case WitnessMachinesPaused:
 				w.witnessMachines[i].pausedUntil = until
 			case SchedulersPaused:

@@ -21,7 +21,7 @@ type host struct {
 
 func (w *world) newHost() *host {
 	h := &host{machine: w.newMachines(1)[0], number: len(w.hosts), kernel: w.newQueue(1), joinAt: w.now, slowUntil: w.now}
-	h.starts = admission.Host{Starts: new(admission.Starts), Cores: h.cpu.servers, Boot: w.Now()}
+	h.starts = admission.Host{Starts: new(admission.Starts), Cores: float64(h.cpu.servers), Boot: w.Now()}
 	return h
 }
 
@@ -74,7 +74,9 @@ func (w *worker) publish() {
 
 func (w *worker) place(home *cell, req *nodev1.PlaceRequest, jobs []*Job, reply func(*nodev1.PlaceResponse)) {
 	w.claims.Learn(home.panel)
-	tickets, resp := w.desk.Admit(w.conditions(), req, w.claims.Stuck(home.number))
+	conditions := w.conditions()
+	conditions.OfferWait = w.readWait
+	tickets, resp := w.desk.Admit(conditions, req, w.claims.Stuck(home.number))
 	var admitted []int
 	var candidates []*nodev1.Binding
 	for i, ticket := range tickets {
@@ -96,7 +98,11 @@ func (w *worker) place(home *cell, req *nodev1.PlaceRequest, jobs []*Job, reply 
 		return
 	}
 	left := len(admitted)
-	w.claims.Resolve(home.number, candidates, func(j int, winner *nodev1.Binding) {
+	resolve := w.claims.Resolve
+	if req.Direct {
+		resolve = w.claims.ResolveDirectly
+	}
+	resolve(home.number, candidates, func(j int, winner *nodev1.Binding) {
 		i := admitted[j]
 		resp.Placements[i] = w.desk.Decide(w.conditions(), tickets[i], winner)
 		if resp.Placements[i].Fresh {
@@ -120,7 +126,7 @@ func (w *worker) start(ticket *admission.Ticket, job *Job) {
 		work *= 100
 	}
 	w.after(max(h.cpu.book(sandboxCPU), h.kernel.book(work)), func() {
-		w.desk.Started(w.Now(), ticket)
+		w.desk.Started(w.Now(), ticket, true)
 		job.StartedAt, job.Starts = w.now, job.Starts+1
 		w.live += size
 		w.PeakLive = max(w.PeakLive, w.live)

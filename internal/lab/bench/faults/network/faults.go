@@ -42,9 +42,14 @@ func (n *Network) Lose(hosts []netip.Addr, percent float64) (Undo, error) {
 	return n.filter(hosts, "ip saddr @hosts "+drop, "ip saddr != @hosts ip daddr @hosts "+drop)
 }
 
-// Delay holds back what hosts send. Not every kernel has netem, so the packets are routed to a
-// tun device, and this process writes them back when their time has come.
+// Delay holds back what hosts send.
 func (n *Network) Delay(hosts []netip.Addr, delay time.Duration) (Undo, error) {
+	return n.divert(hosts, "saddr", 2*delay+time.Second, func(tun *os.File) { echoLater(tun, delay) })
+}
+
+// divert routes the packets that have one of hosts in a field to a tun device, since not every kernel has netem. serve writes
+// them back when their time has come, which it may do for so long after the undo.
+func (n *Network) divert(hosts []netip.Addr, field string, linger time.Duration, serve func(tun *os.File)) (Undo, error) {
 	id := int(n.faults.Add(1))
 	line := &netlink.Tuntap{
 		LinkAttrs: netlink.LinkAttrs{Name: fmt.Sprintf("delay%d", id)},
@@ -67,14 +72,13 @@ func (n *Network) Delay(hosts []netip.Addr, delay time.Duration) (Undo, error) {
 	if err != nil {
 		return nil, errors.Join(err, tun.Close())
 	}
-	unmark, err := n.filter(hosts, fmt.Sprintf(`iifname != "delay*" ip saddr @hosts meta mark set %d`, id))
+	unmark, err := n.filter(hosts, fmt.Sprintf(`iifname != "delay*" ip %s @hosts meta mark set %d`, field, id))
 	if err != nil {
 		return nil, errors.Join(err, tun.Close())
 	}
-	go echoLater(tun, delay)
+	go serve(tun)
 	return func() error {
-		// Packets that are on their way still arrive.
-		time.AfterFunc(2*delay+time.Second, func() { _ = tun.Close() })
+		time.AfterFunc(linger, func() { _ = tun.Close() })
 		return unmark()
 	}, nil
 }
