@@ -7,12 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
-	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/hostlimits"
 )
 
 func TestWorkersShareTheirHostsCoresAndCountRequests(t *testing.T) {
 	t.Parallel()
-	dir, s, hostMillis := clustertest.Dir(t), newSleepers(), linux.CPUMillis()
+	dir, s, hostMillis := clustertest.Dir(t), newSleepers(), hostlimits.CPUMillis()
 	a := swarmbox(t, "up", "--dir", dir, "--workers", "3", "--slots", fmt.Sprint(hostMillis/1000+8)).begin().ready(dir).api
 	requesting := func(millis int64) func(string, int) object {
 		return func(run string, key int) object {

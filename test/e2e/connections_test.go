@@ -157,3 +157,43 @@ func drainDuringUpload(t *testing.T, program string, prepare func(*net.TCPConn) 
 	upload.Close()
 	within(t, patience, "the drain's end", func() bool { return !worker.Running() })
 }
+
+// neverCloses reads each connection to its end, and keeps it. It answers "count" with how many requests have arrived whole.
+const neverCloses = `
+import socket
+listener, held = socket.create_server(("", 80), backlog=1000), []
+while True:
+    s = listener.accept()[0]
+    held.append((s, s.makefile().read()))
+    if held[-1][1] == "count":
+        s.sendall(b"%d" % sum(request == "request" for _, request in held))
+        s.close()`
+
+func TestConnectionsThatClientsHaveClosedKeepNoOthersOut(t *testing.T) {
+	const closed = 600
+	c, a := start(t, cluster.Plan{Workers: workers(1, 1), Schedulers: 1})
+	id := a.create(object{"command": []string{"python3", "-c", neverCloses}}).ID
+	oldest := dialInside(t, c, id, 80)
+	require.NoError(t, oldest.CloseWrite())
+	box, err := client.New(client.Config{URLs: c.URLs()})
+	require.NoError(t, err)
+	defer box.Close()
+	send := func(request string) client.PortConn {
+		conn, err := box.DialPort(t.Context(), id, 80)
+		require.NoError(t, err)
+		_, err = io.WriteString(conn, request)
+		require.NoError(t, err)
+		require.NoError(t, conn.CloseWrite())
+		return conn
+	}
+	for range closed {
+		require.NoError(t, send("request").Close())
+	}
+	halfClosed := send("count")
+	defer halfClosed.Close()
+	answer, err := io.ReadAll(halfClosed)
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprint(closed), string(answer))
+	_, err = io.ReadAll(oldest)
+	require.ErrorIs(t, err, syscall.ECONNRESET, "a connection that was dropped must not look whole")
+}

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -205,7 +207,7 @@ func TestACommandOutlivesItsSchedulers(t *testing.T) {
 
 func TestAWorkerHoldsNoWholeFile(t *testing.T) {
 	c, a := start(t, cluster.Plan{Workers: workers(1, 2)})
-	_, path := a.idle()
+	id, path := a.idle()
 	a.execOutput("POST", path+"/exec", object{"command": sh("truncate -s 100M sparse")})
 	peakKB := func() int {
 		status, err := os.ReadFile(fmt.Sprint("/proc/", c.Role(cluster.Worker)[0].PID(), "/status"))
@@ -217,6 +219,23 @@ func TestAWorkerHoldsNoWholeFile(t *testing.T) {
 	before := peakKB()
 	require.Len(t, ok[file](a, "GET", path+"/file?path=sparse", nil).Content, 100<<20)
 	require.Less(t, peakKB()-before, 95<<10, "garbage counts too")
+
+	box, err := client.New(client.Config{URLs: c.URLs()})
+	require.NoError(t, err)
+	defer box.Close()
+	content := make([]byte, 48<<20)
+	_, _ = rand.Read(content)
+	before = peakKB()
+	require.NoError(t, box.WriteFile(t.Context(), id, &apiv1.File{Path: "sent", Content: content}))
+	var sums bytes.Buffer
+	check := &apiv1.ExecRequest{Id: id, Key: "check", Command: sh("sha256sum - sent"), Stdin: content}
+	_, err = box.Exec(t.Context(), check, &sums, io.Discard)
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprintf("%x  -\n%[1]x  sent\n", sha256.Sum256(content)), sums.String())
+	require.Less(t, peakKB()-before, 95<<10, "a request that came whole would be held twice")
+	content[len(content)-1]++
+	_, err = box.Exec(t.Context(), check, io.Discard, io.Discard)
+	require.ErrorIs(t, err, client.ErrConflict, "its key was used with another stdin")
 }
 
 func TestASchedulerThatIsStoppedFinishesACommandThatHasNoKey(t *testing.T) {

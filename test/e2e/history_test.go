@@ -21,9 +21,11 @@ func TestAResultExplainsItsRollout(t *testing.T) {
 	for range 40 {
 		a.execOutput("POST", path+"/exec", object{"command": []string{"true"}})
 	}
+	a.execOutput("POST", path+"/exec", object{"command": []string{"head", "-c", "5000", "/dev/zero"}})
 	ok[sandbox](a, "DELETE", path, nil)
 	a.result(id)
 	shown := swarmbox(t, "history", "--dir", c.Dir, id).succeeds()
-	require.Regexp(t, `(?s)ran on worker-0 .*refused: mirror.test\n\n#1 .*exit 3 #é+…\n.*\| 100000\n  completed, code 3,[^#]*#11 .*#41 `, shown)
+	require.Regexp(t, `(?s)ran on worker-0 .*refused: mirror.test\n\n#1 .*exit 3 #é+…\n.*\| 100000\n  completed, code 3,[^#]*#2 .*#41 `, shown)
+	require.Equal(t, 42, strings.Count(shown, "\n#"))
 	require.Less(t, len(shown), 8000)
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,6 +13,11 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
+
+// datedKill returns the path of a call that begins now.
+func datedKill(run, key string) string {
+	return fmt.Sprintf("/v1/runs/%s?key=%s&began_us=%d", run, key, time.Now().UnixMicro())
+}
 
 // The test stands in for schedulers that have lost touch with a cell.
 func TestAKillThatAnotherCellKeptIsCarriedOutAndSparesLaterSandboxes(t *testing.T) {
@@ -64,7 +70,7 @@ func TestAKillThatAnotherCellKeptIsCarriedOutAndSparesLaterSandboxes(t *testing.
 	abandoned := attempt()
 	keepAndAwait(1, abandoned)
 	keepAndAwait(2, abandoned)
-	answer := ok[object](a, "DELETE", "/v1/runs/r?key=call&partial=true", nil)
+	answer := ok[object](a, "DELETE", datedKill("r", "call")+"&partial=true&first_attempt=true", nil)
 	require.Contains(t, answer, "missing")
 	ok[object](a, "GET", "/v1/sandboxes/"+next.ID+"/details", nil) // only a live sandbox's worker answers
 

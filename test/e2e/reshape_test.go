@@ -44,8 +44,9 @@ func TestKeysAndCursorsOutlastAnAddedAndADrainedCell(t *testing.T) {
 	allIsKept()
 	a.confirm("/v1/runs/paused/resume", object{"key": "old"})
 	a.confirm("/v1/runs/paused/pause", object{})
+	kill := datedKill("reused", "kill")
 	callsOnReused := func() {
-		ok[object](a, "DELETE", "/v1/runs/reused?key=kill", nil)
+		ok[object](a, "DELETE", kill, nil)
 		a.confirm("/v1/runs/reused/pause", object{"key": "pause"})
 	}
 	callsOnReused()

@@ -25,10 +25,11 @@ func TestKillRunSparesWhatIsCreatedAfterItReturned(t *testing.T) {
 	c.Node(old.Worker).Pause()
 	defer time.AfterFunc(4500*time.Millisecond, c.Node(old.Worker).Resume).Stop()
 	time.Sleep(3500 * time.Millisecond) // until the ledger takes the worker for silent
-	ok[object](a, "DELETE", "/v1/runs/r?key=k", nil)
+	kill := datedKill("r", "k")
+	ok[object](a, "DELETE", kill, nil)
 	require.Empty(t, s.scan(), "it returned before the worker had heard")
 
 	next := a.create(object{"run": "r", "key": "next", "command": []string{"sleep", "3"}})
-	ok[object](a, "DELETE", "/v1/runs/r?key=k", nil) // an attempt that was held up on its way
+	ok[object](a, "DELETE", kill, nil) // an attempt that was held up on its way
 	require.Equal(t, "completed", a.result(next.ID).Reason)
 }

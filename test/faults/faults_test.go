@@ -149,6 +149,9 @@ func run(t *testing.T, path string, w *workload.Workload, turn *turn) {
 		require.NoError(t, err)
 		command = append(command, "--seaweed", weed)
 	}
+	if w.Guests > 0 {
+		command = append([]string{"env", "SWARMBOX_GVISOR_DIR=" + clustertest.GVisor(t)}, command...)
+	}
 	if w.BurnFraction > 0 { // so that it saturates its CPUs on any machine
 		command = append([]string{"taskset", "--cpu-list", twoCPUs(t)}, command...)
 	}

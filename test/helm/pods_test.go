@@ -39,6 +39,8 @@ func newPod(t *testing.T, g group, index int, ip string, secrets map[string]stri
 	for _, volume := range g.pod.Spec.Volumes {
 		if volume.HostPath != nil {
 			volumes[volume.Name] = volume.HostPath.Path
+		} else if volume.Ephemeral != nil {
+			volumes[volume.Name] = t.TempDir()
 		} else {
 			volumes[volume.Name] = secrets[volume.Secret.SecretName]
 		}

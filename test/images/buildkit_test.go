@@ -22,7 +22,7 @@ import (
 var recordBuildKit = flag.Bool("record-buildkit", false, "write testdata/buildkit/*.tree again, with buildctl and the buildkitd at BUILDKIT_HOST")
 
 // describeTree leaves out the base's programs, and what either engine makes for a container.
-const describeTree = `cd /; find . -mindepth 1 \( -path ./bin -o -path ./dev -o -path ./proc -o -path ./sys -o -path ./tmp -o -path ./mnt -o -path ./etc \) -prune -o -print | sort | ` +
+const describeTree = `cd /; find . -mindepth 1 \( -path ./bin -o -path ./dev -o -path ./proc -o -path ./sys -o -path ./tmp -o -path ./mnt -o -path ./etc -o -path ./.dockerenv \) -prune -o -print | sort | ` +
 	`while read -r f; do printf %s "$(stat -c '%A %u:%g %N' "$f")"; [ -L "$f" -o ! -f "$f" ] || printf ' %s [%s]' $(stat -c %h "$f") "$(head -c 300 "$f" | tr -c ' -~' .)"; echo; done`
 
 func sharedContext(t *testing.T, dockerfile string) string {

@@ -195,6 +195,15 @@ func TestDockerfiles(t *testing.T) {
 		require.Equal(t, "fetched\n", w.output(t, shell(image, "cat /f")))
 	})
 
+	t.Run("a file named dockerfile does for a Dockerfile", func(t *testing.T) {
+		dir := newContext(t, onBase+"ENV CASE=upper", "dockerfile", onBase+"ENV CASE=lower")
+		for _, want := range []string{"upper\n", "lower\n"} {
+			image, _ := w.build(t, dir, nil)
+			require.Equal(t, want, w.output(t, shell(image, "echo $CASE")))
+			require.NoError(t, os.RemoveAll(dir+"/Dockerfile"))
+		}
+	})
+
 	t.Run("a kill ends a build", func(t *testing.T) {
 		kill := &cue{words: "42\n", act: func() { require.NoError(t, w.KillRun(t.Context(), "killed")) }}
 		_, err := w.try(t, newContext(t, onBase+"RUN expr 6 \\* 7; sleep 1000"), &apiv1.BuildRequest{Run: "killed"}, kill)
@@ -214,20 +223,20 @@ func TestDockerfiles(t *testing.T) {
 	for instruction, want := range map[string]string{
 		fmt.Sprintf("ADD --checksum=sha256:%064d %s /f", 0, web.URL): "does not have that --checksum",
 
-		"FORM x":                          "unknown instruction",
-		"COPY missing /":                  `"/missing" is not found`,
-		"COPY escape /":                   `"/escape" is not found`,
-		"COPY --from=base / /":            "earlier stage",
-		"COPY --chown=70000 Dockerfile /": "no user above",
-		"COPY --chmod=999 Dockerfile /":   "--chmod=999",
-		"WORKDIR /bin/sh":                 "not a directory",
-		"ADD git@host.invalid:a.git /":    "not served",
-		"RUN --mount=type=ssh true":       "not served",
-		"FROM --platform=linux/s390x x":   "not served",
-		"FROM " + w.base + "-missing":     "does not exist",
-		"RUN echo \xe9":                   "UTF-8",
-		`RUN ["no-such-program"]`:         "could not be started",
-		"RUN echo last words >&2; exit 3": "exited with code 3",
+		"FORM x":                               "unknown instruction",
+		"COPY missing /":                       `"/missing" is not found`,
+		"COPY escape /":                        `"/escape" is not found`,
+		"COPY --from=base / /":                 "earlier stage",
+		"COPY --chown=4294967295 Dockerfile /": "no user above",
+		"COPY --chmod=999 Dockerfile /":        "--chmod=999",
+		"WORKDIR /bin/sh":                      "not a directory",
+		"ADD git@host.invalid:a.git /":         "not served",
+		"RUN --mount=type=ssh true":            "not served",
+		"FROM --platform=linux/s390x x":        "not served",
+		"FROM " + w.base + "-missing":          "does not exist",
+		"RUN echo \xe9":                        "UTF-8",
+		`RUN ["no-such-program"]`:              "could not be started",
+		"RUN echo last words >&2; exit 3":      "exited with code 3",
 	} {
 		_, err := w.try(t, newContext(t, onBase+instruction, "escape", "-> ../../../../../../etc/passwd"), nil, io.Discard)
 		var failure *client.BuildError

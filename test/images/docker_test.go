@@ -69,3 +69,47 @@ os.setxattr("server", "security.capability", struct.pack("5I", 0x02000001, 1 << 
 		require.Empty(t, s.sh(`find /proc /sys \( -path '/proc/[0-9]*' -o -path /proc/pressure -o -name ns_last_pid \) -prune -o -type f -writable -print 2>/dev/null || true`))
 	})
 }
+
+// The list is from moby's daemon/initlayer and daemon/pkg/oci, and runc's libcontainer/rootfs_linux.go.
+func TestASandboxHasTheFilesThatDockerAdds(t *testing.T) {
+	l := start(t, workers(1, 1))
+	layer := imagetest.Layer(imagetest.File("etc/mtab", 0o644, "stale"), ownedBy(7, 8, imagetest.Dir("var/kept", 0o700)), imagetest.Symlink("link", "var"))
+	volumes := map[string]struct{}{"/data": {}, "link/new/": {}, "/var/kept": {}, "/bin/sh/no": {}}
+	image := l.push(t, "task:v1", v1.Config{Volumes: volumes}, busybox(t), layer)
+	const describe = `cd /; stat -c '%A %u:%g %N' .dockerenv data var/* etc/mtab etc/host* etc/resolv.conf dev dev/pts/* $(ls -d dev/* | grep -v core)
+hostname -f; [ "$(ls /proc/kcore 2>/dev/null)" = "$(readlink dev/core)" ]`
+	const want = `-rwxr-xr-x 0:0 .dockerenv
+drwxr-xr-x 0:0 data
+drwx------ 7:8 var/kept
+drwxr-xr-x 0:0 var/new
+lrwxrwxrwx 0:0 'etc/mtab' -> '/proc/mounts'
+-rw-r--r-- 0:0 etc/hostname
+-rw-r--r-- 0:0 etc/hosts
+-rw-r--r-- 0:0 etc/resolv.conf
+drwxr-xr-x 0:0 dev
+crw-rw-rw- 0:0 dev/pts/ptmx
+lrwxrwxrwx 0:0 'dev/fd' -> '/proc/self/fd'
+crw-rw-rw- 0:0 dev/full
+drwxrwxrwt 0:0 dev/mqueue
+crw-rw-rw- 0:0 dev/null
+lrwxrwxrwx 0:0 'dev/ptmx' -> 'pts/ptmx'
+drwxr-xr-x 0:0 dev/pts
+crw-rw-rw- 0:0 dev/random
+drwxrwxrwt 0:0 dev/shm
+lrwxrwxrwx 0:0 'dev/stderr' -> '/proc/self/fd/2'
+lrwxrwxrwx 0:0 'dev/stdin' -> '/proc/self/fd/0'
+lrwxrwxrwx 0:0 'dev/stdout' -> '/proc/self/fd/1'
+crw-rw-rw- 0:0 dev/tty
+crw-rw-rw- 0:0 dev/urandom
+crw-rw-rw- 0:0 dev/zero
+sandbox
+`
+	// Root may change them all, and the slot's next sandbox, which may have the same init, sees none of that.
+	const spoil = "\nchown 9:9 /dev/null /dev/shm /dev/pts /dev/pts/ptmx; chmod 2700 /dev/null /dev/shm /dev/pts /dev/pts/ptmx"
+	for range 4 {
+		require.Equal(t, want, l.output(t, shell(image, describe+spoil)))
+	}
+	s := l.open(t, &apiv1.CreateRequest{Image: image})
+	require.Equal(t, want, s.as("7", describe))
+	require.Equal(t, "620 7:5\n", s.as("7", `exec 3<>/dev/ptmx; stat -c '%a %u:%g' /dev/pts/0`))
+}

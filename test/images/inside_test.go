@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -160,6 +161,12 @@ with multiprocessing.Pool(2) as pool:
 		require.NoError(t, err)
 		require.NoError(t, s.WriteFile(t.Context(), s.id, &apiv1.File{Path: "root.py", Content: script}))
 		require.Equal(t, "contained\n", s.sh(`python3 /root.py`))
+		// Its devices are its own, as in Docker.
+		require.Equal(t, "600\n", s.sh(`chmod 600 /dev/full; stat -c %a /dev/full`))
+		require.Equal(t, "666\n", l.output(t, shell(image, `stat -c %a /dev/full`)))
+		hosts, err := os.Stat("/dev/full")
+		require.NoError(t, err)
+		require.EqualValues(t, 0o666, hosts.Mode().Perm())
 		// File calls are made as its root, by a helper that it cannot kill, and with no more power than it has.
 		s.sh(`ln -s /proc/kpageflags /host; echo mine >/home/agent/private; chown agent /home/agent/private; chmod 600 /home/agent/private`)
 		_, err = s.ReadFile(t.Context(), s.id, "/host")
@@ -222,6 +229,20 @@ func TestASandboxsPortsDoNotDependOnWhoHadItsNetworkBefore(t *testing.T) {
 	l := start(t, workers(1, 1))
 	const look = "cat /proc/sys/net/ipv4/ip_unprivileged_port_start"
 	require.Equal(t, l.output(t, shell("", look)), l.output(t, shell(l.busybox(t, "small:v1", ""), look)))
+}
+
+func TestEveryUserMayListenOnLowPortsInANetworkThatWasNotMadeAhead(t *testing.T) {
+	const moreThanTheSpares = 24
+	l := start(t, workers(1, moreThanTheSpares))
+	idle := &apiv1.CreateRequest{Run: "networks", Image: l.busybox(t, "small:v1", ""), Idle: true, DiskMib: 16, MemoryMib: 32, CpuRequestMillis: 10}
+	for _, made := range l.CreateBatch(t.Context(), slices.Repeat([]*apiv1.CreateRequest{idle}, moreThanTheSpares)) {
+		require.NoError(t, made.Err)
+		var setting strings.Builder
+		_, err := l.Exec(t.Context(), &apiv1.ExecRequest{Id: made.Sandbox.Id, Command: []string{"cat", "/proc/sys/net/ipv4/ip_unprivileged_port_start"}}, &setting, &setting)
+		require.NoError(t, err)
+		require.Equal(t, "0\n", setting.String())
+	}
+	require.NoError(t, l.KillRun(t.Context(), idle.Run))
 }
 
 func TestWhatOneSandboxWritesNoOtherSees(t *testing.T) {
@@ -299,22 +320,6 @@ func TestOddWorkingDirectoriesAndUsersRunAsInDocker(t *testing.T) {
 	}
 }
 
-func TestAUserThatNoSandboxHasIsRefusedAtTheCreate(t *testing.T) {
-	l := start(t, workers(1, 4))
-	layer := imagetest.Layer(imagetest.File("etc/passwd", 0o644, "ldap:x:200001:1::/:/bin/sh\nstaff:x:1:200001::/:/bin/sh\n"),
-		imagetest.File("etc/group", 0o644, "high:x:200001:\n"))
-	for i, user := range []string{"1000660000", "ldap", "staff", "1:high"} {
-		req := shell(l.push(t, fmt.Sprint("task:v", i), v1.Config{User: user}, busybox(t), layer), "true")
-		for _, req.User = range []string{"", "70000", "ldap", "root:high"} {
-			_, err := l.Create(t.Context(), req)
-			require.ErrorIs(t, err, client.ErrBadRequest, user)
-			require.ErrorContains(t, err, "above 65535")
-		}
-		req.User = "root"
-		l.output(t, req)
-	}
-}
-
 // /dev/fd is a link into the init's own descriptors.
 func TestAWorkingDirectoryIsNotMadeThroughWhatDevHasAlready(t *testing.T) {
 	l := start(t, workers(1, 4))
@@ -347,14 +352,9 @@ func TestOddTablesOfUsersAreReadAsInDocker(t *testing.T) {
 	} {
 		assert.Equal(t, c.want, string(l.run(t, request(c.passwd, c.group)).Stdout), name)
 	}
-	for reason, passwd := range map[string]string{
-		"above 65535":                      " app:x:700000:8::/:/bin/sh\n",
-		"/etc/passwd is larger than 4 MiB": strings.Repeat(other, 200_000) + app,
-	} {
-		_, err := l.Create(t.Context(), request(passwd, ""))
-		assert.ErrorIs(t, err, client.ErrBadRequest, reason)
-		assert.ErrorContains(t, err, reason)
-	}
+	_, err := l.Create(t.Context(), request(strings.Repeat(other, 200_000)+app, ""))
+	assert.ErrorIs(t, err, client.ErrBadRequest)
+	assert.ErrorContains(t, err, "/etc/passwd is larger than 4 MiB")
 }
 
 func TestALinkAtMntStaysUnlessARootIsShownThere(t *testing.T) {

@@ -66,7 +66,20 @@ func (l lab) requireReadyWithLessThan(t *testing.T, mib int) (fetchedBytes int) 
 	return fetchedBytes
 }
 
+// emptyCollectors leaves them running, with disks that have lost every layer.
+func (l lab) emptyCollectors(t *testing.T) {
+	for _, collector := range l.cluster.Role(cluster.Collector) {
+		require.NoError(t, os.Truncate(filepath.Join(collector.Dir, "parts"), 0))
+	}
+}
+
+// takeStoreAway leaves no collector with a layer either, so only workers have any.
 func (l lab) takeStoreAway(t *testing.T) (bringBack func()) {
+	defer l.emptyCollectors(t)
+	return l.takeOnlyStoreAway(t)
+}
+
+func (l lab) takeOnlyStoreAway(t *testing.T) (bringBack func()) {
 	store := l.cluster.DefaultStore()
 	require.NoError(t, os.Rename(store, store+".away"))
 	return func() { require.NoError(t, os.Rename(store+".away", store)) }
@@ -197,23 +210,29 @@ func TestNoCreateIsAcceptedBehindADeviceFullOfHungReads(t *testing.T) {
 
 func TestAReadThatWaitsForAPausedWorkerIsNoTimeout(t *testing.T) {
 	l := start(t, workers(1, 2))
-	large, _ := randomLayer("large", 8)
-	req := shell(l.push(t, "paused:v1", v1.Config{}, busybox(t), large), "sleep 1; sha256sum < /large")
-	req.TimeoutS = 3
-	sb, err := l.Create(t.Context(), req)
-	require.NoError(t, err)
-	// This waits for its start. On a busy machine it can have ended by then, and must still have completed.
-	if _, err := l.Exec(t.Context(), &apiv1.ExecRequest{Id: sb.Id, Command: []string{"sh", "-c", "true"}}, io.Discard, io.Discard); err != nil {
-		require.ErrorIs(t, err, client.ErrConflict)
-	}
 	worker := l.cluster.Role(cluster.Worker)[0].PID()
-	require.NoError(t, syscall.Kill(worker, syscall.SIGSTOP))
-	time.Sleep(3500 * time.Millisecond)
-	require.NoError(t, syscall.Kill(worker, syscall.SIGCONT))
-	if result, err := l.WaitResult(t.Context(), sb.Id); err != nil {
-		require.ErrorIs(t, err, client.ErrLost)
-	} else {
-		require.Equal(t, apiv1.Reason_completed, result.Reason, result.Usage)
+	for try := 0; ; try++ { // on a busy machine the program can end before the pause, which then shows nothing
+		require.Less(t, try, 20)
+		large, _ := randomLayer("large", 8)
+		req := shell(l.push(t, fmt.Sprint("paused:v", try), v1.Config{}, busybox(t), large), "sleep 1; sha256sum < /large")
+		req.TimeoutS = 3
+		sb, err := l.Create(t.Context(), req)
+		require.NoError(t, err)
+		if _, err := l.Exec(t.Context(), &apiv1.ExecRequest{Id: sb.Id, Command: []string{"sh", "-c", "true"}}, io.Discard, io.Discard); err != nil { // which waits for its start
+			require.ErrorIs(t, err, client.ErrConflict)
+		}
+		require.NoError(t, syscall.Kill(worker, syscall.SIGSTOP))
+		pausedUs := time.Now().UnixMicro()
+		time.Sleep(3500 * time.Millisecond)
+		require.NoError(t, syscall.Kill(worker, syscall.SIGCONT))
+		result, err := l.WaitResult(t.Context(), sb.Id)
+		if err != nil {
+			require.ErrorIs(t, err, client.ErrLost)
+			return
+		}
+		if require.Equal(t, apiv1.Reason_completed, result.Reason, result.Usage); result.EndedUs > pausedUs {
+			return
+		}
 	}
 }
 

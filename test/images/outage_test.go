@@ -152,3 +152,21 @@ func TestASilentRegistryHoldsBackNoOtherCreateOfAStream(t *testing.T) {
 		return len(first.Answers) == 1 && first.Answers[0].Sandbox != nil
 	})
 }
+
+func TestASleeperThatWakesToWaitForItsImageIsStalled(t *testing.T) {
+	l := startOnDemand(t, 1)
+	large, sum := randomLayer("large", 8)
+	// It first reads all else that it will need.
+	req := shell(l.push(t, "sleeper:v1", v1.Config{}, busybox(t), large), "cat /bin/sh >/dev/null; touch ready; sleep 4; sha256sum < /large")
+	req.TimeoutS = 7
+	sb, err := l.Create(t.Context(), req)
+	require.NoError(t, err)
+	session{l, t, sb.Id}.sh("until [ -e ready ]; do sleep 0.05; done")
+	bringBack := l.takeStoreAway(t)
+	time.Sleep(9 * time.Second)
+	bringBack()
+	result, err := l.WaitResult(t.Context(), sb.Id)
+	require.NoError(t, err)
+	require.Equal(t, sum, string(result.Stdout), result.Reason)
+	require.True(t, result.Usage.Starved, result.Usage)
+}

@@ -255,3 +255,24 @@ func TestADrainWaitsForPendingSnapshots(t *testing.T) {
 	within(t, "the worker's exit", func() bool { return !l.cluster.Node(sb.Worker).Running() })
 	require.Equal(t, "100000000\n", l.output(t, shell(result.GetSnapshot(), "wc -c </large")))
 }
+
+func TestASnapshotKeepsAsManyAttributesAsAFileCanHave(t *testing.T) {
+	l := start(t, workers(1, 2))
+	debian, err := imagetest.Debian()
+	require.NoError(t, err)
+	const fill = `python3 -c '
+import contextlib, os
+os.mknod("large"); os.mknod("many")
+for size in range(4096, 3000, -1):
+    with contextlib.suppress(OSError): os.setxattr("large", "user.a", b"v" * size, os.XATTR_CREATE)
+for number in range(300):
+    with contextlib.suppress(OSError): os.setxattr("many", f"user.{number:04}", b"")
+assert len(os.getxattr("large", "user.a")) > 4000 and len(os.listxattr("many")) > 200'
+`
+	const describe = `python3 -c 'import os; print([[(key, os.getxattr(name, key)) for key in sorted(os.listxattr(name))] for name in ("large", "many")])'`
+	req := shell(l.push(t, "debian:test", v1.Config{WorkingDir: "/tmp"}, debian), fill+describe)
+	req.SnapshotAtExit = true
+	parent := l.run(t, req)
+	require.Zero(t, parent.ExitCode, "%s", parent.Stderr)
+	require.Equal(t, string(parent.Stdout), l.output(t, shell(parent.GetSnapshot(), "echo more >>large; "+describe)))
+}

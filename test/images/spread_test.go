@@ -94,7 +94,7 @@ func TestWorkersFetchFromEachOtherWhileTheStoreIsDown(t *testing.T) {
 	image := l.bulky(t, "shared:v1", 10)
 	l.onlyOnTheFirstWorker(t, image, "shared:v1")
 	l.registry.Close()
-	require.NoError(t, os.Rename(l.cluster.DefaultStore(), l.cluster.DefaultStore()+".away"))
+	l.takeStoreAway(t)
 	l.occupy(t, image, "shared:v1", 4)
 }
 
@@ -115,6 +115,7 @@ func TestAnOutageOfTheStoreIsNotTakenForDamage(t *testing.T) {
 	downloads := l.registry.Downloads.Load()
 
 	require.NoError(t, os.Rename(store, store+".away"))
+	l.emptyCollectors(t)
 	for _, worker := range l.cluster.Role(cluster.Worker) {
 		require.NoError(t, os.RemoveAll(filepath.Join(worker.Dir, "images")))
 	}
@@ -161,6 +162,7 @@ func TestDamagedCopiesAreNeverUsed(t *testing.T) {
 		require.NoError(t, os.Truncate(path, 4096))
 	}
 	spoil(t, files(t, l.cluster.DefaultStore(), "layer-*-1"))
+	l.emptyCollectors(t)
 	before := l.registry.Downloads.Load()
 	l.restart(t, cluster.Worker)
 	allReadRight(5)

@@ -12,6 +12,7 @@ import (
 	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/kernel"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -27,6 +28,7 @@ func (l lab) forkOverDamage(t *testing.T, image, script string) (fork session, s
 		require.NoError(t, worker.Start())
 	}
 	spoil(t, files(t, l.cluster.DefaultStore(), "layer-*-1"))
+	l.emptyCollectors(t)
 	fork = l.open(t, &apiv1.CreateRequest{Image: stored.Image})
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
@@ -119,9 +121,39 @@ func TestASnapshotThatHasReadLostNeverReadsStored(t *testing.T) {
 func TestAPendingSnapshotWhoseOnlyCopyIsDamagedIsLost(t *testing.T) {
 	l := start(t, workers(1, 2))
 	parent := l.open(t, &apiv1.CreateRequest{Image: l.busybox(t, "busybox", "note")})
-	parent.sh("head -c 8m /dev/urandom >/work")
+	parent.sh("head -c 8m /dev/urandom >/work; truncate -s $((3 << 40)) /hole") // which is too large to share, so its forks read its layer
 	bringBack := l.takeStoreAway(t)
 	name := parent.snapshot("").Image
+	l.damageLargeLayers(t)
+	fork, err := l.Create(t.Context(), shell(name, "md5sum /work"))
+	require.NoError(t, err)
+	bringBack()
+	require.Equal(t, apiv1.Snapshot_lost, l.finalState(t, name))
+	_, err = l.WaitResult(t.Context(), fork.Id)
+	require.ErrorIs(t, err, client.ErrLost)
+}
+
+func TestASharedSnapshotWhoseLayerIsDamagedIsLostAndItsForkIsRight(t *testing.T) {
+	if !kernel.IsAtLeast(6, 15) {
+		t.Skip("forks share nothing on this kernel")
+	}
+	l := start(t, withOneScheduler(workers(1, 2)))
+	parent := l.open(t, &apiv1.CreateRequest{Image: l.busybox(t, "busybox", "note")})
+	sum := parent.sh("head -c 8m /dev/urandom >/work; md5sum /work")
+	bringBack := l.takeStoreAway(t)
+	name := parent.snapshot("").Image
+	fork := l.open(t, &apiv1.CreateRequest{Image: name})
+	_, err := l.PrepareImage(t.Context(), name, nil) // which waits until it is packed
+	require.NoError(t, err)
+	l.damageLargeLayers(t)
+	bringBack()
+	require.Equal(t, apiv1.Snapshot_lost, l.finalState(t, name))
+	require.Equal(t, sum, fork.sh("md5sum /work"))
+	_, err = l.Create(t.Context(), shell(name, "true"))
+	require.ErrorIs(t, err, client.ErrLost)
+}
+
+func (l lab) damageLargeLayers(t *testing.T) {
 	for _, path := range files(t, l.worker().Dir, "*.layer") {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
@@ -130,10 +162,4 @@ func TestAPendingSnapshotWhoseOnlyCopyIsDamagedIsLost(t *testing.T) {
 			require.NoError(t, os.WriteFile(path, content, 0o600))
 		}
 	}
-	fork, err := l.Create(t.Context(), shell(name, "md5sum /work"))
-	require.NoError(t, err)
-	bringBack()
-	require.Equal(t, apiv1.Snapshot_lost, l.finalState(t, name))
-	_, err = l.WaitResult(t.Context(), fork.Id)
-	require.ErrorIs(t, err, client.ErrLost)
 }

@@ -198,7 +198,7 @@ func TestTenants(t *testing.T) {
 		build := func(m team, from string) (string, error) {
 			dir := t.TempDir()
 			require.NoError(t, os.WriteFile(dir+"/Dockerfile", []byte("FROM "+from+"\nCOPY Dockerfile /\nRUN cat /proc/sys/kernel/random/uuid >/drawn"), 0o644))
-			out, err := m.try("build", dir, "--cpu-millis", "100", "--memory-mib", "128")
+			out, err := m.try("build", dir, "--tag", "latest", "--cpu-millis", "100", "--memory-mib", "128")
 			return strings.TrimSpace(out), err
 		}
 		built, err := build(ours, image)
@@ -206,6 +206,10 @@ func TestTenants(t *testing.T) {
 		other, err := build(theirs, image)
 		require.NoError(t, err)
 		require.NotEqual(t, ours.output(t, shell(built, "cat /drawn")), theirs.output(t, shell(other, "cat /drawn")))
+		listed := ours.command(t, "images")
+		require.Contains(t, listed, built+" ")
+		require.Contains(t, listed, "build:latest ")
+		require.Equal(t, 2, strings.Count(listed, "build:"), "it has no step, and nothing of another tenant's: %s", listed)
 		for _, name := range []string{built, snapshot.Image} {
 			_, err = theirs.PrepareImage(t.Context(), name, nil)
 			require.ErrorIs(t, err, client.ErrNotFound)

@@ -30,21 +30,23 @@ var outsiders = []string{"client", "internal/cli", "internal/lab/history"}
 const lab = "internal/lab"
 
 // libraries know nothing of sandboxes or roles.
-var libraries = []string{"internal/rpc", "internal/wal", "internal/store", "internal/memory", "internal/async", "internal/process", "internal/timing", "proto"}
+var libraries = []string{"internal/rpc", "internal/wal", "internal/store", "internal/memory", "internal/async", "internal/process", "internal/textfile", "internal/timing", "proto"}
 
 // foundations may depend only on what is listed.
 var foundations = map[string][]string{
-	"proto":             {"proto"},
-	"internal/sandbox":  {"proto"},
-	"internal/timing":   {},
-	"internal/results":  {"internal/results", "internal/memory", "internal/sandbox", "proto"},
-	"internal/rpc":      libraries,
-	"internal/wal":      libraries,
-	"internal/store":    libraries,
-	"internal/memory":   libraries,
-	"internal/async":    libraries,
-	"internal/process":  libraries,
-	"internal/topology": {"proto"},
+	"proto":               {"proto"},
+	"internal/sandbox":    {"proto"},
+	"internal/timing":     {},
+	"internal/textfile":   {},
+	"internal/results":    {"internal/results", "internal/memory", "internal/sandbox", "proto"},
+	"internal/rpc":        libraries,
+	"internal/wal":        libraries,
+	"internal/store":      libraries,
+	"internal/memory":     libraries,
+	"internal/async":      libraries,
+	"internal/process":    libraries,
+	"internal/topology":   {"proto"},
+	"internal/succession": {"internal/sandbox", "proto"},
 }
 
 // violations checks one package against everything of ours that it depends on, however indirectly.
@@ -54,6 +56,8 @@ func violations(pkg string, deps []string) (found []string) {
 		switch {
 		case within(dep, lab) && !within(pkg, lab, "cmd", "test"):
 			found = append(found, pkg+" depends on "+dep+", which is an instrument")
+		case dep == "client/compose" && pkg != "cmd/swarmbox-compose":
+			found = append(found, pkg+" depends on "+dep+", which reads any file, and costs each process memory")
 		case from != "" && to != "" && from != to:
 			found = append(found, pkg+" depends on "+dep+", but roles know each other only through proto/")
 		case to != "" && (within(pkg, outsiders...) || within(pkg, shared...)):
@@ -106,6 +110,7 @@ func TestEachRuleCanFail(t *testing.T) {
 		"internal/claim":          "internal/lab/payload",
 		"client":                  "internal/worker",
 		"internal/worker":         "internal/cli/cluster",
+		"cmd/swarmbox":            "client/compose",
 		"internal/sandbox":        "internal/rpc",
 	} {
 		require.Len(t, violations(pkg, []string{dep}), 1, pkg)

@@ -1,6 +1,6 @@
 """A client whose pauses, resumes and kills of a run race each other, come again late, or arrive after they were abandoned.
 After each it starts sandboxes all over the fleet, and looks at them."""
-import asyncio, contextlib, sys
+import asyncio, contextlib, sys, time
 from prober import Failed, Prober
 
 RULE = "run-has-one-order"
@@ -10,12 +10,17 @@ VERBS = ("pause", "resume", "kill")
 class Racer(Prober):
     def request(self, run: str, verb: str, key: str, abandoned: str = "") -> tuple:
         if verb == "kill":
-            return "DELETE", f"/v1/runs/{run}?key={key}" + f"&abandoned_keys={abandoned}" * bool(abandoned)
+            return "DELETE", f"/v1/runs/{run}?key={key}" + f"&abandoned_keys={abandoned}" * bool(abandoned) + f"&began_us={time.time_ns() // 1000}"
         return "POST", f"/v1/runs/{run}/{verb}", {"key": key, "abandoned_keys": [abandoned] * bool(abandoned)}
 
     async def after(self, seconds: float, box: dict, request: tuple) -> None:
+        """A caller that is still there dates a kill again when it is told to. Its late copies keep the first date."""
         await asyncio.sleep(seconds)
-        await self.ask(RULE, box, *request)
+        answer, reply = await self.persist(*request)
+        for _ in range(20):
+            if request[0] == "DELETE" and "scheduler_time_us" in reply:
+                answer, reply = await self.persist("DELETE", f"{request[1].rpartition('=')[0]}={reply['scheduler_time_us']}")
+        self.expect(RULE, box, f"{request[0]} {request[1]} ({reply.get('message', '')})", answer)
 
     async def start(self, run: str) -> dict:
         box = await self.make(RULE, run=run, idle=True)

@@ -4,7 +4,7 @@ from prober import Failed, Prober
 from record import now
 
 PROGRAM = """import os, sys
-warm = "numpy" in sys.modules
+warm = "swarmbox-template" in open("/proc/self/maps").read()
 import numpy
 print(warm, numpy.random.rand())
 print(os.environ["SWARMBOX_ID"], sys.argv[1], getattr(numpy, "left", "-"), os.listdir("/tmp"))

@@ -221,7 +221,7 @@ func (c secured) testPeerPorts(t *testing.T) {
 
 func (c secured) testRoles(t *testing.T) {
 	for role, methods := range map[cluster.Role]string{
-		cluster.Worker:    "Worker/Place Worker/Kill Worker/Exec Worker/AttachExec Worker/WriteStdin Worker/SignalExec Worker/ResizeTerminal Worker/AbandonCall Worker/Inspect Worker/SetTimeout Worker/SetNetwork Worker/SetPaused Worker/ReadFile Worker/WriteFile Worker/Dial Worker/Drain",
+		cluster.Worker:    "Worker/Place Worker/Kill Worker/Exec Worker/AttachExec Worker/WriteStdin Worker/SignalExec Worker/ResizeTerminal Worker/AbandonCall Worker/Inspect Worker/ReadLogs Worker/GetStats Worker/SetTimeout Worker/SetCpuRequest Worker/SetNetwork Worker/StopService Worker/SetPaused Worker/ReadFile Worker/WriteFile Worker/StageFile Worker/Dial Worker/Drain",
 		cluster.Collector: "Collector/Read Collector/Recall",
 		cluster.Ledger: "Ledger/Watch Ledger/Status Ledger/List Ledger/ListRuns Ledger/CancelRun Ledger/AcceptKeyLoss Ledger/Describe Ledger/Found " +
 			"Ledger/KeepKills Ledger/TakeKills Ledger/DropKills Ledger/KeysKept Ledger/DatePause Ledger/SetRunPaused Ledger/ReadPauses " +

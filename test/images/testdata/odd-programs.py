@@ -78,7 +78,7 @@ subprocess.run([sys.executable, "-c", "import os, sys; print('numpy' in sys.modu
 import os, resource, signal, sys, threading
 own = lambda name: open("/proc/self/" + name).read()
 print(own("cmdline"), own("comm"), os.readlink("/proc/self/exe"), os.listdir("/proc/self/fd"), os.listdir("/dev/shm"))
-print(sorted(v for v in own("environ").split("\0") if "SWARMBOX_ID" not in v), os.environ["SWARMBOX_ID"] in own("environ"))
+print(sorted(v for v in own("environ").split("\0") if v and "SWARMBOX_ID" not in v), os.environ["SWARMBOX_ID"] in own("environ"))
 print([line for line in own("status").splitlines() if line.startswith(("Cap", "NoNew", "Seccomp", "SigBlk", "SigIgn", "Umask"))])
 print(own("limits"), threading.main_thread().native_id == os.getpid(), os.getppid(), os.getcwd(), os.environ["OWN"])
 signal.signal(signal.SIGUSR1, lambda *_: print("got")); signal.pthread_kill(threading.get_ident(), signal.SIGUSR1)

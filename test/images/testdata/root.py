@@ -53,7 +53,7 @@ attempts = {
     "make a user namespace": lambda: call("unshare", CLONE_NEWUSER | CLONE_NEWNS),
     "enter one": lambda: call("setns", os.open("/proc/1/ns/user", os.O_RDONLY), CLONE_NEWUSER),
     "make a device": lambda: os.mknod("/disk", stat.S_IFBLK | 0o600, os.makedev(7, 0)),
-    "change a device": lambda: os.chmod("/dev/null", 0o600),
+    "make a device where those work": lambda: os.mknod("/dev/mem", stat.S_IFCHR | 0o600, os.makedev(1, 1)),
     "give orders to the overlay": lambda: os.setxattr("/etc", "trusted.overlay.redirect", b"/"),
     "be a user that it does not have": lambda: os.setuid(65536),
     "set the clock": lambda: time.clock_settime(time.CLOCK_REALTIME, time.time()),

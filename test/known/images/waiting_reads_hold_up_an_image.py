@@ -1,5 +1,5 @@
-# Known issue (Stalls): While the store is down, 128 reads of an image that wait for it hold up the image's other sandboxes on that worker,
-# even in reads of what the worker has on its disk.
+# Known issue (Stalls): While the store is down, 128 reads of parts of an image that no collector or worker has hold up the image's other sandboxes
+# on that worker, even in reads of what the worker has on its disk.
 
 """One sandbox has 200 reads waiting, and another reads a file that it has read before. With --control there are 20."""
 
@@ -11,8 +11,9 @@ from rig import CONTROL, small_cluster, until, verdict
 from rig.images import serve_image
 
 shape = {"image": serve_image({"data": os.urandom(16 << 20)}), "disk_mib": 16, "idle": True}
-cluster = small_cluster(slots=2, disk_mib=512).up()
-api = cluster.api
+cluster = small_cluster(slots=2, disk_mib=512)
+cluster.of("collector")[0].flags += ["--image-cache-mib", 0]
+api = cluster.up().api
 neighbour, reader = api.create_running(**shape), api.create_running(**shape)
 read = "dd of=/dev/null bs=4k count=1 iflag=direct"
 api.exec(neighbour, "md5sum", "/bin/busybox")

@@ -18,23 +18,32 @@ LAYER = "application/vnd.oci.image.layer.v1.tar+gzip"
 
 def serve_image(files=None):
     """Serves an image of one layer, with busybox and these files' bytes. Returns its name."""
+    return _push(Registry(("127.0.0.1", 5000)), "task", files or {})
+
+
+def serve_images(count):
+    """Serves so many that share no layer."""
+    registry = Registry(("127.0.0.1", 5000))
+    return [_push(registry, f"task{n}", {"number": b"%d" % n}) for n in range(count)]
+
+
+def _push(registry, name, files):
     busybox = need(shutil.which("busybox"), "it needs busybox-static")
     commands = subprocess.check_output([busybox, "--list"], text=True).split()
     entries = {f"bin/{command}": "busybox" for command in commands}
     entries["bin/busybox"] = Path(busybox).read_bytes()
-    layer, unzipped_digest = pack((entries | (files or {})).items())
+    layer, unzipped_digest = pack((entries | files).items())
     config = {
         "os": "linux",
         "architecture": {"x86_64": "amd64", "aarch64": "arm64"}[platform.machine()],
         "config": {},
         "rootfs": {"type": "layers", "diff_ids": [unzipped_digest]},
     }
-    registry = Registry(("127.0.0.1", 5000))
     manifest = {
         "schemaVersion": 2,
         "mediaType": MANIFEST,
         "config": registry.add(json.dumps(config).encode(), CONFIG),
         "layers": [registry.add(layer, LAYER)],
     }
-    registry.tags["task"] = registry.add(json.dumps(manifest).encode(), MANIFEST)["digest"]
-    return f"{registry.host}/task:latest"
+    registry.tags[name] = registry.add(json.dumps(manifest).encode(), MANIFEST)["digest"]
+    return f"{registry.host}/{name}:latest"

@@ -1,5 +1,5 @@
 # Known issue (Stalls): While workers on a host make or remove thousands of cgroups, as many do when they start or stop together, its other workers' starts wait for the kernel's lock. Under cgroup v1, those whose init has stayed do not.
-# With 144 workers on one host, accepted sandboxes started up to 18 s late or were `lost`, and creates were refused, with most cores idle. Start and stop a host's workers a few at a time.
+# With 144 workers on one host, accepted sandboxes started up to 18 s late or were `lost`, and creates were refused, with most cores idle. Workers now take turns at that work, which has not been shown to be enough. Start and stop a host's workers a few at a time.
 
 # Runs only by name, because it slows the whole host.
 """Eight workers of 500 slots are replaced by new ones, while a neighbour runs one sandbox at a time.

@@ -62,6 +62,7 @@ systemctl() {
   fi
   for unit in "$@"; do
     [ "$unit" != --now ] || continue
+    [ "$verb" != reload ] || { start_unit "${unit#swarmbox@}" reload; return; }
     [ "$verb" = enable ] || [ "$verb" = start ] || stop_unit "${unit#swarmbox@}" $signal
     [ "$verb" = stop ] || [ "$verb" = kill ] || start_unit "${unit#swarmbox@}"
   done
@@ -74,6 +75,7 @@ start_unit() (
     while read -r line; do export "$line"; done < <(grep '^[A-Z]' "$file")
   done
   export SWARMBOX_RUNTIME=simulated SWARMBOX_LISTEN_HOST=$(cut -d ' ' -f 1 /etc/hosts | head -n 1)
+  [ "${2:-}" != reload ] || exec $(sed -n 's/^ExecReload=//p' <<<"$unit")
   exec 9>"/var/lib/$1.lock"
   flock 9
   $(sed -n 's/^ExecStart=//p' <<<"$unit") </dev/null >>"/var/lib/$1.log" 2>&1 &

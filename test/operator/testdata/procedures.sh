@@ -70,6 +70,9 @@ for role in "ledger ports='6500 6501'" "collector ports='8500 8501'" "scheduler 
   for host in $control; do on $host "$(quoted "role=$role"); $(block 9)"; done
 done
 for host in m1 m2; do on $host "$(block 10)"; done
+on m3 "$(quoted 'systemctl reload swarmbox@worker')"
+eventually has_worker m3-1002
+eventually ssh m3 test ! -e /var/lib/swarmbox/worker/m3-2
 all_is_kept
 
 step "Stop a worker"

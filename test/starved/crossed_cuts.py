@@ -1,7 +1,9 @@
-# Known issue (Stalls): If each of two schedulers is cut from another worker, commands wait for many seconds, although one
-# scheduler reaches each sandbox. A client shuns a scheduler for all sandboxes, and not only for those that it does not reach.
+"""No command waits over 5 s while each of two schedulers is cut from another worker. --control makes only one of the cuts.
 
-"""Promise: a scheduler that hangs mid-command is left within 5 s. --control makes only one of the cuts."""
+It judges times, so it is run by hand, on quiet cores:
+
+    PYTHONPATH=test/known .venv/bin/python test/starved/crossed_cuts.py
+"""
 
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -1,10 +1,6 @@
-# Known issue (Workers): When a crowded host's programs all end at one moment, its workers lose their leases, and thousands of
-# sandboxes are lost.
+"""When a crowded host's programs all end at one moment, its workers keep their leases, and no sandbox is lost.
 
-# Runs only by name, because it needs 8 cores or more, and 5,500 sandboxes. It takes about 4 minutes.
-"""When a crowded host's programs all end at one moment, its workers lose their leases, and thousands of sandboxes are lost.
-
-Trigger: a quarter of one machine of kestrel-singles, which is 96 lean workers on 2 cores. They have up to 5,500 sandboxes, of which a twelfth
+This is a quarter of one machine of kestrel-singles, which is 96 lean workers on 2 cores. They have up to 5,500 sandboxes, of which a twelfth
 sleep on. The others exit with 0 at the same moment. The host has little idle time, as under a busy hypervisor, but no node is down,
 paused or cut off. The control has the same host, and spreads those exits over 2 minutes.
 
@@ -23,7 +19,7 @@ WORKERS, CORES, SANDBOXES = 96, 2, 5500
 FILL_S, REST_S, SPREAD_S = 90, 15, 120 if CONTROL else 0
 
 signal.alarm(560)
-need(len(os.sched_getaffinity(0)) >= 8, "it needs 8 cores")
+need(len(os.sched_getaffinity(0)) >= 2 * CORES, "it needs 4 cores")
 host = Crowd(WORKERS, CORES, slots=66)
 host.cluster.start(*host.workers)
 time.sleep(3)  # so that each has counted its cores
