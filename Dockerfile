@@ -7,6 +7,7 @@ FROM $BASE
 RUN test -x /usr/sbin/mkfs.ext4 -a -s /etc/ssl/certs/ca-certificates.crt || \
 	{ apt-get update && apt-get install -y --no-install-recommends e2fsprogs ca-certificates && rm -rf /var/lib/apt/lists/*; }
 COPY bin/swarmbox /usr/local/bin/swarmbox
+COPY bin/swarmbox-gvisor /usr/local/bin/swarmbox-gvisor
 VOLUME /var/lib/swarmbox
 ENTRYPOINT ["swarmbox"]
 CMD ["up", "--dir", "/var/lib/swarmbox/up"]

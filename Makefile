@@ -10,6 +10,13 @@ COMMIT := $(shell git describe --always --abbrev=12 --exclude='*' --dirty=+chang
 build:
 	go generate ./internal/worker/runtime/linux/helper ./internal/worker/warm/guest ./internal/lab/payload
 	CGO_ENABLED=0 go build -buildvcs=$(IN_GIT) $(BUILD_FLAGS) -ldflags '$(LINK_FLAGS) -X main.commit=$(COMMIT)' -o bin/swarmbox ./cmd/swarmbox
+	CGO_ENABLED=0 go build -buildvcs=false $(BUILD_FLAGS) -ldflags '$(LINK_FLAGS)' -o bin/swarmbox-compose ./cmd/swarmbox-compose
+
+# Workers look for gVisor beside their executable. Only sandboxes that ask for it need it: see docs/gvisor.md.
+.PHONY: gvisor
+gvisor: bin/swarmbox-gvisor/runsc
+bin/swarmbox-gvisor/runsc: $(shell find tools/runsc -type f)
+	tools/runsc/build $(@D)
 
 demo: build
 	bin/swarmbox demo
@@ -30,9 +37,15 @@ test:
 .PHONY: test-setup go-test-shared go-test-timed
 test-setup: begin-debian-image
 	@scripts/need bash:bash curl:curl ps:procps node:nodejs npm:npm spin:spin unshare:util-linux
-	@$(MAKE) -s -j test-deps debian-image build $(TOOLS)/staticcheck $(addprefix $(TOOLS)/,$(PROTO_TOOLS)) python-setup
+	@$(MAKE) -s -j test-deps guest-deps debian-image build $(TOOLS)/staticcheck $(addprefix $(TOOLS)/,$(PROTO_TOOLS)) python-setup
 	go test -race -exec true ./... >/dev/null
 	@sync # or the tests' fsyncs wait for what the builds wrote
+
+# A host that is short of CPU accepts only what it can start in time.
+.PHONY: starved-test
+starved-test: build
+	test/starved/run slow_host
+	test/starved/run slow_host --stolen
 
 # Each known issue has a test that shows it. This fails if one gives no verdict, or if they and docs/known-issues.md disagree.
 .PHONY: known
@@ -109,14 +122,15 @@ fault-deps:
 	@scripts/need gcc:gcc nft:nftables mkfs.ext4:e2fsprogs busybox:busybox-static /usr/bin/f2py3:python3-numpy
 
 test-deps: fault-deps begin-debian-image
-	@scripts/need gcc:gcc python3:python3 chromium:chromium ip:iproute2 nsenter:util-linux
+	@scripts/need gcc:gcc python3:python3 chromium:chromium ip:iproute2 nsenter:util-linux strace:strace patch:patch
 	@scripts/need /usr/bin/python3:python3 busybox:busybox-static /usr/bin/isympy3:isympy3
-	@$(MAKE) -s -j $(TOOLS)/weed $(TOOLS)/helm # side by side, since each takes a minute or more
+	@$(MAKE) -s -j $(TOOLS)/weed $(TOOLS)/helm gvisor # side by side, since each takes a minute or more
 
 lint: $(TOOLS)/staticcheck check-generated
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)) && test -z "$$unformatted" || \
 		{ echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet -tags known ./...
+	GOOS=darwin GOARCH=arm64 go vet ./cmd/swarmbox
 	test/known/run -j 0
 	staticcheck ./...
 
@@ -140,7 +154,7 @@ clean:
 .PHONY: release test-release
 release: BUILD_FLAGS := -trimpath
 release: LINK_FLAGS := -s
-release: build $(TOOLS)/python-build/installed
+release: build gvisor $(TOOLS)/python-build/installed
 	scripts/release $(TOOLS)/python-build/bin/python
 $(TOOLS)/python-build/installed:
 	$(call make_venv,build)
@@ -154,10 +168,10 @@ ENGINE ?= podman
 IMAGE ?= swarmbox
 image test-image: BUILD_FLAGS := -trimpath
 image test-image: LINK_FLAGS := -s
-image: build
+image: build gvisor
 	$(ENGINE) build $(if $(BASE),--build-arg BASE=$(BASE)) --tag $(IMAGE) .
 
-test-image: build debian-image
+test-image: build gvisor debian-image
 	@scripts/need podman:podman buildah:buildah runc:runc busybox:busybox-static
 	scripts/test-image $(TOOLS)/debian.tar.gz
 
@@ -188,7 +202,7 @@ begin-debian-image:
 $(TOOLS)/debian.tar.gz: scripts/debian-image
 	scripts/debian-image $@
 
-.PHONY: bench-runtime bench-rivals test-cgroup-v2
+.PHONY: bench-runtime bench-rivals test-cgroup-v2 test-cgroup-v2-core
 bench-runtime:
 	@scripts/need bwrap:bubblewrap crun:crun runc:runc
 	go generate ./internal/worker/runtime/linux/helper
@@ -202,6 +216,15 @@ bench-rivals:
 
 test-cgroup-v2:
 	scripts/test-cgroup-v2
+
+test-cgroup-v2-core:
+	GUEST_TIME=30m scripts/test-cgroup-v2 core
+
+.PHONY: guest-deps
+guest-deps: $(TOOLS)/guest-kernel
+	@scripts/need gcc:gcc qemu-system-x86_64:qemu-system-x86 mke2fs:e2fsprogs busybox:busybox-static
+$(TOOLS)/guest-kernel:
+	scripts/guest-kernel $@
 
 .PHONY: fuzz simulate models
 FUZZ_FOR ?= 30s

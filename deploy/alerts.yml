@@ -106,6 +106,15 @@ groups:
         annotations:
           summary: Over 5% of creates end as {{ $labels.outcome }}. Refused means a full fleet; unknown, a fault.
 
+      - alert: OutcomesUnscored
+        expr: >
+          sum by (cause) (rate(swarmbox_scheduler_unscored_total[10m]))
+          / ignoring (cause) group_left sum(max by (cell) (rate(swarmbox_cell_started_total[10m]))) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of sandboxes are not scored, as {{ $labels.cause }}. A policy may be learning to cause that.
+
       - alert: CreatesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(swarmbox_scheduler_create_seconds_bucket{outcome="accepted"}[1m]))) > 0.1
         for: 5m

@@ -31,6 +31,10 @@ ledger:
 
 collector:
   replicas: 2 # for each cell
+  # Each caches layers on a disk that goes with its pod. docs/images.md says how to size it. cacheMiB may be up to four fifths of it.
+  storage: 100Gi
+  storageClass: ""
+  cacheMiB: 81920
   args: []
   resources: {requests: {cpu: 500m, memory: 1Gi}}
   nodeSelector: {}

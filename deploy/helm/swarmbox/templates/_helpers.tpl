@@ -49,6 +49,12 @@ volumes:
   {{- if eq .role "worker" }}
   # The kernel adds loop devices, for sandboxes' images, only to the machine's own /dev.
   - {name: devices, hostPath: {path: /dev}}
+  {{- else if and (eq .role "collector") .values.storage }}
+  # It is only a cache, so it ties the pod to no machine or zone, and results wait for no disk to be moved.
+  - name: data
+    ephemeral:
+      volumeClaimTemplate:
+        spec: {{- include "swarmbox.claim" . | nindent 10 }}
   {{- end }}
 {{- end }}
 
@@ -122,12 +128,15 @@ topologySpreadConstraints:
 {{- define "swarmbox.disk" -}}
 volumeClaimTemplates:
   - metadata: {name: data}
-    spec:
-      accessModes: [ReadWriteOnce]
-      {{- with .values.storageClass }}
-      storageClassName: {{ quote . }}
-      {{- end }}
-      resources: {requests: {storage: {{ .values.storage }}}}
+    spec: {{- include "swarmbox.claim" . | nindent 6 }}
+{{- end }}
+
+{{- define "swarmbox.claim" -}}
+accessModes: [ReadWriteOnce]
+{{- with .values.storageClass }}
+storageClassName: {{ quote . }}
+{{- end }}
+resources: {requests: {storage: {{ .values.storage }}}}
 {{- end }}
 
 {{- define "swarmbox.budget" -}}

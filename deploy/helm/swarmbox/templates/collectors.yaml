@@ -17,6 +17,10 @@ spec:
       containers:
         - {{- include "swarmbox.container" $group | nindent 10 }}
             - --cell={{ $cell }}
+            {{- if $.Values.collector.storage }}
+            - --dir=/var/lib/swarmbox/collector
+            - --image-cache-mib={{ int $.Values.collector.cacheMiB }}
+            {{- end }}
             - {{ printf "--store=%s" (required "set store.url to s3://BUCKET" $.Values.store.url) | quote }}
             {{- include "swarmbox.args" $group | indent 12 }}
           {{- with $.Values.store.secret }}
