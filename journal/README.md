@@ -22,17 +22,23 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [measured-queues.md](measured-queues.md) | The window follows how long offers really queued, and creates wait in line for busy hosts |
 | [overload.md](overload.md) | Little's law and a standing queue say when to refuse; singles share offers; slow is not busy |
 | [stalls.md](stalls.md) | Our own hedges turned a stall into a collapse, so all extra work takes tokens from one throttle |
+| [trouble-ends-by-itself.md](trouble-ends-by-itself.md) | Storms of dials, snapshots and pulls had one shape, so every loop backs off and every peer has a bound |
+| [witness-seats.md](witness-seats.md) | Replacing a witness costs a copy of every key, so a cut or an overload no longer does it |
 | [sorting-by-cell.md](sorting-by-cell.md) | Clients send each cell's single creates to one scheduler, which makes 100,000 a second |
 | [placement.md](placement.md) | Workers are drawn by their room, offers sized by the view's error, and room kept for large shapes |
 | [images.md](images.md) | One collector converts an image once, and workers pass it to each other |
 | [checked-reads.md](checked-reads.md) | An image is chunks with hashes, served by FUSE, and its inodes need no empty layers |
 | [shared-layers.md](shared-layers.md) | An image is a list of shared layers, composed on the worker and read on demand |
+| [groups.md](groups.md) | A group is ordinary sandboxes on a bridge, every verdict looks at all of them, and the parser is a program of its own |
 | [private-roots.md](private-roots.md) | Overlays give each sandbox its own locks, and its opens show whether a change of its root reached it |
+| [collectors-cache-layers.md](collectors-cache-layers.md) | Collectors keep layers on their disks, and workers read through each other, so no read waits for the store |
+| [cold-launch.md](cold-launch.md) | A cold read wakes fewer threads and begins at the open, and what still bounds a launch |
 | [image-placement.md](image-placement.md) | An image's creates go to an arc of a hash ring, so nobody has to say who has what |
 | [state-streams.md](state-streams.md) | Digests against every update, and why cells should be few and large |
 | [ledger-state.md](ledger-state.md) | What a ledger keeps, which clocks it trusts, and how often it writes |
 | [reads-after-a-restart.md](reads-after-a-restart.md) | A restarted ledger can say neither running nor lost for 10.5 s, so the last reads wait |
 | [killing-a-run.md](killing-a-run.md) | KillRun waits for every worker, so that it spares the run's next use |
+| [dated-kills.md](dated-kills.md) | A keyed kill needs a date, its attempts expire, and a partial one waits for that |
 | [ledger-log.md](ledger-log.md) | Raft believes its disk, so a replica compares disks before etcd starts |
 | [raft-library.md](raft-library.md) | The ledger leaves etcd's server for its Raft library, runs in a seeded simulation, and survives an election on slow links |
 | [partial-answers.md](partial-answers.md) | One cell's outage stopped every trainer, so calls about a run can leave it out, and witnesses spread over zones |
@@ -57,13 +63,19 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 |---|---|
 | [sandbox-starts.md](sandbox-starts.md) | Why starts pile up in the kernel, and what each cure gains |
 | [warm-python.md](warm-python.md) | Why a warm Python is restored from a file, and not forked |
+| [preload-defined.md](preload-defined.md) | `preload` means "imported first", and how a cold job is made to agree |
+| [upgrades-in-place.md](upgrades-in-place.md) | An upgrade starts a new worker beside the old one |
+| [notice.md](notice.md) | A worker whose machine is taken away saves its sandboxes' files |
 | [sandbox-memory.md](sandbox-memory.md) | What an idle sandbox costs, and why there are lean ones |
 | [one-host-speed.md](one-host-speed.md) | The nodes shared one session, and so one share of the CPU; the mount lock is what is left |
 | [fence-on-a-full-host.md](fence-on-a-full-host.md) | Killing takes time, so a crowded host has a shorter lease |
 | [fence-by-design.md](fence-by-design.md) | No estimate was enough, so a fence ends the programs first, at the highest weight |
+| [memory-of-a-full-host.md](memory-of-a-full-host.md) | Lean sandboxes have no superblock; when a host is short of memory; what is left of a sleeper |
 | [cold-slots.md](cold-slots.md) | CPU quotas, superblocks and polling inits: what grows with a host's cgroups |
 | [helpers-out-of-reach.md](helpers-out-of-reach.md) | A payload attacked its init and not the host, so helpers keep three rules |
 | [verdicts.md](verdicts.md) | A result is reported before its sandbox is gone; and what neighbours can still do to each other |
+| [kill-scope.md](kill-scope.md) | A timeout spares daemons; a caller says when its output is a verdict; short freezes |
+| [large-requests.md](large-requests.md) | Files and stdin reach a worker in pieces, and take no promised memory |
 | [keyed-commands.md](keyed-commands.md) | A command's key and output live on its worker, in a log that keeps what was last sent |
 | [frameworks.md](frameworks.md) | Providers for verifiers, NeMo Gym and SWE-ReX raise every fault of the platform |
 | [open-network.md](open-network.md) | `public`, wildcards and live changes, by a firewall in the sandbox's own namespace |
@@ -73,10 +85,18 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [kept-containers.md](kept-containers.md) | An init that stays in images, slots made ahead, and the mount lock that still limits both |
 | [restarting-a-full-host.md](restarting-a-full-host.md) | A restarted worker keeps its cgroups, once they are empty |
 | [starved-host.md](starved-host.md) | A host that is short of CPU refuses, keeps its leases and starts what it has accepted |
+| [host-cpu-shares.md](host-cpu-shares.md) | Nothing starts after the fence; workers, inits and programs each have a bounded share; kills take turns; a starved host gets less |
+| [starts-take-turns.md](starts-take-turns.md) | A host's starts enter its kernel a few at a time, oldest first; a stopped worker neither closes its host nor holds a burst |
+| [leaving-a-scheduler.md](leaving-a-scheduler.md) | Clients ping a quiet scheduler that has their commands, and avoid one by worker when each has a cut |
+| [slow-collectors.md](slow-collectors.md) | Reads wait for a slow collector, pages shrink to what it can fill, and its window goes by the ledger's own time |
 | [freezing.md](freezing.md) | One sandbox is frozen by cgroup v2, even under v1, so that kills need no thaw |
+| [gvisor.md](gvisor.md) | Deadlines stay outside a guest kernel, a freeze killed its processes, and how a program could have got itself lost |
 | [pausing.md](pausing.md) | A run's pause is a register that workers follow, a resume comes before creates, and swap is read back before the thaw |
 | [builds.md](builds.md) | A scheduler plans a build and keeps nothing, collectors copy files, and a snapshot proves that a step succeeded |
+| [owners-and-dockers-tree.md](owners-and-dockers-tree.md) | Owners above 65,535 become nobody, a sandbox gets the files that Docker adds, and a build's mount renames what it covers |
 | [snapshots.md](snapshots.md) | Most bytes are copied after the thaw, and no ledger keeps snapshots |
+| [forks-that-share.md](forks-that-share.md) | A fork runs on its parent's mounted image, and an upper directory cannot be a lower one as it is |
+| [files-in-pieces.md](files-in-pieces.md) | Large files are staged on the worker in pieces, and read in ranges |
 | [frozen-hosts.md](frozen-hosts.md) | How a freeze, a signal or a bad disk of the host is kept out of a program's verdict |
 
 ## Clients and tools
@@ -86,6 +106,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [python-sdk.md](python-sdk.md) | gRPC in batches, and a loss that cannot be scored as a failure |
 | [resuming.md](resuming.md) | A trainer that comes back knows its results by a fingerprint, and whose kill it was |
 | [one-client.md](one-client.md) | The load generator uses the shipped client, and one Python process keeps up |
+| [adapters-as-docker.md](adapters-as-docker.md) | Where logins are read, which Dockerfile Inspect means, whose fault a full disk is, and who counts what is not scored |
 | [run-state-machine.md](run-state-machine.md) | A run guesses nothing that the cluster can tell it; what a model found, and one budget for retries |
 | [e2b.md](e2b.md) | A scheduler serves E2B's daemon too, and keeps no state for it |
 | [local-clusters.md](local-clusters.md) | Addresses, lifetimes and readiness for many clusters on one machine |
@@ -140,18 +161,35 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [cluster-map.md](cluster-map.md) | The cluster's map, and why only `swarmbox init` founds a cell |
 | [moving-keys.md](moving-keys.md) | Adding and draining cells, and moving a replica, while the cluster serves |
 | [broker.md](broker.md) | `sendfile`, 32-bit sockets and tracers, by seccomp notification |
+| [what-bounds-starts-in-images.md](what-bounds-starts-in-images.md) | Where an init sleeps on 32 cores: hand-overs of the mount lock, at 0.33 ms each |
+| [burst.md](burst.md) | 100,000 agents at once: what bounds a cold machine, and how fast a client sends again what was refused |
 | [losses-that-were-not-noted.md](losses-that-were-not-noted.md) | What a repair says of a sandbox whose end the store had no note of |
 | [baseline.md](baseline.md) | The commit that later versions are measured against |
 | [tombstones.md](tombstones.md) | A result is stored however long its worker was away; what a very old backup may tell the feeds |
 | [marks.md](marks.md) | A mark proves that its segment is in the cell's store; no segment is deleted before its expiry is noted |
+| [snapshot-fates.md](snapshot-fates.md) | A conditional write settles a contested snapshot, and a removal has a date |
+| [fault-model.md](fault-model.md) | Which cases nothing can mend, with the argument for each |
+| [other-stores.md](other-stores.md) | MD5 as the checksum, the bucket in the host's name, and AWS's settings |
 | [unreadable-results.md](unreadable-results.md) | An error of the store never makes a result lost: the cursor owes it |
 | [proxy.md](proxy.md) | E2B's API and `/run_code` move to the trainer's machine, which ends with the proxy |
 | [stalls.md](stalls.md) | Capacity is what the host has, and waiting for a neighbour's CPU or disk extends a timeout |
+| [stall-count.md](stall-count.md) | The kernel counts waits for a CPU, beside the estimate, so that no starved stretch falls between two looks |
+| [packing.md](packing.md) | Commands wait in turn for their sandbox's full CPU request, and a worker keeps room for one |
+| [sleepers.md](sleepers.md) | A sandbox that sleeps is parked until the kernel reports a wake-up; a budget of counts |
+| [lean-kept-inits.md](lean-kept-inits.md) | A lean init stays for any run of its tenant, and is made ahead |
+| [shared-locks.md](shared-locks.md) | A wait for a mutex that another sandbox has is a stall |
 | [eviction.md](eviction.md) | Sandboxes borrow memory and disk, take turns when those run short, and only then are evicted |
+| [spreading-forks.md](spreading-forks.md) | Forks that could together borrow much of a worker are spread over several |
 | [disk-requests.md](disk-requests.md) | A sandbox's disk is allocated before it is accepted |
 | [cost-of-right-answers.md](cost-of-right-answers.md) | Views are made ahead, and a load keeps to the berths that it has used |
 | [rollouts](rollouts.md) | The rollouts workload and its oracle |
 | [rollouts-on-a-fleet](rollouts-on-a-fleet.md) | The rollouts on many machines: false timeouts, and disks that filled |
+| [independent-check-14.md](independent-check-14.md) | Half of the independent check, after the mends for one cell: two plans missed deadlines |
+| [one-cell.md](one-cell.md) | One cell's share of the main job on real machines: every attempt, and what stolen time does to it |
+| [where-the-time-goes.md](where-the-time-goes.md) | The main job at full size: each phase beside its limit, what machines spent their time on, and why the last were last |
+| [slow-schedulers.md](slow-schedulers.md) | Clients pass over a scheduler that answers slowly |
+| [rollouts-gates.md](rollouts-gates.md) | Gates on the store's reads, on waste and on notice; one trainer for a machine and a fleet |
+| [tail-of-accept.md](tail-of-accept.md) | Machines stall for less time than a hedge waited: a busy lane skips the relay and hedges early, and witnesses get their own machines |
 | [launch-collapse.md](launch-collapse.md) | Why a launch with no image falls behind, and the designs that were tried |
 | [mount-phases.md](mount-phases.md) | Why starts in images miss their target, and two designs that gained nothing |
 | [launch-figures.md](launch-figures.md) | The rates that one machine passes, and what starts in images wait for |
@@ -166,6 +204,9 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [one-account-for-the-disk.md](one-account-for-the-disk.md) | One account for a worker's disk |
 | [tenants-apart.md](tenants-apart.md) | A scheduler asks whose a sandbox is, since an ID proves nothing |
 | [shares.md](shares.md) | Every scheduler makes the same plan for shares, caps and reserves; small results go ahead |
+| [testing-cgroup-v2.md](testing-cgroup-v2.md) | A few tests that a slow CPU can pass, as a service, in a container and as a delegated user |
+| [runtime-packages.md](runtime-packages.md) | Splitting the runtime into layers while it was being changed; one pool, and what stayed outside it |
+| [looking-in.md](looking-in.md) | Logs from the init, only when asked; a shell that saves only changes; why no broker is as quick as the kernel |
 
 ## Bugs
 

@@ -20,6 +20,7 @@ the load began. "Real" and "simulated" are the runtime; all ran on one 32-core m
 | 13 | `P7.stale` | a worker paused, 12 to 19 (`witnesses-one`); real | A process ended at 12.1. At 19.3 it read `running`, and not stale. | The worker woke and published before it had heard of the exits that it had missed. | `3229d89`: it flags its state for a second after a pause. |
 | 14 | `P5.room`, `P12.no-stall` | none, but another cluster on the host had a burst of starts; real | 16 clusters refused up to a fifth of a second's creates, with room, in the same seconds. | One late start closed the whole host for 100 ms, even when its queue had drained. | `106f1d0` |
 | 15 | `P7.stale` | a worker's disk full, 473 to 491 (`mixed-1` of the soak); real | A process ended at 479.5. At 491.2 it read `running`, and not stale. | By reading the code: the spool stopped saying that it had stalled before it had told the worker of every exit. | `a55c13f`; that scenario has not been run since. |
+| 16 | `P5.room` | two of six workers killed, on a host whose starts were late (`packing-nodes-fail`); real | A create was refused after 8 offers and 155 ms, while two small workers had room. | By reading the code, and a unit test: a create that waited for a busy host had used up its 8 tries, so each turn gave it one offer. If that went to a full or dead worker, it was refused. | It now keeps waiting, with one offer a turn, until its patience ends. |
 
 ## Found by the simulation and the fuzzers
 

@@ -52,5 +52,8 @@ Under a paused worker the kernel killed the largest process, which belonged to t
 So a borrower now gets 1,000 less its request, which makes the score its excess, and other sandboxes get 500. The worker writes that 50 ms after a start, so only borrowers that last pay for it.
 It does not help where the guilty sandbox is many small processes: the kernel never sums a cgroup. That stays a known issue, and its victim reads `lost`.
 
+`memory.high` on the workers' sandboxes together was weighed for cgroup v2, and not built. It would hold every sandbox that allocates, also those within their requests, in a sleep that the meter does not see. With the worker paused, that turns a loss into a false timeout.
+What would do is a `memory.high` for each borrower, never below its request, that the evictor raises as it grows.
+
 Children that end while their parent ignores SIGCHLD are in no `rusage`. An inherited perf counter has them, but also counts stolen time, and a cgroup for each command takes the host's lock.
 So a command with a `cpu_time_s` is charged all that its sandbox used, if no other thread there has run. If one has, the rest cannot be laid at its door.

@@ -36,6 +36,23 @@ We knew that, and trusted the [model](overload.md), which accepts the whole laun
 It did not refuse quickly either: calls were held for 17 s, which is what the overload control was meant to end. One sample of `top` is all the evidence that we kept.
 The next trial should be ten machines with **24 cells** and 25 schedulers, which gives a lane its real rate, and with a witnesses' machine's real share of the claims.
 
+## The first run of single creates
+
+A twelfth [had passed](../docs/benchmarks/many-machines/run-33.json) on 10 machines at `7b13e41`: 3,322 a second, a p99 of 44 ms, and 7.25 ms of CPU a sandbox.
+At `5cc4d6f` it ran to its end, and [failed](runs/kestrel-singles-1.json) on latency.
+All 6,158,871 creates were accepted, at 39,951 a second in the launch, and all their results were read. 2,011,379 were live at once. The results of the cancellation came within 17 s, and none was lost.
+
+| what failed | figure | limit |
+|---|---|---|
+| p99 to accepted | 137 ms: 169 in the first minute, and 76 in the third | 100 ms |
+| p99 to running | 1.6 s: 2.0 s in the first minute, and 84 ms in the third | 1 s |
+| `P5.not-queued` | 504 sandboxes took over 3 s to start, and the slowest 4.5 s | none |
+| `P12.no-stall` | 45 seconds started too few of their offers within 1 s, and the worst 82% | 95% |
+
+A sandbox cost 8.8 ms of CPU in the launch, everything counted, against an aim of 6. The workers' own processes took about 150 cores then, and 78 in the hold. In batches at `64f7341` they took about 75 in both.
+**The run had the wrong flag**: `--shared-cpu-millis=1000`, where two fifths of the creates ask for 500, so each of those needed [a quota of its own](cold-slots.md#a-shared-quota-that-was-too-large).
+On one machine that alone explains the doubling. Hosts withheld up to 40% of the CPU of the machines that we sampled, and our sampler itself read all of `/proc` on each machine from 40 s on.
+
 ## The second run of single creates
 
 `kestrel-singles.json` at `3337d85`, real sandboxes, 105 machines, with the right shared quota. **It failed, it lost sandboxes, and we do not know why.**
@@ -43,7 +60,7 @@ The next trial should be ten machines with **24 cells** and 25 schedulers, which
 Before it, one worker machine's share ran on the same kind of machine: 533 creates a second in calls of 14, to 26,653 live. Its p99 to accepted was 35 ms, its workers took 0.98 of a core, and nothing was lost.
 That run failed only because two clocks were over 50 ms apart, so we set the clocks before the large run.
 
-[One load machine's progress](../docs/benchmarks/kestrel-singles-2.txt) is all that we have. **We fetched only that machine's output, expecting a report, and the nodes' logs went with the cluster.** That was our mistake, and it cost the answer. Next time, fetch every machine's `logs`.
+[One load machine's progress](runs/kestrel-singles-2.txt) is all that we have. **We fetched only that machine's output, expecting a report, and the nodes' logs went with the cluster.** That was our mistake, and it cost the answer. Next time, fetch every machine's `logs`.
 
 | seconds | what it shows |
 |---|---|

@@ -49,6 +49,32 @@ In the model of `ring_test.go`, with a median of 3 sandboxes an image, these are
 
 One arc for each base is the herd. Four cost at most 11% more copies of images.
 
+## An order for each arc
+
+A launch ends with its busiest worker, and the ring was uneven. A worker after a wide gap was first for several times its share of images, and always shared them with the same neighbour. It filled, and its arcs widened.
+Now the first 32 workers after a point are ordered by a hash of both (`arc.go`), which on a small fleet is rendezvous hashing. And until an arc has had a refusal, the odds go by the eighth power of a worker's room, so it is nearly the emptier of two.
+
+In the model of `launch_test.go`, with 114 slots a worker and the mean of three seeds, these are mounts / copies of bases / the busiest worker's sandboxes:
+
+| workers, bases, images, sandboxes | 32, 56, 512, 2,048 | the same, with 3,072 | 32, 1, 512, 2,048 | 300, 500, 4,800, 19,200 |
+|---|---|---|---|---|
+| as it was | 1,323 / 482 / 113 | 2,704 / 941 / 114 | 1,582 / 32 / 114 | 14,927 / 6,540 / 114 |
+| only the fourth power | 1,245 / 425 / 109 | 2,638 / 865 / 114 | 1,539 / 32 / 114 | 14,652 / 6,203 / 114 |
+| only the order | 973 / 349 / 104 | 1,340 / 516 / 114 | 963 / 32 / 105 | 9,587 / 3,658 / 112 |
+| the order, and the fourth power | 899 / 303 / 85 | 1,082 / 380 / 111 | 900 / 32 / 85 | 8,798 / 3,124 / 98 |
+| **the order, and the eighth** | 899 / 303 / 79 | 986 / 328 / 108 | 899 / 32 / 79 | 8,615 / 2,990 / 91 |
+| fourth; plenty is three quarters of the mean | 1,037 / 381 / 87 | 1,492 / 577 / 111 | 1,067 / 32 / 88 | 11,740 / 5,098 / 98 |
+| fourth; a point for each image | 899 / 724 / 80 | 964 / 766 / 104 | 899 / 32 / 76 | 8,539 / 8,335 / 88 |
+| fourth; 16 images to a point | 916 / 122 / 92 | 1,503 / 285 / 114 | 1,250 / 32 / 110 | 10,155 / 1,627 / 113 |
+| fourth; one point for a base | the same | the same | 7,052 / 31 / 114, in 5 rounds and not 2 | the same |
+
+The mean load is 64, or 96 in the second column. A copy of a base costs its worker about a sixth of a sandbox, so seven more sandboxes on the busiest outweigh 180 fewer copies, and four images to a point stay.
+One point for a base still herds, whatever bounds the load: a worker that is fetching has accepted nothing, so in a launch's first round there is no load to see.
+150 schedulers on one hot image take 1.075 offers for each create, as before. One scheduler spreads it to 514 workers, where it took 432.
+
+**Real launches on one machine have not shown that gain.** Ten workers on four busy cores, with 80 sandboxes in 24 images, mounted 88, 85, 103 and 94, and 97, 103 and 80 before. Twelve with 192 in 64 mounted 266 and 240, and 202 before, in one run.
+The busiest worker was full, or within two slots of it, in all. Such a host refuses for late starts, which the model never does, and that is the likely cause. A fleet of 32 machines has not been counted.
+
 ## A late host
 
 On one machine at 3,000 a second, all 32 workers fetched all 50 images: a refusal for late starts widened the arc, and the fetches made the host later. Now a late worker that is not much busier than most

@@ -860,7 +860,7 @@ Its sandboxes are now idle, with `sleep` as a command, and its two assertions ar
 ## A race in a test of images
 
 `TestAReadThatWaitsForAPausedWorkerIsNoTimeout` waited for a start by running a command in a sandbox that lives for a second. Beside other tests that once came too late.
-It now allows that, and such a run shows only that the sandbox completed. That is **looser**, and no non-author has checked it.
+It now allows that, and such a run shows only that the sandbox completed. A model that did not write it found the old test wrong, and the new one **looser**: such a run pauses nothing, and passes. A program that waits for a file before its `sleep 1` would have no race.
 
 ## An unknown name in `COPY --chown`
 
@@ -984,7 +984,349 @@ The same non-author read these.
 
 It failed once by counting 512 MiB too much. Its random sources are hashed to 18 bits, and so can meet each other or a real worker's. Alone it failed once in 20,000 runs, by counting its processes as memory.
 That the first failure was such a meeting is inferred. The test now picks sources that are vacant, and its assertions are the same. Between real workers a meeting only makes them count too much.
+A model that did not write it found it **as strict**: it demands the exact sums.
 
 ## The tests that raced the background fill
 
 A non-author read [their replacements](bugs/image-tests-race-the-background-fill.md), and found them **slightly looser**. Three tests of outages and the fence now run with no background fill, which could hide a fill that blocks reads or a recovery.
+
+## The rollouts' gates for 0.5.0
+
+[rollouts-gates.md](rollouts-gates.md) has the changes to the frozen workload and oracle, and a non-author's verdict.
+
+## Kills that have a key need a date
+
+[The change](dated-kills.md) refuses what these tests sent. A non-author found them **as strict**, and sent undated, stale and repeated kills to a real cluster.
+The racer's copies that are over 8 s old are now refused for their age, so fewer of them reach the ledger's order. The case "its cell was left out" no longer runs on real nodes.
+
+| test | change |
+|---|---|
+| `undated_kill_comes_again_after_a_rebuild`, `TestACopyOfAKillSparesACellThatHasBeenRepairedSince` | Replaced by `TestAKillWithAKeyNeedsADate` and `TestALateCopyOfAKillKillsNothing`. |
+| `abandoned_partial_kill_hits_later_sandboxes` | Its case is now in `TestALateCopyOfAKillKillsNothing` and `TestAKillThatLeavesACellOutWaitsForItsEarlierAttemptsToExpire`. The known test has the narrower case that remains. |
+| Three tests of `test/e2e`, `test/known/host/_crowd.py`, and the independent check's `load.py` and `racer.py` | Their keyed kills have a date. A caller that is still waiting dates one again on a 409, and late copies keep their first date. No limit or rule changed. |
+
+## Tests of owners and devices in images
+
+A non-author found each **justified by the change**. Real sandboxes that changed `/dev` left nothing to the next of their run.
+
+| was | is | why |
+|---|---|---|
+| Root cannot `chmod /dev/null` | It can, and neither the host's device nor a neighbour's changes. It cannot make a device in `/dev`. | The node is the sandbox's own, and root owns it in Docker. |
+| A user, an owner or an access list above 65,535 is refused, in four tests | Each becomes 65534. A number above 4,294,967,294 is still refused. | [Such images now run](owners-and-dockers-tree.md). |
+| Trees are compared without what a container is given | Also without `/.dockerenv` and `/etc/mtab`, which have their own test. | |
+
+## Kills, short freezes and `preload`
+
+A non-author found the last three rows **justified, with a gap**. No test had a cold job whose limits are too tight for its imports, which hid a wrong score. One has now, and `cold_job_pays_for_an_unused_preload` shows what is left. `test_preload.py` no longer shows which modules were imported. It did not read the first two rows.
+
+| change | why |
+|---|---|
+| `TestExecTakesItsChildrenWithItOnlyIfKilled` asks for the scope `descendants`, and `TestACommandThatEndsAfterItsDeadlineLeavesNoChildren` hides its child in a process group and not a session | [A timeout now spares daemons](kill-scope.md). `TestATimeoutOrACancellationKillsByTheCommandsScope` has every scope and way to end. |
+| `TestOneShortFreezeSpoilsAFailureButNoSuccess` | Stricter: its snapshot comes late in the program's life, and it has a pause of the machine and `output_is_verdict`. |
+| The independent check's scorer, the bench's rewards, `test_preload.py` and `distinct` know a warm job by its `/proc/self/maps` | They went by `sys.modules`, which is now [the same in a cold job](preload-defined.md). Their assertions are unchanged. |
+| `test/images/preload_test.go` gives the run without `preload` the same hash seed | Each job is now also run before its template exists, and must agree. Only `sys.audit(1)` is not, since it shows the importer's hook. The program "its own process" ignores empty entries of its `environ`. |
+| The known test `sdk_warm_jobs_share_a_hash_seed` | It demanded different seeds, which no template can give. "The order of a set" demands that warm and cold agree. |
+
+## Late tombstones and removals
+
+A non-author found the first **stricter**, and the second **narrower**: a removal with no date can still undo a later build, and no test shows that now.
+`late_tombstone_loses_a_stored_snapshot` is now one case of `TestAWriteThatTheStoreHoldsUpChangesNoSnapshotsState`, with the same delays, and it may no longer give an error.
+`late_removal_outlasts_its_collector` is now `TestALateRemovalUndoesNoBuildThoughItsKeyDiedWithItsCollector`, whose removal [has a date](snapshot-fates.md#the-removal).
+
+`TestSeveralLargeRequestsTakeNoMemoryThatHasBeenPromised` is stricter, as the non-author agreed. It required that the largest command and the largest file be let in without a loan, which [was the bug](large-requests.md).
+
+## Dials and seats
+
+A non-author found both **looser, and justified**. The first loosens only links whose round trip is over 0.95 s, where a new connection after a cut of 5 s can now come 4 s later.
+
+| change | why |
+|---|---|
+| `TestALinkIsFoundAsSoonAsItIsMendedHoweverSlowItIs` tries every length of cut, and is as strict for round trips under 0.95 s. It allows the slowest link 2 s and a round trip more, where it allowed 0.2 s. | The old bound needs [15 SYNs a second](trouble-ends-by-itself.md#dials). Two new tests bound the SYNs, and cross a queue of 4 s. |
+| `TestWitnessesSpreadOverHostsAndAQuietOneIsReplaced` and `TestWitnessesKeepTheirSeatsWhileAllTheWorkersAreCutOff` wait 5 s longer for a silent witness to go | They demanded [the bug](witness-seats.md). `TestAHarmlessCutOrFreezeUnseatsNobody` holds the other side. |
+
+## Other changes since 0.4.0
+
+A non-author read every other line that was removed from a test, except in the worker's runtime and the fault suite.
+
+| change | verdict |
+|---|---|
+| E2B's list gives 500 where it gave 503; `/run_code` runs code again before it fails a cut answer; `.dockerignore` may be UTF-16 | Intended, and as strict. |
+| A replica that has died by itself fails its test | Stricter. |
+| `TestALateCopyOfARemovalFromAFullStoreUndoesNoLaterBuild` waits 4 s, and not 2 | It follows the longer pause between a record's writes. The gap that it steps over has doubled too. |
+| `TestTheLastWitnessWithTheKeysStaysUntilANewcomerHasThem` allows a second old seat, and 3 s more | Looser than its first version, but it still fails if no old seat stays. |
+| The known test `removed_cgroups_hold_up_starts` was removed | **Not justified**, so it is restored. It [did not show the bug before either](bugs/idle-cgroups-hold-up-starts.md), and its successor counts turns and not a neighbour's wait. |
+| The known tests of a starved runner that only prints, and of short delays, are gone | **Narrowed, and not closed.** The first is scored as before unless the request has `output_is_verdict`. Delays under the new thresholds are scored by definition. |
+| The other known tests that are gone | Each has a successor. Only the names of those in the runtime were read. |
+
+## The worker, the ledger's seats and the known tests, since 0.4.0
+
+A second non-author read every changed or removed test of `internal/worker`, `ledger`, `claim`, `rpc`, `lab/simulation`, `test/faults` and `test/known`. No fault scenario changed, and `claim` and the simulation only gained tests.
+
+| change | verdict |
+|---|---|
+| `TestWitnessesSpreadOverHostsAndAQuietOneIsReplaced` waited 12.4 s | **Looser without cause, and restored.** That is past the verdict, which unseats a witness anyway. It now looks at 10 s, and fails if silence alone costs no seat. The other wait, and the dials, are looser with cause, as above. |
+| `TestAReturningWorkerMakesItsSparesAfterItIsOpen` became `...ItsNetworksAfterItIsOpen` | **Narrower, and partly restored.** A returning worker now takes over its slots while it opens, so that half had to go. That it ends with all its slots, and is ready, is asserted again. It no longer runs without root. |
+| `TestAWorkerOnASlowHostJoinsFirstAndMakesItsSparesAfterwards` demands that it is not ready until then | Stricter. The old assertion demanded room that the worker could not start. |
+| `TestSparesGiveWayToStartsThatAreLate` draws five slots, where it wanted five more | As strict: the same five waits. The first slots, which are made 16 in a turn, have a new assertion. |
+| `TestAWorkerWhoseRenewalIsLateGoesBeforeItsHelpers` became `TestWorkersHelpersAndSandboxesHaveAShareOfTheCPUEach`, and the test of weights became two | As strict, of [another mechanism](host-cpu-shares.md). Old and new both check settings, and neither times a renewal. The new one joins as one of many, so a host's first workers, which stay outside under v1, have no test. |
+| The two tests of a command's children | As strict for the scope `descendants`. The default is weaker on purpose, and every scope has its own test. |
+| `TestOneShortFreezeSpoilsAFailureButNoSuccess`, `TestSeveralLargeRequests...` | Stricter. The first no longer skips a slow case. That commands keep no file out went with the mechanism, and `Upload` has its own test. |
+| `TestAJobsFilesAndTextMustNotChangeItsImports` became two | As strict by [the new definition](preload-defined.md). The cases of files moved, and those of submodules went with their search. |
+| Tests that follow a renamed function, a new argument or two more BPF links; `_crowd.py`'s dated kills | As strict: no limit or assertion changed. |
+| The known tests of a short freeze, a debugger, a stopped init and one large request | Justified. Each was run as it stood at 0.4.0, against the new build, and says ok. |
+| The known test of a starved pool with two tasks | Justified, though its successors have made-up readings. It had shown the bug in one run of three, and says ok in three runs against the new build: none of 24 starved jobs was scored. |
+| The known test of a starved runner that only prints | **Narrowed**, as above: it is still scored unless the request has `output_is_verdict`. |
+| The known test `sdk_agent_fills_the_trainers_disk` | It went while many small files still did that. They have been mended since, which this reader did not check. |
+| `abandoned_partial_kill_hits_later_sandboxes` has a narrower case, and `undated_kill_comes_again_after_a_rebuild` is gone | Justified: an undated kill with a key is refused. Their successors have stand-ins for ledgers, and no real ones. |
+| The other known tests that are gone | Each has a successor, of which only the name was read. |
+## A host's CPU shares
+
+[The change](host-cpu-shares.md) removed what these tests held. The first two rows are judged above. A model that did not write it found the other three **as strict**, by reading.
+`slow_host.py` has the old load and verdict, and `make test` now demands that it passes. `exits_together.py` differs only in the cores that it asks for, and still runs only by name.
+
+| test | change |
+|---|---|
+| `TestAWorkerWhoseRenewalIsLateGoesBeforeItsHelpers` | The renicing has gone. `TestWorkersHelpersAndSandboxesHaveAShareOfTheCPUEach` holds what replaced it. |
+| `TestSandboxesWeighMoreBesideManyWorkersButNeverStarveOne` | Replaced by `TestACrowdedHostLeavesCPUForRenewalsAndForItsDaemons` and `TestTheSandboxesOfAFewWorkersWeighAsOneProcess`. |
+| `TestAWorkerThatCannotSetLimitsStartsNoSandbox` | Its false cgroup has a false one for helpers beside it. The assertion is the same. |
+| `slow_host_starts_accepted_sandboxes_late` | Now `test/starved/slow_host.py`, which must pass, with the same load and limit. It has a second case, of stolen time. |
+| `programs_that_end_together_lose_their_host` | Now `test/starved/exits_together.py`, with the same load. Its two C programs had never been committed, so it could not run, and they were written anew. It asks for 4 cores, not 8: the host has 2 either way. |
+
+## A cold job's imports
+
+A non-author read the changes, and found them **justified**: each removed case tested the guess, or a refusal that has become a success. It ran none.
+
+| test | |
+|---|---|
+| `TestAColdJobImportsWhatItsTextNamesOrElseEverything`, `TestAJobsTextMustNotShowTheImportsThatItWouldLackCold`, and the case "without importing it" | They tested [a guess that is gone](preload-defined.md#the-imports-are-outside-a-cold-jobs-limits). `TestAWarmJobDoesWhatAColdOneDoes` now has a module that its program never names, and one that has no room and is named in a comment. |
+| The known tests `cold_job_pays_for_an_unused_preload` and `sdk_warm_job_reaches_an_unnamed_import` | Both said ok, unchanged. Those cases and `TestImportsCountAgainstNoLimitWarmOrCold` take their place. |
+
+## Lean inits that stay
+
+A non-author read the changes, and found them **justified, and a little looser**. A slot's four empty directories can now be left behind unseen, even with new inits, though no file can.
+The test of moves passes if its job is lost, as the promise allows, and has no control to show that the neighbours slowed it.
+
+| test | change |
+|---|---|
+| `TestALeanSandboxsFilesGoWithItHoweverItEnds`, `TestALeanSandboxsFilesAreLimitedByItsMemory` | The count of inodes leaves out each init's four empty directories, since an idle init now has them. It is read through an init's descriptor, and is still exact. The first runs with kept inits and with new ones. |
+| `TestALeanSandboxFindsNothingThatItsSlotsLastInitsHaveLeft` | It planted files in a slot that it took to have no init. It now kills that init, if there is one, and runs both ways. The slot's empty directories may remain. |
+| The known test `lean_renames_hold_up_a_neighbour` | Now `TestWaitingForANeighboursMovesIsNeverScored`, with trees 10,000 deep and not 200,000, and a limit of 1 s and not 5. It fails without [the change](shared-locks.md). |
+## A drain keeps commands' output for the whole minute
+
+A non-author read the changes, and found the first **stricter**, and the others **justified**. A worker that has not handed all else over in 20 s now fails *rolling-restart*, where it had two minutes.
+But that scenario no longer drains with the default timeout, which only the independent check does.
+
+| test | |
+|---|---|
+| `TestOutputIsAwaitedUntilItHasBeenSentOrHasExpired`, and the known test `drain_drops_output_that_was_sent` | The first demanded the bug. It now demands that output which has been sent is still awaited. |
+| *rolling-restart* | Four drains of a minute would not fit under its load. Its workers now have `--drain-timeout=20s`, by which each must have handed all else over, and its load lasts 120 s in place of 70. Its rates, seed and limits are the same. |
+| The independent check's `drain` | A worker may now stay for 65 s after the end of a sandbox that had commands, where it had 60. |
+## Collectors cache layers
+
+[The change](collectors-cache-layers.md) means that a store which is down or damaged no longer keeps a read waiting by itself.
+A non-author read the changes, and found the first two rows **as strict**, since only their set-up changed, and the third **stricter**.
+
+| test | |
+|---|---|
+| Those of `test/images` that take the store away or damage it | They now empty the collectors' disks at that moment too, so that their reads still have no source. No assertion or limit has changed. |
+| The known tests `direct_reader_keeps_its_slot` and `waiting_reads_hold_up_an_image` | Their collector now has no cache, since both passed with one. Both are still shown. |
+| The known test `new_image_waits_for_store` | Now `TestANewImageStartsWhileTheStoreIsDownAndIsStoredLater`, which also reads the image, and finds it in the store afterwards. |
+
+## The runtime's packages
+
+See [the change](runtime-packages.md). A model that did not write it read it, and ran nothing. It compared each moved test's assertions and numbers with the old ones, and found the moves, and the last two rows, **as strict**.
+
+- **The guest's list is weaker**, as its rows say, and no test that left it was wrong. But `make test` now runs that list, which it did not before. `make test-cgroup-v2` still runs the runtime's tests there. The old list, as a second target, would restore the rest.
+- **The deletion of `TestAWorkerOfAnEarlierVersionIsSentWholeRequests` is not justified.** Its row is mistaken: `Upload` came in `5906f89e`, after 77872e88, so the workers of that release lack it too. The changelog lets the two versions share a cluster, with schedulers restarted before workers. Meanwhile a stdin over 64 KiB, or a file of 1 MiB, would fail on each old worker. **That code and its test are back.**
+- The line about a moved peer was outdated: a ledger of 77872e88 gives its address.
+
+| test | |
+|---|---|
+| `TestALeanSandboxsFilesAreLimitedByItsMemory`, in the guest with cgroup v2 | It [failed there on shared cores](testing-cgroup-v2.md), and `TestALeanInitServesEveryRunOfOneTenant` has its place in the short list. **Not as strict**: that list no longer shows that v2 charges a lean sandbox for its files. The test itself is unchanged. |
+| `TestASandboxWhoseForkTheHostRefusesIsLost` and `TestEachShapeGetsItsOwnLimits`, in that guest | The first ran out of time there, and the second is slow. `TestAnInitsThreadNeitherTakesNorAddsAProcess` is added. **Not as strict**: the short list shows a sandbox's own limit on processes under v2, but no longer a refusal by a limit above it. Both tests are unchanged. `TestUpAfterKillingEverythingKeepsEveryKeyAndRecordedResult` left the list for its length, as did a second memory hog and `TestASleeperThatWakesOnABusyCPUIsStarved`. `TestAPI` left after its workers were fenced there on shared cores, so one whole cluster is left. |
+| `TestAWorkerOfAnEarlierVersionIsSentWholeRequests`, and one line of `TestAMovedPeerIsHeardUnlessItGivesItsOldAddress` | Deleted with the code for programs from before 77872e88. |
+| The two tests of kept views, and `TestSparesGiveWayToStartsThatAreLate` | The same assertions, on the pool and its stocker. |
+| `TestTheGateOpensAlthoughSignalsInterruptItsAllocation` | Now `TestAFileIsMappedAlthoughSignalsInterruptItsAllocation`, which calls what the gate calls. |
+
+## Crossed cuts
+
+A model that did not write it read it, and ran nothing. The old test was not wrong, and the new ones are **weaker**. They allow 60 s where it allowed 5, read files where it ran commands, and cut no real network.
+They do hold the cause. Keeping the old script as a test that must pass would restore the rest.
+
+| test | |
+|---|---|
+| The known test `sdk_crossed_cuts_hold_commands` | Now `test_calls_go_on_when_each_scheduler_is_cut_from_another_worker`, and `TestCallsGoOnWhenEachSchedulerIsCutFromAnotherWorker` in Go. Their schedulers are scripted, and a shunned one never comes back by itself, so the old code waits for ever. They do not hold the 5 s. |
+## A file that leaves a named root
+
+The known test `root_loses_a_file_unseen` said ok, unchanged. `TestAFailureIsLostIfAFileHasLeftItsNamedRoot` takes its place, and a known test of the default root shows what is left.
+A model that did not write it read it, and ran nothing. It is **stricter**, though it has no cluster: the reader must be lost, a bystander must succeed, and a later sandbox's failure must be its own.
+
+## The count of stalls
+
+See [the change](stall-count.md). Each failed on a host with 27% of its CPU stolen. A model that did not write it read it, and ran nothing. All three are **weaker**.
+
+- The first holds the mend, and has a control. But no test now repays a real quota under the kernel's count, which is how that bug was found. The old test could stay beside it, and skip when time is stolen.
+- The second was wrong, since a freeze of over 0.1 s does spoil a failure. But it now retries by the worker's own `frozen_s` and `starved`, so a worker that overstates them only at times passes. It should retry only when the test's own clock saw a long freeze.
+- The third still shows that time asleep is not charged. But a sleeper may now be charged 2 s, or two thirds of its life, where it was 0.2 s, or two fifths. It was not shown to be wrong: a program that only slept ended `cpu_limit`. **The old test is back.**
+
+| test | |
+|---|---|
+| `TestRepayingALongSystemCallStarvesNothing` | It found a bug: a rate of stalls was projected over a wait for the sandbox's own quota. That is mended. But stolen time can truly starve its real sandbox, so it is now a test of the meter with written counters, which fails without the mend. |
+| `TestAFailureAfterAFreezeInterruptedACallIsNotScored` | Its second half took a freeze to be under 0.1 s. It now repeats that half until the freeze was, and then asserts the same. Its wait of 20 times the freeze served a rule that has gone. |
+| `TestCPUTimeIsLimitedForSandboxesAndForCommands` | `sleep 0.5` was charged 0.17 s, and then over its limit of 0.2 s, for its start. It is now `sleep 3` with a limit of 2 s. The three that overrun are unchanged. |
+
+## Changes since `55ad7318` that had no entry
+
+A model that did not write them read these, and ran nothing. Some of the tests were new, and were changed before any release.
+
+| change | verdict |
+|---|---|
+| Harbor's and Inspect's tests that a Compose file is refused | Outdated, and **as strict**. Each now demands the refusal of `privileged`, with no score, and other tests run real Compose tasks. |
+| The bench records a group that `WaitResult` calls lost as `lost` | **Justified.** That error has no code, so the loss read as a result with no output. `group.explained` demands a crash or fence of that worker for each such loss. |
+| The checker's rules, and the rollouts' oracle | The checker only gained rules, and the faults `notice`, `upgrade` and `damage_cache`. `notice` excuses what a lost machine does, and `notice.saved` then demands the files. The oracle is unchanged, and the trainer records a loss before it recovers. |
+| The tests of `test/images` that empty the collectors | **As strict**, as the first reader found. Without that, a cache would answer the reads that they hold up. |
+| *gvisor-nodes-fail* has `pause` where it had `freeze` | **Justified.** No workload can ask for `freeze`, which is only a word of the fault log. The seed, times and victims stay. So no scenario freezes a guest's host. |
+| *rolling-restart*'s drain timeout is its longest lifetime and 15 s | **As strict**: that is the same 20 s. |
+| `TestRolloutsOutliveANoticeAndAnUpgrade` gives 30 s of notice, not 20, and no longer runs beside the other test. `TestAMachineThatHasNoticeSavesItsSandboxes` gives 90 s, not 60 | **Weaker.** These are fault tests' timings, and the commit gives no reason. **The old values are back**, though the first still runs by itself. |
+| `TestALossSaysWhyItHasNoSnapshot` ignores the answer to its later notice | The worker may have gone, so the old test had a race. But it is **weaker**: a refusal by a live worker passes. It should allow only the error for a worker that has gone. |
+| `TestImportsCountAgainstNoLimitWarmOrCold` has limits for each case | **Weaker** in two. A job may overrun its CPU time by 0.3 s unseen, where it was 0.05 s. And its timeout may come at any time, where it had to come before 6 s. A loop of 0.35 s, and `sleep(6)`, would restore them. |
+| `TestAJobsOwnFileNeverRunsOutsideItsLimits` sleeps for an hour, not 20 s | **As strict** about its subject: among the imports that sleep would fail the start. |
+| The group that is created in a paused run, in `test/images/groups_test.go` | **Weaker.** It passes if the main service had started by the time that the pause showed, and its health check may now fail any number of times. Demanding `waiting`, with one retry, would restore it. |
+| `TestASlowCollectorIsNotAskedTwiceForTheSameBytes` sets the patience for its second read | **Weaker.** It shows that patience grows, and no longer that it grows enough. It should demand more than the read's own delay. |
+| `TestASilentCollectorIsWaitedForOnlyOnce` and `TestASlowCellsPagesShrinkToWhatItLoadsInTimeAndGrowAgain` have upper bounds for two equalities | **A little looser**, with cause: a busy machine can give fewer. No recall at all, or a page of one result, now passes. |
+| `test_quiet_commands_share_pings_and_leave_a_scheduler_that_hangs` allows 50 pings a second, not 20 | **Looser.** It no longer counts those from before its commands, so 20 could have stayed. |
+| The known test `old_program_is_starved_between_two_looks` | **Justified, and narrower.** `TestAProgramThatIsStarvedBetweenTwoLooksIsNotScored` stops the looks in place of waiting 45 s, and has one job where it had ten. The known issues list what is left, for disks and hypervisors. |
+| The upgrade's test reads a file where it ran `cat`, and waits for ports after its crash | **As strict**: the same bytes, and the same workers afterwards. |
+| `TestLiveStdin` | Its check of the first line was loosened, and has been restored. |
+| A worker's budget of counts is lower, and the leak test runs more sandboxes | **Stricter.** |
+
+## The fault suites on 16 cores
+
+[The change](slow-hosts.md#the-convoy-and-fewer-cores) keeps both suites to 16 cores, with as many scenarios at once as on 32. A model that did not write it read it, and ran nothing.
+
+**The old form was not shown to be wrong, and the new one is not as strict in one respect.**
+
+- No scenario, seed, rate, limit or rule changed, and the checker does not go by the number of cores. Each scenario has half of the CPU, so in that respect it is harder. On a machine of 16 cores or fewer nothing changes.
+- But the setting was chosen because the suite passes in it. The failures were real: one cluster, with no neighbour and no fault, fell to 300 starts a second, and started late what it had accepted. `make starved-test` demands that a host with stolen CPU does not do that.
+  No test now meets a wide host's convoy, and the system is not mended. That is a change to a test's timing, made after it failed.
+- The part that has a precedent is that one scenario's convoy stalls the other 15, which no fault log explains: see `27033cd` above. That would justify shielding the others, and not dropping the case.
+
+It would be as strict if one heavy scenario, such as *slow-not-busy*, still ran alone on all the cores. Until then a pass shows that the promises hold on 16 cores, and the known issues rightly list the rest.
+
+Heavy scenarios then got all cores again, which restores that case. The others, still sixteen at once on 16 cores, failed, and were cut to **eight at once**. The same model read that, and the failures, and ran nothing.
+
+- For `P5.room` and `P12.no-stall` sixteen was a **wrong test**. They judge a cluster's own room, and its neighbours are a fault that no log has. Eight is the suite's own ratio of two cores each, so each scenario is **as strict**.
+- For `P5.not-queued` and `P5.in-time` it was **not wrong**. A host that is short of CPU may refuse, but must start what it accepts within 3 s. The suite now meets that miss less often, and so is **looser** in this.
+  One more round of sixteen, judged by all but the first two rules, would be as strict, and would fail today.
+
+## Logs, stats and history
+
+| change | why |
+|---|---|
+| `TestAResultExplainsItsRollout` demands all its commands, where it demanded a gap from 2 to 10. One more prints NULs | A history is now bounded by bytes. `TestAHistoryGivesUpWhatSaysLeast` holds the bound and the order of giving way. |
+| E2B's tests of what is not served no longer list `get_metrics` | It is served, and both SDKs' tests check its figures. |
+
+## A pending snapshot whose only copy is damaged
+
+`TestAPendingSnapshotWhoseOnlyCopyIsDamagedIsLost` damaged a snapshot's layer as soon as its call had returned, and expected a fork on that worker to read it. A shared snapshot is packed later, and such a fork never reads the layer.
+Its parent now also makes a hole of 3 TiB, which is too large to share. Every step and assertion stays.
+`TestASharedSnapshotWhoseLayerIsDamagedIsLostAndItsForkIsRight` has the new case.
+
+## The loosened tests, restored
+
+A model that wrote none of the loosened forms restored these. Where a busy machine can keep a test from making its case, it now tries again, and fails if it never does. A non-author has read their changes: see below.
+
+| test | now |
+|---|---|
+| `TestAFailureAfterAFreezeInterruptedACallIsNotScored` | A try is excused only by the test's own clock, and no longer by what the worker reports. |
+| `TestRepayingALongSystemCallStarvesNothing` | The real one is back beside the meter's. It repays 250 MiB, not 1,000, and tries again if it is starved. So it holds that a quota is no stall. Only the meter's holds the bug of projection, which needs a stall to show. |
+| The list for cgroup v2 | `scripts/test-cgroup-v2 more` runs all that left it. `make test` does not, since they have failed there for want of CPU. |
+| `sdk_crossed_cuts_hold_commands` | Back, with its 5 s, as `test/starved/crossed_cuts.py`. It judges times, so it runs by hand, and `make test` has only the two scripted tests. |
+| `TestALossSaysWhyItHasNoSnapshot` | The later notice may fail only as one to a worker that has gone, and not in the first 2 s of the 4. |
+| `TestImportsCountAgainstNoLimitWarmOrCold` | An overrun of 0.05 s of CPU must show again. A timeout must come before 6 s, unless the result has over 3 s of stalls. |
+| The group in a paused run | It demands `waiting`, with one try of the health check. It starts again only if the pause took over the check's second to show. |
+| `TestAReadThatWaitsForAPausedWorkerIsNoTimeout` | A run that ended before the pause no longer counts. |
+| `feed/pace_test.go` | Both equalities are back, and patience must exceed the read's own delay. |
+| `test_quiet_commands_share_pings_and_leave_a_scheduler_that_hangs` | 20 pings a second again. |
+
+Its verdict, from reading only: seven are as strict as they claim, since a try is repeated only by the test's own clock or when it did not make its case. Three are not as strict as the originals.
+The real `TestRepayingALongSystemCallStarvesNothing` repeats until it passes, so it holds only against a false starvation that comes every time. `make test` lacks the further tests of cgroup v2, and the crossed cuts.
+Of the next table, the trials under gVisor are looser in the same way: nine false starvations in ten would pass. So is `test_a_program_that_ends_its_own_sandbox_spoils_no_trial`.
+
+These changed with them.
+
+| test | |
+|---|---|
+| `test_a_trial_scores_the_same_under_gvisor` | A trial that is spoiled as starved or frozen is run again, up to ten times, and then has the same assertion. With 27% of the CPU stolen, 1 of 8 such trials was starved, which the promises allow. |
+| Three tests of labels in `ledger/state`, and the scripted ledger of `scheduler/labels_test.go` | Ledgers now always leave labels encoded, so they read those. The assertions are the same. |
+
+## The windows of cold reads
+
+| test | |
+|---|---|
+| `TestOnlyAFewLayersThatKeepMissingOnAnIdleLinkGetWindows` | Its misses now have offsets, a quarter of a window apart, with the same three assertions. A fourth says that misses which are far apart get no window. |
+
+## A program more, for stolen time
+
+`TestAHostsWorkersShareTheProgramsThatKeepAccounts` expects one more link where the kernel shows stolen time. `with_verifiers.py` gained two trials, and keeps all its assertions.
+
+## The rollouts' trainer
+
+The oracle and the workload are unchanged.
+
+| change | why |
+|---|---|
+| Eight snapshots in nine end their sandbox. `forks.stop` is measured on the ninth, for set-ups and rollouts alike. | The trainer killed each at once anyway. |
+| It deletes a snapshot once that has served. | Three workers otherwise store 185 MB a second. |
+| One more command spans the pause. | Two gates could never be measured. |
+| A grader's second try keeps its request for disk. | The SDK now does. |
+| A worker with under eight slots is not counted when the density is kept. | It is there to be a witness. |
+
+## A check of all changes since `76097bc9`
+
+A model that wrote none of them read the changes up to `0ed1adcb`, and ran nothing. This covers the sections above from "The fault suites on 16 cores".
+
+### The crowded wave
+
+**`cdf49bc9` is not as strict as `76097bc9`.** There, on 32 cores, all of about 60 steady scenarios ran sixteen at once on all cores, under every rule. No seed, rate or limit has changed since, and heavy scenarios run as they did.
+
+- **Only the 16 shortest still run so**, of up to 26 s. The rest, with the long cuts, the witnesses' faults, snapshots and commands, meet no wide host and only seven neighbours. Outages and the soak also keep to 16 cores.
+- **Those 16 are excused `P5.room` and `P12.no-stall`.** The earlier verdict called those rules wrong for sixteen on *16* cores. The crowd has 32, which is the old form, and that was never shown to be wrong. `P12.no-stall` also counts accepted starts that take over 1 s, and not only refusals.
+- When only those rules break, any other failure of the bench's process is ignored too.
+- So the earlier condition is met in its number and its rules, but with two cores for each cluster. The late starts of sixteen on 16 cores are neither tested nor shown to be mended.
+- Each scenario does still meet every rule once, with two cores. For one cluster by itself that is as strict.
+
+The form was changed after it failed. It would be as strict if the crowd had every steady scenario, and no excuse.
+
+**It also has a bug**, as of `ed0c2d23`. With `-suites soak` the crowd is empty, and `slices.Chunk` panics at a size of 0. So `make long-fault-test` cannot pass.
+
+### The rest
+
+| change | verdict |
+|---|---|
+| Rollouts: eight snapshots in nine end their sandbox, and each is deleted once it has served | **Looser.** No bound or line of the oracle changed, but the load is lighter. `forks.stop` has a ninth of its samples. The gates of forks mostly time snapshots that copy nothing, and those of faults meet fewer stored ones. A failed deletion is only logged. Do not compare these runs with earlier ones. |
+| Rollouts: one whose snapshot has ended it leaves the pause's sleepers. A small worker does not count for the density | **A little looser**, with cause: fewer sleepers, and less load on a fleet that has such workers. |
+| Rollouts: the spanning command, the added machines' CPU, and a second try's request for disk | **Stricter**, or the same. |
+| Harbor's `trial` runs a starved or frozen trial up to ten times | **Looser** for every trial under gVisor: nine false starvations in ten would pass. |
+| The ten restored tests | The verdict above stands: three are **looser** than their originals, and none is looser than at `76097bc9`, except that the test of a freeze now tries again after a false verdict, if that try took over 200 ms. |
+| Trespassers draw from five calls, not three | The same rule and more calls, but each old one has **fewer cases**. |
+| The checker's rules, and the two scenarios that changed | **Stricter.** The new exceptions for snapshots apply only to the new calls. The old forkers stay, beside as many new ones. |
+| `TestAPendingSnapshotWhoseOnlyCopyIsDamagedIsLost` | **As strict**, with its new sibling for shared snapshots. |
+| `TestAResultExplainsItsRollout`, E2B's `get_metrics`, and the shell's last command | **As strict** or stricter, for behaviour that was changed on purpose. |
+| `TestOnlyAFewLayersThatKeepMissingOnAnIdleLinkGetWindows` | **As strict**, for a rule that was narrowed on purpose. |
+| `TestAHostsWorkersShareTheProgramsThatKeepAccounts` | **As strict** about the old links. It takes the tracer's own word on whether the new one is due. |
+| `with_verifiers.py`, and the tests of labels | **As strict.** Labels that are not encoded went with their code, and 77872e88's schedulers already ask for encoded ones. |
+| The known test `stop_interrupts_a_threaded_splice` is deleted | **As strict**: `TestASpliceGoesOnAfterAStopOfItsProcess` demands the mend. |
+| `TestLeaksNothing` runs in a process of its own | **As strict**: the same count and census. |
+| The bounds on the runtime's packages and types | **Stricter**: one exception has gone, and the other has a limit. |
+
+The other changes to tests only rename or add. Only new tests gained a skip.
+
+## After those verdicts
+
+The fault suite's harness is again that of `76097bc9`, so the verdicts on its cores and its crowd concern forms that are gone.
+
+`TestAWorkerWithManyCgroupsLeavesThemWhileItsHostIsBusy` failed once. It noted one waiting start, which a host forgets in seconds, and probably one removal took longer than that.
+It now notes one every 50 ms, and sweeps with a new idle host. Its assertions are unchanged. No non-author has checked this.
+
+Two tests of what a new worker has ready failed on a stalled host, where making four spares took over the default 5 s. They now set `SpareWait` to an hour. Their assertions are unchanged, and no non-author has checked this either.

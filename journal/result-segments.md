@@ -114,7 +114,7 @@ collector takes 440-680 instead, so the next saving is in calls and not in bytes
   no segment. The first version made it at every start, and so would have acknowledged results that
   it had written beneath a missing mount.
 - **The S3 client is minio-go.** In a small test program it added 0.7 MB of private memory at start,
-  as did gocloud.dev/blob, but 2 MB of binary against 14. Bodies carry a CRC-32C instead of being
+  as did gocloud.dev/blob, but 2 MB of binary against 14. Bodies carry a CRC-32C ([now MD5, but for Amazon](other-stores.md)) instead of being
   signed. SeaweedFS was seen to refuse a wrong one, and under strace to fsync each object.
 - **The log never rewrites a file after a failed fsync**, since Linux may have dropped those pages
   and will report success next time. It starts a new file at the last durable position.

@@ -113,3 +113,53 @@ At 32 live on 4 cores, with every fault, `commands.errors` counted 16 errors and
   A run of 16 live with commands of 2 s and no faults had one. It completed, with a `frozen_s` of 35, and both gates passed.
 
 That run of 32 passed 17 of 25 gates, on a machine that others loaded. It failed those two, the baseline, the upgrade, three on speed, and `verdicts.evicted`: 3 of 128 rollouts, all at a peak above their request.
+
+## Three real workers
+
+**The question.** One machine shares its kernel, disk and cores among the workers, the store and the trainer, so it cannot say which gates fail for the product's own sake.
+Which fail when each worker has a machine of the workload's size, and do its memory, disk and mounts stay level?
+
+**The first run [failed 15 of 27 gates](runs/rollouts-three-workers-seed-102.txt)**, at `fc706248`, for 600 s. Forks did not yet share or spread. No verdict was wrong, and sandboxes had 72% of the workers' CPU.
+
+| what failed | cause | what was done |
+|---|---|---|
+| 5.4% of verdicts missing, and 22% wasted | Each grader's snapshot was a new image, whose 10,000 files it read one at a time. With the disk at its floor each was also fetched. A grader that failed was `starved`, and 33 were three times, with tries of up to 3 minutes. | Forks [share their parent's files](forks-that-share.md), used snapshots are deleted, and forks elsewhere have [theirs read ahead](spreading-forks.md). |
+| 0.8% evicted | Five rollouts on one worker, within seconds. | Forks are spread. |
+| 23% of the notice's rollouts not kept | The store's disks grew by about 180 MB/s, and the worker was 70% idle. A collector's machine and the store's first had 25 to 40% stolen. | Nothing. Thirty seconds save about 5 GB at that rate. |
+| No command spanned the pause | A pause takes 0.8 s to arrive, and the dead trainer's last command ends in 0.2. | The trainer adds one command that waits for the resume. |
+| The fixed command took 11 times as long | Its p99 was 406 to 473 ms in the two quietest periods at full density, against a bound of about 425. It was 2.4 to 5.2 s after the launch and after the pause, when all lanes set up at once and the cores were full. | Nothing. |
+| The cold launch took 29 s | The cores were full, with 51 to 65% in the kernel. | |
+
+The disk of the worker that lasted rose by 20 GB, and was 2.6 GB above its start 10 s after the run. So a disk that stays full was not reproduced. Its loop devices peaked at 215 and fell to 38, and the kernel's memory stayed at 147 to 170 MiB.
+The false timeouts of the earlier fleet [were reproduced](bugs/slow-image-server.md).
+
+**The second run [failed 11](runs/rollouts-three-workers-seed-103.txt)**, at `315f0324`, with those mends and two machines in the added cell. One of the 11 is the baseline, which was not run. No verdict was wrong.
+Its share of CPU, 102%, is false: the added machines' sandboxes were counted, and their CPU was not. That has been mended.
+
+| | first | second | what is left |
+|---|---|---|---|
+| missing | 5.4% | 0.5% | Four graders, each starved at every try that it got. |
+| wasted | 22% | 7.4% | About half were graders away from their files: after the upgrade or the notice, some while the store was away. Most others ran on the added machines, of which one had 25 to 40% stolen. |
+| evicted | 0.8% | 0.13% | One, on a worker that had been left with the most. |
+| not kept after notice | 23% | 21% | 72 of 110 were saved, at about 130 MB/s, with the worker 80% idle. The busiest of the store's nodes had one core, 70% used. Whether more than 16 uploads at once would help was not tried. |
+| a fork, at the p99 | 15 s | 21 s | [Spreading](spreading-forks.md#on-three-real-workers). |
+| slowdown, at the p99 | 11 | 13 | Bursts of set-ups and forks fill the cores, and nothing puts commands before them. |
+| a command adds, at the p99 | 149 ms | 175 ms | The median was 13 to 18 ms on a nearly idle fleet, through the test bed's tunnels. |
+
+A retired worker takes no fork, so each rollout that it has is graded elsewhere, from cold files. Letting it run forks of its own snapshots was not built: they could keep it for ever.
+
+**A wrong guess.** A small fleet read the store 128 times for each part in its launch. In that run every lane was cold, and the count ends only when a lane is free, so it covered the whole run.
+
+**A small run then had every fault but the flood**: 24 live on four shared cores, with a tenth of the bytes or less, for 200 s. None of 108 rollouts was wrong, missing, wasted or evicted, and all were kept after the notice.
+Four gates on time failed. Forks took 1 to 6 s, and 12 to 15 s just after the zone was cut, which was not traced.
+
+## Upgrades and notice, attacked
+
+A model that did not write them ran ten writers on one machine's fleet, by commands, packed commands and file writes, and one loop of creates. It then checked every confirmed write, after `recover` where there was a loss.
+
+| | tried | found |
+|---|---|---|
+| upgrades | seven in a row, and an eighth; four at once; the new worker killed at four moments; the old one killed; the command killed; fewer slots; a paused run; packed commands in both generations | No write missing, no create failed, and no loss but the killed worker's. Both generations' commands got equal turns. |
+| notice | during and after an upgrade; with SIGTERM; of 1 s; repeated; of no time; with the collector stopped; for paused, unused, full, forked and constantly written sandboxes | Every one was saved, or with the collector stopped said `no_time`. |
+
+Each generation keeps room for its own largest raise. So while old packed sandboxes live, a new one whose full request is over half of the worker should be refused. That was read, and not run.

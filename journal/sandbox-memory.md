@@ -36,7 +36,7 @@ This is nothing to a machine with 70 sandboxes, and ruins a test bed with 8,000.
 |---|---|
 | boot with `cgroup.memory=nokmem` | not ours to set, and the kernel's memory would go unlimited |
 | one cgroup for several sandboxes | a hog would kill its neighbours |
-| one tmpfs for all | this kernel has no quotas on tmpfs; and we would have to delete hostile trees ourselves |
+| one tmpfs for all | this kernel has no quotas on tmpfs; and we would have to delete hostile trees ourselves. [Lean sandboxes have it now](memory-of-a-full-host.md) |
 | make the network namespace at the first `socket()`, by seccomp notification | saves the most for the default, but `/proc/net` would be wrong and sockets charged to the wrong cgroup. Not built |
 | **leave out what needs a superblock or a namespace** | chosen, as an option that an operator must ask for |
 

@@ -5,7 +5,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 
 | row | what | state | evidence |
 |---|---|---|---|
-| K1 | the loss at full size | open | [programs_that_end_together_lose_their_host](../test/known/host/programs_that_end_together_lose_their_host.py). The other candidate, `short_pause_loses_a_busy_cell`, says ok |
+| K1 | the loss at full size | open | [programs_that_end_together_lose_their_host](../test/starved/exits_together.py). The other candidate, `short_pause_loses_a_busy_cell`, says ok |
 | K2 | pending snapshots fill disks | fixed | [bug](bugs/nothing-reserved-for-promised-snapshots.md); not rerun at full size |
 | K3 | one ledger node down, another reboots | no fix exists | with three replicas, two runs look the same and one loses data: [proof](bugs/one-ledger-down-and-one-reboots.md), [test](../test/known/ledger/one_ledger_down_and_one_reboots.py). Growing a live cell to five is a feature, and was not built |
 | K4 | a paused worker loses a sandbox within its request | open | [its test](../internal/worker/runtime/linux/known_paused_worker_loses_a_sandbox_within_its_request_test.go) |
@@ -29,12 +29,12 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K22 | a stopped proxy with no keeper | not settled | not checked |
 | K23 | adapters score a limit that nobody set | fixed | `test_no_limit_that_nobody_set_is_scored` |
 | K24 | a paused collector undoes a tag's move | fixed | [bug](bugs/late-removal-undoes-a-pull.md) |
-| K25 | an abandoned partial kill hits later sandboxes | open | [narrowed](bugs/kept-kill-spares-its-sandboxes.md) to cuts in which it looks like a new partial kill: [test](../test/known/ledger/abandoned_partial_kill_hits_later_sandboxes.py). Waiting out attempts was not built |
+| K25 | an abandoned partial kill hits later sandboxes | open | [narrowed](bugs/kept-kill-spares-its-sandboxes.md) to cuts in which it looks like a new partial kill: [test](../test/known/ledger/abandoned_partial_kill_hits_later_sandboxes.py). [Attempts now expire](dated-kills.md), which leaves a fourth cut |
 | K26 | `lost` becomes `exited` after a repair | open | [test](../internal/ledger/state/known_repair_forgets_what_was_not_yet_noted_test.go); 503 for every late result [was tried and undone](losses-that-were-not-noted.md#the-second-option-tried). Holding `lost` back was not built, since it breaks promise 6 in commoner faults |
 | K27 | a key runs again after three old witness disks | no fix exists | no copy of the key is left: [test](../internal/claim/witness/known_three_copied_disks_forget_a_key_test.go) |
 | K28 | a cloned machine runs sandboxes twice | no fix exists | nothing of ours runs between the cloning and the second run: [bug](bugs/clone-of-a-running-machine.md). The mismatch of exit codes has no known test |
 | K29 | false losses from a very old disk, after an earlier repair | not settled | [the rest is fixed](tombstones.md#a-very-old-backup); this case has no test |
-| K30 | a replaced ledger process counts again | not settled | tenures are still not on disk (raftlog/core/tenure.go); not reproduced |
+| K30 | a replaced ledger process counts again | fixed | [reproduced, and tenures are now on disk](bugs/replaced-process-counts-again.md) |
 | K31 | `stored` turns `lost` after a late tombstone or a flipped bit | open | [the late tombstone](bugs/late-tombstone-loses-a-stored-snapshot.md) has a test. A flipped bit is found only by a read, and snapshots.md allows `lost` then |
 | K32 | a fork splits hard links | not settled | snapshots.md states it, as Docker's behaviour |
 | K33 | line ends in builds; a RUN above its tenant's cap | fixed | [line ends](bugs/line-ends-change-a-build.md); [a create's 400](bugs/cluster-refusal-blamed-on-a-line.md), which the cap gives too, though no test has a cap |
@@ -55,7 +55,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K48 | no verdict while all replicas keep restarting | fixed | [bug](bugs/restarting-replicas-give-no-verdict.md) |
 | K49 | a store far over its quota is never swept | no fix exists | to delete with no note makes a restored ledger wait or say `result_lost` ([options](marks.md#no-segment-is-deleted-before-its-expiry-is-noted)), and any ballast can be exceeded. `TestNoSegmentIsDeletedBeforeItsExpiryIsNoted` holds it to the error that it logs |
 | K50 | keyed runs wait for a missing cell | open | [test](../test/known/clients/sdk_new_run_waits_for_missing_cell.py), [why](bugs/new-run-waits-for-a-missing-cell.md) |
-| K51 | two untraced deaths in raftlog's tests | not settled | not looked into |
+| K51 | two untraced deaths in raftlog's tests | not settled | no log or description of them was kept, and [none recurred](bugs/replaced-process-counts-again.md#the-two-untraced-deaths) |
 | K52 | revoked tokens are served | fixed | [bug](bugs/revoked-token-is-served.md). A cut-off scheduler goes by its last tokens for 15 s, since promise 10 has it serve through short cuts |
 | K53 | a namesake gets a removed tenant's work | fixed | [bug](bugs/new-tenant-gets-a-removed-ones-work.md) |
 | K54 | a hostile worker claims a key | open | [test](../test/known/holes/worker_claims_others_key.py), [attempt](bugs/hostile-witnesses.md#what-is-left) |
@@ -69,13 +69,13 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K62 | a reused pid, and pinned pages | not settled | not checked |
 | K63 | a stranger learns a worker's name | fixed | [bug](bugs/revoked-token-is-served.md) |
 | K64 | a host named `public` | fixed | the changelog has the upgrade step |
-| K65 | starts wait for the lock on cgroups | open | [its test](../test/known/stalls/removed_cgroups_hold_up_starts.py) |
+| K65 | starts wait for the lock on cgroups | open | [its test](../test/known/stalls/removed_cgroups_hold_up_starts.py), [what was changed](bugs/idle-cgroups-hold-up-starts.md) |
 | K66 | the rollouts never passed | not settled | At 32 live, in 170 s, [17 of 25 gates pass](rollouts.md#two-gates-that-failed-for-the-set-up). No command erred, no verdict was wrong or missing, and nothing was lost on a live machine. It was not run larger |
-| K67 | a slow host starts late | open | [its test](../test/known/stalls/slow_host_starts_accepted_sandboxes_late.py) |
+| K67 | a slow host starts late | open | [its test](../test/starved/slow_host.py) |
 | K69 | a tenant gets 82% of its share | open | [test](../internal/scheduler/shares/known_swinging_hosts_are_shared_unfairly_test.go), [attempts](bugs/swinging-hosts-are-shared-unfairly.md) |
 | K70 | one tenant takes schedulers, bandwidth and the store | open | [test](../test/known/holes/tenant_fills_the_store_for_all.py), for the store only |
 | K71 | a repair forgets pauses and tenants | fixed | [bug](bugs/repaired-cell-runs-a-paused-run.md); `TestARunsCallsReachAddedAndRepairedCells` |
-| K72 | a new image waits for the store | open | [test](../test/known/images/new_image_waits_for_store.py) |
+| K72 | a new image waits for the store | mended | [collectors cache layers](collectors-cache-layers.md) |
 | K73 | an old run waits for the store | open | [sdk_old_run_waits_for_store](../test/known/clients/sdk_old_run_waits_for_store.py) |
 | K74 | full spools refuse creates | no fix exists | a disk is finite; [test](../test/known/clients/full_spool_refuses_creates.py) |
 | K76 | lists lag in a burst on slow links | open | [test](../test/known/leases/exits_in_a_burst_are_late_on_slow_link.py); admitting by bytes of news was not tried |
@@ -104,7 +104,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | W13 | a relay before the E2B proxy; slow links | not settled | both are still only in docs/e2b.md |
 | W15 | the test of moved replicas skipped some | fixed | `TestEveryReplicaMovesUnderALiveSandbox` requires every old replica to refuse |
 | W16 | two tests of eviction were loosened | not settled | both are still in the quiet step, and the program is as it was loosened |
-| W17 | no cluster stops beside a load | open | [the stall's test](../test/known/stalls/removed_cgroups_hold_up_starts.py). No scenario stops workers beside another cluster's load |
+| W17 | no cluster stops beside a load | open | [the stall's test](bugs/idle-cgroups-hold-up-starts.md). No scenario stops workers beside another cluster's load |
 | W18 | a failure in a worker's pause has only `frozen_s` | fixed | It is `unscorable`: `TestAnOutcomeSaysHowLongItWasFrozen`, test_frozen.py |
 | W19 | HumanEval's reruns are not counted | fixed | `test_nothing_is_run_again_for_any_cause_on_a_host_with_cores_to_spare`. The test that oversells still counts only losses. |
 | W20 | the judge asked for 80% | fixed | `test/independent/judge.py` asks for 90% |
@@ -199,7 +199,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | host lead 1 | steal, a freeze and `KillRun` together | not settled | not tried |
 | host lead 2 | `Enclose` holds up the lease | not settled | by reading it still does, but only before an incarnation's first sandbox, so a second fence costs time and loses none |
 | host lead 3 | a waiting start is forgotten after 3 s | does not happen | by reading: each publish counts a worker's stuck starts again (`Desk.Report`), and its own oldest start closes it (`longestWait`) |
-| host lead 4 | new workers make cgroups all at once | open | they still do (`stockUp`). It is the stall of [this test](../test/known/stalls/removed_cgroups_hold_up_starts.py) |
+| host lead 4 | new workers make cgroups all at once | fixed | [bug](bugs/idle-cgroups-hold-up-starts.md) |
 | host lead 5 | a quota for each slot after a wave of exits | not settled | not checked |
 | operator lead 1 | the sweep frees nothing after restarts | fixed | [bug](bugs/sweep-frees-nothing.md) |
 | operator lead 2 | a collector lists another cluster's images | fixed | by reading: every listing checks the store before and after (`inOneLook`) |

@@ -37,9 +37,55 @@ three times: simulated at the whole rate, real at a lower one, and real at the w
 Three non-authors [each found a form of it looser](replaced-tests.md#the-fault-suite-on-a-starved-host), and it never passed whole on a starved host. So the suite is as it was, and **fails on such a host**.
 
 Overloaded, that host also accepts some sandboxes that it starts late or loses, which is a bug on any host.
-[One cause is fixed](bugs/slow-host-starts-late.md), and the other has [a known test](../test/known/stalls/slow_host_starts_accepted_sandboxes_late.py).
+[One cause is fixed](bugs/slow-host-starts-late.md), and the other has [a known test](../test/starved/slow_host.py).
 
 ## The race detector
 
 It maps its shadow memory anew for each buffer over 64 KiB, and each page of that then interrupts every CPU. At its worst, a ledger's test appended 94 entries in 158 s.
 The Makefile raises that threshold. `TestOneReplica` then took 5.8 s in place of 10.4, and the machine had 52,000 such interrupts in place of 433,000, in one run each.
+
+## The fault suite, with a tenth stolen
+
+At `c4bde29f`, 29 scenarios of the fault suite failed, and two of the long one, on a host with 7 to 30% stolen. Those that we read had late starts, refusals or slow recoveries. Many helpers waited in `synchronize_rcu_expedited`.
+As a control, `659aba7e` had passed the whole suite on a quiet host, and on this one 24 of its steady scenarios failed. So the host probably explains it. We did not run an earlier build there, so turns for starts may have made a host that is being stolen from slower.
+
+## The convoy, and fewer cores
+
+The hypervisor steals in spells of 10 s to some minutes, whatever the guest does: one began under a load of nothing but sleeps and writes to pipes.
+In a spell, *slow-not-busy* fell to 300 starts a second with only 3 cores stolen, and 17 cores were in the kernel. A profile shows why. Each fork, exit, `wait` and `setpgid` takes
+`tasklist_lock`, whose waiters queue in order. A waiter that has spun for long halts its CPU, so each hand-over waits for the hypervisor to run that CPU again. The more CPUs can queue, the longer each waits, and the more of them halt.
+
+The same load with no faults (1,700 creates a second for 8 s, 16 workers of 400 slots), once each, in this order:
+
+| cores | stolen | accepted in each second | p99 to accepted, ms |
+|---|---|---|---|
+| 8 | 0.2 to 0.5 | all | 15 to 63 |
+| 32 | 3.6 to 5.7 | 1,038, 217, 0, 101, 980, 317, 89, 129 | 227 to 514 |
+| 12 | 2.3 to 3.3 | all | 28 to 99 |
+
+A round of 16 steady scenarios, of which 12 had failed in CI and 9 in a rerun on 32 cores, passed on 16 cores with 1.1 to 3.7 stolen, and on 12 with up to 2.8. It also passed on 32 cores between two spells.
+The first answer was to run both fault suites on 16 cores. [A non-author found that looser](replaced-tests.md#the-fault-suites-on-16-cores): a lone cluster had collapsed, and no test would meet that again. So the system was changed.
+
+A job takes the lock eight times, of which its helpers take seven. Cutting nine to eight could not cure a fivefold fall. **Helpers now keep to eight CPUs, and what they start has all.**
+One run of 1,700 creates a second had its processes' affinities changed from outside every 8 s, in the order of this table. Programs always had 32 CPUs. Each cell is the cores stolen, and the creates refused in 5 s.
+
+| helpers' CPUs | nodes' CPUs | first turn | second | third | fourth |
+|---|---|---|---|---|---|
+| 12 | 32 | 1.9: 0 | 1.8: 0 | 4.2: 0 | 4.3: 5,680 |
+| **8** | 32 | 1.2: 0 | 0.5: 0 | 4.6: 0 | 5.6: 218, while it recovered from the row above |
+| 12 | the same 12 | 3.2: 30 | 0.5: 0 | 2.1: 248 | 2.1: 0 |
+| 32 | 32 | 3.1: 6,050 | 0.4: 0 | 3.1: 0, with a p99 of 860 ms | 2.6: 8,467 |
+
+With four CPUs the load fell to a quarter in one run with 7.9 cores stolen, beside other work. On another machine, with at most 1.1 stolen, no row refused any, and helpers on eight took 0.5 cores more of the kernel's time than on 32.
+
+**What it costs.** On a quiet machine of 32 cores, three turns of 10 s each. Offered 5,500 a second with no image, it started 5,002, 4,698 and 4,762, against 3,661, 5,466 and 5,462 before: 13% less at the median, since eight CPUs are then full.
+The old build's worst turn was the one with most stolen. Offered 1,400 in images it started 1,394 each time, against 1,237, 1,391 and 1,394. We took a lower peak for one that does not collapse. Less CPU in the helper for each start, now about 1.7 ms, would win it back.
+
+**The suite is as it was.** Two more forms were tried. With only the side-by-side scenarios on 16 cores, those cores were full, and 14 failed beside the models and the linter, with 1 to 5 cores stolen.
+The last ran eight at once there, and then the sixteen shortest together on all cores, which were allowed to refuse. [Two non-authors](replaced-tests.md#the-fault-suites-on-16-cores) found those forms looser, and nobody had shown the first form wrong.
+So the last is only [a patch](tried/fault-suite-on-fewer-cores.patch), which never ran, and needs a guard against an empty wave.
+
+**The mend has a limit.** In a spell when over half of the time that the guest asked for was stolen, *slow-not-busy* still failed, with 525 starts late.
+And at `6160a7ff` 17 steady scenarios failed, nearly all for refusals, while 3 to 9 cores were stolen beside the simulation. The later rounds, with next to none stolen, passed. *slow-not-busy* refused 9 creates of 56,480, in seconds when 3 cores were stolen, and so failed too.
+
+Wrong guesses: the turns for starts; 5,473 cgroups that an earlier failure had left; one scenario that stalls the others; and a quota on the machine's CPU. Pinning each scenario to two cores, above, had failed because all 32 were still in use.

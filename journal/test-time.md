@@ -23,3 +23,10 @@
 **Wrong guesses.** That idle clusters cost nothing: one that is idle with 15,000 cgroups slows every new cgroup. And that a wave's clusters could stop together: their workers were killed before they had removed their cgroups.
 
 **What is left.** The scenarios are 60% of the time, and share one kernel's locks. A guest kernel for each wave would do it, but nested virtualization did not boot here. `raftlog/core` could be split, or lose the race detector, since it has no goroutines to race.
+
+## The runtime's package
+
+It took 308 s on 28 cores, where it had taken 126. On 4 cores, with 14,400 sandboxes in `TestLeaksNothing`, it takes about as long, and its serial tests are that one, 45 s, and the contract under gVisor, 43 s.
+The test of leaks runs about 700 sandboxes a second and leaves most of the CPU idle, so its 100,000 must be about half of the 308 s. It is no slower than it was: with 8,000 it took 23 and 26 s, against 36 and 21.
+It needed only a process of its own, so it now runs beside the other tests. **That gained nothing that shows**: the package then took 305 s in `make test`, with a few more tests and 4% stolen.
+We infer that it is slower among them, and is still the last to end. More than 12 sandboxes at once would shorten it, but would be another test. Why the package once took 126 s is not known.

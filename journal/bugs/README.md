@@ -97,6 +97,7 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [elections-outlast-a-lease](elections-outlast-a-lease.md) | An election on slow disks or links outlasted a lease |
 | [empty-ledger-founds-a-cell](empty-ledger-founds-a-cell.md) | Empty ledger directories founded an empty cell |
 | [empty-marks-keep-lost-results-waiting](empty-marks-keep-lost-results-waiting.md) | Empty marks kept lost results waiting |
+| [replaced-process-counts-again](replaced-process-counts-again.md) | A replaced ledger process counted again after its peers rebooted |
 | [empty-replica-passes-on-foreign-tenures](empty-replica-passes-on-foreign-tenures.md) | A replica on an empty disk passed on another founding's tenures |
 | [end-of-an-upload-is-lost](end-of-an-upload-is-lost.md) | The end of an upload was lost to a drain or a slow peer |
 | [ended-program-is-evicted](ended-program-is-evicted.md) | A program that had ended was evicted |
@@ -167,6 +168,7 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [kill-waits-for-the-store](kill-waits-for-the-store.md) | A kill, KillRun and the fence waited for the store |
 | [killed-run-wakes-on-a-slow-link](killed-run-wakes-on-a-slow-link.md) | A paused run that was killed could wake on a slow link |
 | [killed-sandbox-runs-later](killed-sandbox-runs-later.md) | A program began seconds after its kill was answered |
+| [killed-while-its-init-is-made](killed-while-its-init-is-made.md) | A sandbox that was killed while its init was being made could still run |
 | [labels-outgrow-ledger](labels-outgrow-ledger.md) | Labels took a replica past its documented memory |
 | [large-attribute-refuses-a-snapshot](large-attribute-refuses-a-snapshot.md) | A large attribute makes a snapshot fail (open) |
 | [large-directory-never-converts](large-directory-never-converts.md) | An image with one large directory got 429 for ever |
@@ -181,7 +183,7 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [late-host-refuses-on-slow-links](late-host-refuses-on-slow-links.md) | On slow links, a host that was briefly late caused refusals |
 | [late-kill-after-a-repair](late-kill-after-a-repair.md) | After a repair, a late attempt of a kill hit the run's later sandboxes |
 | [late-removal-undoes-a-pull](late-removal-undoes-a-pull.md) | A late copy of a removal undid a later pull or build |
-| [late-tombstone-loses-a-stored-snapshot](late-tombstone-loses-a-stored-snapshot.md) | A late tombstone loses a snapshot that has read stored (open) |
+| [late-tombstone-loses-a-stored-snapshot](late-tombstone-loses-a-stored-snapshot.md) | A late tombstone loses a snapshot that has read stored |
 | [late-worker-loses-a-timeout](late-worker-loses-a-timeout.md) | With stolen CPU, endless and sound programs were `lost` at their deadlines |
 | [leaders-retention-rules-the-cell](leaders-retention-rules-the-cell.md) | One replica's retention flag ruled the cell once it led |
 | [lean-kill-spares-descendants](lean-kill-spares-descendants.md) | A kill spared a lean command's descendants |
@@ -310,6 +312,7 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [resume-with-new-token](resume-with-new-token.md) | A trainer that resumed with another token ran finished jobs again |
 | [resumed-ledger-machine-forgets](resumed-ledger-machine-forgets.md) | A ledger machine that was resumed from a snapshot forgot what it had confirmed |
 | [retry-answered-after-its-deadline](retry-answered-after-its-deadline.md) | A retried create was answered after its deadline |
+| [retry-is-refused-just-before-a-verdict](retry-is-refused-just-before-a-verdict.md) | A retry got 503 just before its sandbox's verdict |
 | [retry-near-expiry](retry-near-expiry.md) | A retry near its key's expiry ran the key again |
 | [reused-call-number-crashes-worker](reused-call-number-crashes-worker.md) | A reused call number crashed a worker |
 | [reused-key-gets-expired-id](reused-key-gets-expired-id.md) | A reused key got its expired ID |
@@ -350,6 +353,7 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [slow-host-blames-a-file-call-on-the-sandbox](slow-host-blames-a-file-call-on-the-sandbox.md) | A file call that the platform held up was blamed on the sandbox |
 | [slow-host-drops-last-output](slow-host-drops-last-output.md) | A slow host dropped a command's last output |
 | [slow-host-starts-late](slow-host-starts-late.md) | A slow host accepted sandboxes that it started late |
+| [slow-image-server](slow-image-server.md) | A grader timed out while the server of images was slow |
 | [slow-image-holds-back-a-stream](slow-image-holds-back-a-stream.md) | A slow registry held back a whole stream |
 | [slow-ledger-disks-refuse-lists](slow-ledger-disks-refuse-lists.md) | Slow ledger disks made `List` give 503 |
 | [slow-ledger-gets-nine-times-the-calls](slow-ledger-gets-nine-times-the-calls.md) | A ledger that fell behind once lost its cell |
@@ -369,6 +373,7 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [snapshots-with-a-store-for-each-cell](snapshots-with-a-store-for-each-cell.md) | Snapshots were lost, or not listed, with a store for each cell |
 | [socket-options-take-host-memory](socket-options-take-host-memory.md) | A sandbox took the host's memory with socket options |
 | [source-of-copy-is-dressed](source-of-copy-is-dressed.md) | `COPY --from` dropped and added files |
+| [spare-init-meets-the-last-one](spare-init-meets-the-last-one.md) | A spare init was thrown away if the last one was still leaving |
 | [spliced-pages-starve-neighbour](spliced-pages-starve-neighbour.md) | A sandbox made its neighbour read `out_of_memory`, with `splice` |
 | [stage-forgets-args](stage-forgets-args.md) | A stage forgot its parent's ARGs |
 | [stale-view-gives-final-refusal](stale-view-gives-final-refusal.md) | A scheduler with a stale view gave a final 400 |
@@ -384,7 +389,7 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [stdin-dropped](stdin-dropped.md) | Input was dropped or doubled |
 | [stdin-is-kept-beyond-the-memory-limit](stdin-is-kept-beyond-the-memory-limit.md) | A sandbox keeps its stdin beyond its memory limit (open) |
 | [stolen-cpu-reads-timeout](stolen-cpu-reads-timeout.md) | Time that a hypervisor stole counted against a timeout |
-| [stop-interrupts-a-threaded-splice](stop-interrupts-a-threaded-splice.md) | A stop interrupts a threaded program's `splice` |
+| [stop-interrupts-a-threaded-splice](stop-interrupts-a-threaded-splice.md) | A stop interrupted a threaded program's `splice` |
 | [stopped-cpu-reads-timeout](stopped-cpu-reads-timeout.md) | A sound program read `timeout` while a hypervisor stole 40% of the CPU |
 | [stopped-scheduler-is-scored](stopped-scheduler-is-scored.md) | A scheduler's restart was scored against programs (open for a scheduler that dies) |
 | [stopped-scheduler-kills-commands](stopped-scheduler-kills-commands.md) | A scheduler that was stopped killed the commands that had no key |

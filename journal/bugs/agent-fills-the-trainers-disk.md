@@ -10,4 +10,4 @@
 Leaving out the large files after a failure was weighed and not built: a verifier that needs one would then score a right solution as wrong.
 A fix needs a limit on a task's logs that is known before the trial, which Harbor's tasks do not have.
 
-**Test.** [`sdk_agent_fills_the_trainers_disk`](../../test/known/clients/sdk_agent_fills_the_trainers_disk.py), which is expected to fail.
+**Mended since:** see [the journal](../adapters-as-docker.md#the-trainers-disk). Its tests are in `sdk/python/tests/test_trial.py`.

@@ -1,6 +1,6 @@
 # Crossed cuts hold commands up
 
-**Open.** No fix was tried.
+**Mended.**
 
 **Found by** a model that tested the clients. Script: `sdk_crossed_cuts_hold_commands`.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Both clients [shun a scheduler](commands-wait-on-a-deaf-scheduler.md) for all sandboxes, and then have no other with which to compare the last.
 
-**What a fix needs.** A choice of scheduler for each sandbox, also within the SDK's batches of commands, and a way to move only that sandbox's open calls.
+**What a fix needed.** A choice of scheduler for each sandbox, also within the SDK's batches of commands, and a way to move only that sandbox's open calls.
 
-**Test.** [`sdk_crossed_cuts_hold_commands`](../../test/known/clients/sdk_crossed_cuts_hold_commands.py), which is expected to fail.
+**Test.** `test_calls_go_on_when_each_scheduler_is_cut_from_another_worker`. It was [mended later](../leaving-a-scheduler.md#each-scheduler-is-cut-from-another-worker).

@@ -19,3 +19,5 @@ The scenario *rolling-restart* gives all of its nodes 66 s of load, so it would 
 The independent judge's D37 requires a drain to end within 60 s of its last sandbox's end, which is the very moment at which the output expires.
 An acknowledgement from the client would not do either. The protocol has none, the judge's plain HTTP would send none, and a second reading by another process, as by a trainer that takes over, would still get 409.
 What is left is to hand the output to another node.
+
+**Mended** by waiting the whole minute, once [upgrades](../upgrades-in-place.md) no longer needed a restart. `--drain-timeout` and a notice still bound it. Both checks [were replaced](../replaced-tests.md#a-drain-keeps-commands-output-for-the-whole-minute).

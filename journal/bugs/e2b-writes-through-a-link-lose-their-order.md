@@ -8,4 +8,4 @@
 
 **Fix.** None was built. Writing them in turn would mend it, but costs a round trip for each file, so on a slow link a call with many files could pass the SDKs' timeout.
 
-**Test.** [`sdk_e2b_writes_through_a_link_lose_their_order`](../../test/known/clients/sdk_e2b_writes_through_a_link_lose_their_order.py), which is expected to fail.
+**Mended since:** the files are written in turn. `test_writes_through_a_link_keep_their_order` tests it.

@@ -12,4 +12,6 @@
 
 **Cost.** Such a worker's other work goes first too.
 
+**Replaced** by [a share of the CPU for workers](../host-cpu-shares.md).
+
 **Not shown.** The script needs a whole machine, and was not run again. Nothing yet bounds how many sandboxes are taken apart at once, and every worker still measures its host each second.

@@ -14,11 +14,7 @@
 
 **What lost.** To put kills in the notes. Those are a second behind, and a thousand runs can be killed in that time.
 
-## With no `began_us` (partly open)
+## With no `began_us`
 
-**How it showed.** A model that checked clients' records sent such a copy after one of two cells was rebuilt, and it killed that cell's later sandboxes (`keyed_kill_comes_again_after_a_rebuild`).
-
-**Fix.** If another cell remembers the call, its place in the order stands for `began_us` in a repaired cell that lacks it: `TestACopyOfAKillSparesACellThatHasBeenRepairedSince`.
-To skip that cell and answer 200 lost, since a cell's clock stops while it is down, so a kill from after the repair can look older.
-
-**What remains.** If no cell remembers it, the copy looks like a new call: `undated_kill_comes_again_after_a_rebuild`, which is expected to fail.
+A model that checked clients' records sent such a copy after one of two cells was rebuilt, and it killed that cell's later sandboxes. At first another cell's memory of the call stood for its date, which failed once every cell had been repaired.
+A kill that has a key is now [refused without a date](../dated-kills.md).

@@ -1,6 +1,6 @@
-# A late tombstone loses a snapshot that has read stored (open)
+# A late tombstone loses a snapshot that has read stored
 
-**Found by** the model that [made `lost` final](../snapshots.md#making-lost-final). `late_tombstone_loses_a_stored_snapshot` shows it, and is expected to fail. It has not been seen on a cluster.
+**Found by** the model that [made `lost` final](../snapshots.md#making-lost-final). It has not been seen on a cluster.
 
 **How it shows.** A snapshot's record arrives after its worker is lost, just as a collector is writing its tombstone. The store holds that write until the doubt has lapsed. The snapshot reads `stored`, and then `lost`.
 
@@ -8,3 +8,5 @@
 
 **Weighed, and not built.** A doubt that never lapses gives 503 for ever if its collector dies. To bury whatever has a lapsed doubt would lose snapshots that had read `stored` before it.
 Sweeps now [leave the snapshot's objects for 7 days](unfinished-copy-of-store-loses-snapshots.md), so an operator can bring it back.
+
+**Mend.** [A conditional write](../snapshot-fates.md) now settles it: `TestAWriteThatTheStoreHoldsUpChangesNoSnapshotsState`.

@@ -1,6 +1,6 @@
 # NeMo Gym's SWE agent gives a lost sandbox a reward of 0
 
-**No fix exists in a provider.**
+**No fix exists in a provider.** [A subclass of the agent](../adapters-as-docker.md#what-is-not-scored) has since mended it.
 
 **Found by** a model that read NeMo Gym 0.4.0. It has no script, since that agent needs Ray and a model's server.
 

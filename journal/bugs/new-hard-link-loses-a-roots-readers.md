@@ -10,3 +10,5 @@
 A real change would then be blamed on the program, which is worse than a loss. To tell them apart takes each file's earlier state, which the worker does not have.
 
 **Test.** [The known test](../../test/known/host/new_hard_link_loses_a_roots_readers.py).
+
+**Weighed again.** A table of each file's mode, owner, size, time and count of links would tell them apart. It takes a `stat` of every file of every root at each worker's start, since after the link it is too late. That was not built: the sandbox is only rerun, and none gets a wrong score.

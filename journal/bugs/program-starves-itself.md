@@ -31,5 +31,7 @@ Now that first look clears the earlier intervals too. Threads whose times fit on
 **That still missed a pool with several tasks at a time**, as a model that tested the clients found (`starved_pool_with_two_tasks_is_scored`). Three runnable threads on two CPUs divided the stall by three.
 Threads whose times fit one after another are now doubted only if over half of them are runnable. The same test has that case.
 
-**That is still open in part.** The script scored 4 failures of 24 before that change, and 2 of 40 after it, whose `stalled_s` were 5.5 and 3.8 of 12 s. Neither was traced.
-[`starved_pool_with_two_tasks_is_scored`](../../test/known/verdicts/starved_pool_with_two_tasks_is_scored.py) is expected to fail.
+**That left a part open.** The script scored 4 failures of 24 before that change, and 2 of 40 after it. We guessed that it sat on the threshold, and moved that from a third to a quarter.
+It still scored 1 of 24, with 3.2 s counted of 5.0. A log of each look showed why. The estimate adds the two tasks' waits, so it is nearly all of the time, and the check on it then believes only the looks that find a thread runnable.
+That is 13 tosses of a coin. Now a look that finds the pool asleep counts the surest part, with as many threads awake together as earlier looks found, and that part has a check of its own.
+The least that was surely counted of 24 jobs is then 4.7 s, against a threshold of 3.5. The margin stays. `TestAPoolWithTwoTasksIsStarvedThoughMostLooksFindItAsleep` has the case.

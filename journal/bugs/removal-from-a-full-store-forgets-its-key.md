@@ -14,4 +14,4 @@
 
 **Cost.** Up to 65,536 records in a collector's memory. Beyond that, keyed changes get 503.
 
-**Left** (`late_removal_outlasts_its_collector`). A collector has no disk, so the key dies with it while the store takes no writes. Other collectors do not know it meanwhile.
+**Left,** until [removals got a date](../snapshot-fates.md#the-removal). A collector has no disk, so the key dies with it while the store takes no writes. Other collectors do not know it meanwhile.

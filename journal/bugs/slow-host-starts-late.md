@@ -6,7 +6,7 @@
 
 **Cause.** Candidates that wait for slow witnesses did not count against a slow host, and all won at once. Also, a host is taken to start 32 sandboxes for each core in a burst, until it has been seen to be slow.
 
-**Fix.** Only the first is fixed. For 30 s after it was slow, a host lets no more candidates wait than it has lately started in 1.5 s. **The second is open**, and is what the script shows.
+**Fix.** Only the first is fixed. For 30 s after it was slow, a host lets no more candidates wait than it has lately started in 1.5 s. The second, which the script showed, [was mended later](../host-cpu-shares.md#bursts).
 
 **Tests.** `TestASlowHostTakesNoMoreCandidatesThanItCouldStartInTime`, in whose model the longest wait was 8.3 s. The real case was not run again.
 

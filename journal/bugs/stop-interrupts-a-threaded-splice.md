@@ -6,6 +6,7 @@
 
 **Cause.** A broker carries the call out. It cannot tell which thread the kernel chose for a signal, and if it asked the wrong one to restart, the program would see errno 512.
 
-**Not fixed.** Nothing more was tried. A program that repeats a call after `EINTR`, as Python's and Go's libraries do, is not affected.
+**Mend.** For a stop it can tell. `complete_signal` prefers the thread that the signal names, which for a process is its first, unless that blocks it. So the broker restarts a first thread's call at once if a stop is pending. Another thread is never chosen while the first can be.
+A signal with a handler still gives `EINTR`, even under `SA_RESTART`. SIGCHLD names the thread that forked, so the same rule would be wrong for it.
 
-**Test.** [The known test](../../test/known/verdicts/stop_interrupts_a_threaded_splice.py).
+**Test.** `TestASpliceGoesOnAfterAStopOfItsProcess`.

@@ -13,7 +13,7 @@ learns that it has been replaced exits (`raftlog/core/tenure.go`).
 
 **Cost.** Half a round trip more at each start, and about 20 bytes a replica in each pulse, before compression.
 
-**What is left.** Tenures are not on disk. If every other replica reboots and then reaches only the old process, that one counts again, until any of them hears of the new one.
+**What was left.** Tenures were not on disk, until [a later mend](replaced-process-counts-again.md).
 
 **A non-author's attack.** 600 seeds of `TestFaults` with more faults found nothing: clocks that step by up to an hour at a restart, crash loops, a kill of every process, a full `/dev/shm`,
 a copy of the disk under 100 ms old, and a replica that moves away and back with its watermark, on three and five replicas.
