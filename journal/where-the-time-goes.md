@@ -88,3 +88,8 @@ Each of those pairs shares its three machines of ledgers and witnesses. That poi
 The levers that remain are to move a seat off a slow machine, to keep witnesses off the ledgers' machines, and to take a round trip out of the claim.
 
 CPU is still 5.6 times the floor in the launch. The cancellation takes 3.4 ms of the workers' machines' CPU for a kill, with the observers' work, against 0.2. It is now the only phase in which machines are busy.
+
+## The third run
+
+**The question.** With [each role on machines of its own, and earlier hedges](tail-of-accept.md), two cells had a p99 of 76 ms to accepted. Does the full size stay under 100 ms, with 24 cells and its worst machines?
+And does it start 95% of every second as six machines die at the peak? Two cells lose no seat and leader at once, and have no fleet that is 98% full.
