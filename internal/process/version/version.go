@@ -7,7 +7,7 @@ import (
 )
 
 // Number is also that of the Python SDK and the Helm chart, and the latest in CHANGELOG.md.
-const Number = "0.4.0"
+const Number = "0.5.0"
 
 // Commit returns the commit that a binary was built from, with "+changes" if its tree had any.
 func Commit(info *debug.BuildInfo) string {
