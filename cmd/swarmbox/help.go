@@ -10,7 +10,7 @@ import (
 // helpGroups is the order of the commands in help. One that is not named here is listed last.
 var helpGroups = []struct{ title, commands string }{
 	{"Get started:", "demo up"},
-	{"Use sandboxes:", "run exec attach signal logs stats inspect history cp forward proxy status ls results kill stop pull build images snapshot snapshots fork"},
+	{"Use sandboxes:", "run exec attach signal logs stats inspect history cp forward proxy status ls results kill stop pause resume set-network pull build images snapshot snapshots fork"},
 	{"Operate a cluster:", "init nodes ready drain cell tenant accept-key-loss fleet credentials"},
 	{"Run one node:", "scheduler worker ledger collector"},
 	{"Measure and check:", "bench check"},
