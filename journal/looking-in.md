@@ -71,3 +71,34 @@ Under a load of 90 the sandbox's rates fell by half again, before and after, and
 **What stands in the way.** The two switches of a seccomp notification alone cost nginx a quarter, as the last row shows. So no broker reaches the aim for small files.
 One waiting thread in place of two would save 1.5 µs. Letting the kernel go on for a caller with one thread might save 7 more, but needs proof that nothing shares its descriptors or can set `O_DIRECT`.
 Only a decision inside the kernel avoids the switches. BPF could refuse a call there, but cannot turn it into a copy, which nginx needs for an image's files.
+
+## The walk at 0.5.0
+
+A model that had written none of the code or the pages followed the README, first-job.md, agents.md, moving.md and debugging.md, outside the checkout, from the output of `make release`.
+It had four cores of a busy machine, and no internet. So the cluster ran in a network namespace with only loopback, and a registry there stood in for Docker Hub as a mirror, with the tests' Debian as `debian:12`.
+**Docker Hub, `git clone` and the git URL for pip were not tried.** Each step was timed once, and the times leave out reading.
+
+| step | s |
+|---|---|
+| unpack the release, make a virtual environment, install Harbor and the wheel from a nearby cache | 77 |
+| `swarmbox up`, until ready | 1.8 |
+| the first `run --image debian:12`, of 69 MiB | 3.4 |
+| `harbor run`, to a mean reward of 1 | 2.2 |
+| the README's example from a Dockerfile to eight rewards | 4.9 |
+
+It then planted two faults in the task's solution. It knew them, so this shows only that the pages lead to the evidence.
+
+| planted | `swarmbox history` said | the cause was in |
+|---|---|---|
+| a misspelt command | `completed, code 127`, at the fourth of 16 commands | Harbor's `agent/oracle.txt`, which no page named |
+| 900 MiB under a limit of 512 | `out_of_memory, code 137, ... 511 MiB` | that line |
+
+| what it found | outcome |
+|---|---|
+| The release had the README, and none of the pages that it links to. | It now has `docs` and `examples`. Links from those into the source and the journal still need a checkout. |
+| first-job.md gave no commands for installing a release. | Added. |
+| The page's way to find a trial, `ls --run`, is empty 15 minutes later, which is when most people would look. | debugging.md says to use `results --run`. `history` already searched the feeds, as a cluster with a retention of 5 s showed. |
+| The first example of agents.md ran pytest, which the default root may lack. | It needs only Python now. |
+| `pause`, `resume` and `set-network` were listed in the help beside `completion`. | They are with the other calls on sandboxes. |
+| `swarmbox kill ID` prints a status that still says `running`, since it does not wait for the exit. | Left. |
+| Only two of a trial's 16 commands are the task's. The rest move Harbor's files or prepare for that. | Left. |
