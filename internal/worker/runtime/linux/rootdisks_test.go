@@ -39,7 +39,6 @@ func letGo(t *testing.T, s *runtimetest.Sandbox) *apiv1.Result {
 	return s.Wait()
 }
 
-// It is not parallel, since other tests fail loop devices too.
 func TestAFailedReadOfARootLosesOnlyTheSandboxesThatNeededIt(t *testing.T) {
 	needTracing(t)
 	root, disk := rootOnDisk(t)

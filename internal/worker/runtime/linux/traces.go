@@ -78,8 +78,6 @@ type traces struct {
 	disk, image *tracing.Watch // nil unless it has an image
 	volumes     *tracing.Watch // nil unless its group has any
 	rootDir     string         // empty if it has only an image
-	// anyLoop says that its root may be on a loop device. Otherwise it reads only its container's, which are watched one by one.
-	anyLoop bool
 	// last is the account's last reading. A command's exit can be read after its sandbox has ended.
 	last tracing.HostFaults
 }
@@ -87,9 +85,7 @@ type traces struct {
 func (t *traces) begin(e *enclosure, key tracing.Key, memoryBytes int64, c *container.Container, root string) (err error) {
 	if c == nil || c.Image == nil || root != "" {
 		t.rootDir = e.rootDirs[root]
-		t.anyLoop = c == nil || rootfs.IsOnLoopDevice(t.rootDir)
 	}
-	t.anyLoop = t.anyLoop || c.HasLayers()
 	t.account, err = e.tracer.OpenAccount(key, memoryBytes)
 	if err != nil || c == nil {
 		return err
@@ -109,7 +105,7 @@ func (t *traces) check() error {
 	switch faults := t.account.HostFaults(); {
 	case faults.Signalled:
 		return errors.New("a program of its host signalled one of its processes")
-	case faults.BadDisk || faults.BadLoopDevice && t.anyLoop:
+	case faults.BadDisk:
 		return errors.New("a disk that it has read from has failed a read")
 	case t.rootDir != "" && rootfs.HasShutDown(t.rootDir):
 		return errors.New("the filesystem of its root has shut down")

@@ -43,9 +43,3 @@ func HasShutDown(dir string) bool {
 	_, err := unix.Getxattr(dir, "user.swarmbox", nil)
 	return err == unix.EIO
 }
-
-func IsOnLoopDevice(dir string) bool {
-	const loopMajor = 7
-	var stat unix.Stat_t
-	return unix.Stat(dir, &stat) != nil || unix.Major(stat.Dev) == loopMajor
-}

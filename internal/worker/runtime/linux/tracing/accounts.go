@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 	"unsafe"
@@ -25,8 +26,10 @@ const (
 	maxAccounts, maxCallers = 1 << 18, 1 << 12
 	// maxStopped is how many stopped processes are remembered. Beyond it, a sandbox seems stopped for good.
 	maxStopped = 1 << 16
-	// diskClasses is how many classes disks are hashed to. The upper half are for loop devices.
-	diskClasses = 64
+	// maxDisksRead is how many disks an account names. A fork reads up to 7, and a volume counts beside each of its disks.
+	maxDisksRead = 32
+	// maxFailedDisks is how many disks are remembered to have failed a read. Beyond it, those that failed longest ago are forgotten.
+	maxFailedDisks = 1 << 16
 )
 
 // An account is one sandbox's entry in the map of accounts.
@@ -41,18 +44,18 @@ type account struct {
 
 	lockWaitsNs, lastLockWaitEndNs, lockSpinsNs int64
 
-	disksRead uint64 // a bit for each class
+	disksRead [maxDisksRead + 1]Key // filled in order; the last is anyDisk once the others are not enough
 
 	alarms, lateFailures int64
 	failed               failedPids
 	ended                EndedTimes
 }
 
-// failedReads counts them for each class of disks.
-type failedReads [diskClasses]uint64
+// A disk's Key is the address of its gendisk. anyDisk is no address, and stands for every disk of the host.
+const anyDisk = 1
 
 type hostTracer struct {
-	accounts, failedReads int // maps; the second has one entry, under the zero Key
+	accounts, failedReads int // maps; the second has the time of each disk's last failed read
 	sleepers, rings       int // maps: see wakeups.go
 	tallies               int // a map: see runnable.go
 	links                 links
@@ -70,7 +73,7 @@ func openHostTracer(kernel layout, sandboxes Sandboxes, hostDir string) (*hostTr
 		return nil, err
 	}
 	// The number changes with the programs, so that a worker never takes another version's.
-	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-46-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-47-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +116,7 @@ func newHostTracer(kernel layout, sandboxes Sandboxes) (*hostTracer, error) {
 	defer unix.Close(callers)
 	stopped, stoppedErr := newMap(unix.BPF_MAP_TYPE_LRU_HASH, countBytes, maxStopped, 0)
 	defer unix.Close(stopped)
-	failures, failuresErr := newMap(unix.BPF_MAP_TYPE_HASH, int(unsafe.Sizeof(failedReads{})), 1, 0)
+	failures, failuresErr := newMap(unix.BPF_MAP_TYPE_LRU_HASH, countBytes, maxFailedDisks, 0)
 	accounts, err := newMap(unix.BPF_MAP_TYPE_HASH, int(unsafe.Sizeof(account{})), maxAccounts, unix.BPF_F_NO_PREALLOC)
 	sleepers, sleepersErr := newMap(unix.BPF_MAP_TYPE_HASH, keyBytes, maxAccounts, unix.BPF_F_NO_PREALLOC)
 	rings, ringsErr := newMapOfRings()
@@ -122,7 +125,6 @@ func newHostTracer(kernel layout, sandboxes Sandboxes) (*hostTracer, error) {
 	m.tallies, stallsErr = m.links.attachForStalls(kernel)
 	if err = errors.Join(stallsErr, samplesErr, callersErr, stoppedErr, failuresErr, sleepersErr, ringsErr, err); err == nil {
 		err = errors.Join(
-			element(failures, unix.BPF_MAP_UPDATE_ELEM, Key{}, &failedReads{}),
 			allocations{kernel: kernel, sandboxes: sandboxes, samples: samples, untracedCallers: callers, accounts: accounts}.attach(&m.links),
 			m.links.attach("signal_generate", countSignals(kernel, sandboxes, accounts, stopped)),
 			m.links.attach("signal_generate", endStopsOfTheDead(kernel, sandboxes, accounts, stopped)),
@@ -136,8 +138,8 @@ func newHostTracer(kernel layout, sandboxes Sandboxes) (*hostTracer, error) {
 			m.links.attach("sched_wakeup", reportWakeup(kernel, sandboxes, sleepers, rings)),
 			m.links.attach("sched_process_exec", reportWakeup(kernel, sandboxes, sleepers, rings)),
 			m.links.attach("block_bio_queue", noteDisksRead(kernel, sandboxes, accounts)),
-			m.links.attach("block_rq_error", countFailedReadRequests(kernel, failures)),
-			m.links.attach("block_bio_complete", countFailedReadBios(kernel, failures)))
+			m.links.attach("block_rq_error", noteFailedReadRequests(kernel, failures)),
+			m.links.attach("block_bio_complete", noteFailedReadBios(kernel, failures)))
 	}
 	if err != nil {
 		m.close()
@@ -193,10 +195,10 @@ func (m *hostTracer) close() {
 
 // An Account is what the kernel counts for one sandbox. A nil Account counts nothing.
 type Account struct {
-	host         *hostTracer
-	key          Key
-	failedBefore failedReads
-	holds        holdSpells
+	host     *hostTracer
+	key      Key
+	openedNs int64
+	holds    holdSpells
 }
 
 // OpenAccount begins a new account for a sandbox that has so much memory. The caller must call End.
@@ -204,12 +206,8 @@ func (t *Tracer) OpenAccount(key Key, memoryBytes int64) (*Account, error) {
 	if t == nil {
 		return nil, nil
 	}
-	a, fresh := &Account{host: t.host, key: key}, account{maxBytes: memoryBytes + memoryBytes/marginFraction + marginBytes}
-	err := element(t.host.failedReads, unix.BPF_MAP_LOOKUP_ELEM, Key{}, &a.failedBefore)
-	if err == nil {
-		err = element(t.host.accounts, unix.BPF_MAP_UPDATE_ELEM, key, &fresh)
-	}
-	if err != nil {
+	a, fresh := &Account{host: t.host, key: key, openedNs: nowNs()}, account{maxBytes: memoryBytes + memoryBytes/marginFraction + marginBytes}
+	if err := element(t.host.accounts, unix.BPF_MAP_UPDATE_ELEM, key, &fresh); err != nil {
 		return nil, fmt.Errorf("trace the sandbox: %w", err)
 	}
 	return a, nil
@@ -229,8 +227,8 @@ func (a *Account) Kills() int64 { return a.read().kills }
 type HostFaults struct {
 	// Signalled says that a program of the host has sent one of its processes a signal other than SIGSTOP and SIGCONT.
 	Signalled bool
-	// BadDisk and BadLoopDevice say that it has read from a disk that has failed a read in its life, or from one of the same class.
-	BadDisk, BadLoopDevice bool
+	// BadDisk says that it has read from a disk that has failed a read in its life.
+	BadDisk bool
 	// LongestStop and AllStops measure the spells in which a program of the host had any of its processes stopped.
 	LongestStop, AllStops time.Duration
 	// Alarms grows with each of the signals by which it may have given up on a part of itself, as it would after a delay.
@@ -256,17 +254,13 @@ func (a *Account) HostFaults() HostFaults {
 	}
 	spell := a.holds.note(now, readNs)
 	faults.LongestStop, faults.AllStops = max(faults.LongestStop, a.holds.longest, spell), faults.AllStops+a.holds.all+spell
-	if now.disksRead != 0 {
-		var failed failedReads
-		_ = element(a.host.failedReads, unix.BPF_MAP_LOOKUP_ELEM, Key{}, &failed) // it is always there
-		for class := range failed {
-			if now.disksRead>>class&1 == 1 && failed[class] != a.failedBefore[class] {
-				isLoop := class >= diskClasses/2
-				faults.BadDisk, faults.BadLoopDevice = faults.BadDisk || !isLoop, faults.BadLoopDevice || isLoop
-			}
-		}
-	}
+	faults.BadDisk = slices.ContainsFunc(now.disksRead[:], a.hasFailedARead)
 	return faults
+}
+
+func (a *Account) hasFailedARead(disk Key) bool {
+	var failedNs int64
+	return disk != Key{} && element(a.host.failedReads, unix.BPF_MAP_LOOKUP_ELEM, disk, &failedNs) == nil && failedNs >= a.openedNs
 }
 
 // sinceNs takes a time that a program has noted.

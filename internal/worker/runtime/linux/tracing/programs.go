@@ -268,28 +268,36 @@ func (p *program) diskOfRequest() {
 // noteDisksRead runs as block_bio_queue(bio), in the process that reads. A volume passes the read to its disks there too.
 // A process that waits for a page which another is reading asks for it again if that read fails, so it is seen as well.
 func noteDisksRead(kernel layout, sandboxes Sandboxes, accounts int) *program {
-	const bio = 0
+	const bio, disk = 0, 8 // an argument, and a register
 	p := newProgram(kernel)
 	p.endUnlessBioReads(bio)
 	p.keepKeyOf(sandboxes, func() { p.call(helperCurrentTask) })
 	p.findAccount(accounts)
-	p.classOf(func() { p.diskOfBio(bio) })
-	p.emit(set, first, 0, 0, 1)
-	p.emit(unix.BPF_ALU64|unix.BPF_LSH|unix.BPF_X, first, value, 0, 0)
-	p.emit(atomicAdd, entry, first, disksReadField, unix.BPF_OR) // that operation, in place of adding
+	p.diskOfBio(bio)
+	p.emit(move, disk, value, 0, 0)
+	for place := range int16(maxDisksRead + 1) {
+		if place == maxDisksRead {
+			p.emit(set, disk, 0, 0, anyDisk)
+		}
+		// This takes the place if it is empty, and makes the value what was there. Threads read on several CPUs at once.
+		p.emit(set, value, 0, 0, 0)
+		p.emit(atomicAdd, entry, disk, disksReadField+place*keyBytes, unix.BPF_CMPXCHG) // that operation, in place of adding
+		p.toEnd = append(p.toEnd, p.jumpIfNull(), p.emit(unix.BPF_JMP|unix.BPF_JEQ|unix.BPF_X, value, disk, 0, 0))
+	}
 	return p.end()
 }
 
-// countFailedReadRequests runs as block_rq_error(request).
-func countFailedReadRequests(kernel layout, failures int) *program {
+// noteFailedReadRequests runs as block_rq_error(request).
+func noteFailedReadRequests(kernel layout, failures int) *program {
 	p := newProgram(kernel)
 	p.operationOfRequest()
 	p.endIf(unix.BPF_JNE, operationRead)
-	return p.countFailedRead(failures, p.diskOfRequest)
+	p.diskOfRequest()
+	return p.noteFailedRead(failures)
 }
 
-// countFailedReadBios runs as block_bio_complete(queue, bio), for volumes, which have no requests.
-func countFailedReadBios(kernel layout, failures int) *program {
+// noteFailedReadBios runs as block_bio_complete(queue, bio), for volumes, which have no requests.
+func noteFailedReadBios(kernel layout, failures int) *program {
 	const bio, statusMask, statusOK, statusAgain = 1, 0xff, 0, 12 // the last is for a caller that would not wait
 	p := newProgram(kernel)
 	p.argument(bio)
@@ -298,18 +306,23 @@ func countFailedReadBios(kernel layout, failures int) *program {
 	p.endIf(unix.BPF_JEQ, statusOK)
 	p.endIf(unix.BPF_JEQ, statusAgain)
 	p.endUnlessBioReads(bio)
-	return p.countFailedRead(failures, func() { p.diskOfBio(bio) })
+	p.diskOfBio(bio)
+	return p.noteFailedRead(failures)
 }
 
-func (p *program) countFailedRead(failures int, disk func()) *program {
-	p.emit(set, value, 0, 0, 0)
+// noteFailedRead takes the value for a disk, and writes the time under that and under anyDisk.
+func (p *program) noteFailedRead(failures int) *program {
+	write := func() {
+		p.pointAt(third, buffer)
+		p.emit(set, fourth, 0, 0, unix.BPF_ANY)
+		p.callOnMap(helperUpdate, failures, keyNumber)
+	}
 	p.keep(keyNumber)
-	p.find(failures, keyNumber)
-	p.emit(move, entry, value, 0, 0)
-	p.classOf(disk)
-	p.compute(unix.BPF_MUL, countBytes)
-	p.emit(unix.BPF_ALU64|unix.BPF_ADD|unix.BPF_X, entry, value, 0, 0)
-	p.addTo(entry, 0, 1)
+	p.call(helperMonotonicNs)
+	p.keep(buffer)
+	write()
+	p.put(keyNumber, anyDisk)
+	write()
 	return p.end()
 }
 
@@ -324,19 +337,4 @@ func (p *program) diskOfBio(bio int16) {
 	p.argument(bio)
 	p.readField("bio.bi_bdev", 8)
 	p.readField("block_device.bd_disk", 8)
-}
-
-// classOf makes the value the class of a disk, by a hash of its address. disk makes that address the value.
-func (p *program) classOf(disk func()) {
-	const half, halfBits = 8, 5 // a register that helpers keep, and the bits of half of diskClasses
-	p.emit(set, half, 0, 0, 0)
-	disk()
-	p.readField("gendisk.major", 4)
-	isNoLoop := p.jumpIf(unix.BPF_JNE, loopMajor)
-	p.emit(set, half, 0, 0, diskClasses/2)
-	p.land(isNoLoop)
-	disk()
-	p.compute(unix.BPF_MUL, goldenRatio)
-	p.compute(unix.BPF_RSH, 32-halfBits)
-	p.emit(unix.BPF_ALU|unix.BPF_ADD|unix.BPF_X, value, half, 0, 0)
 }
