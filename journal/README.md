@@ -21,7 +21,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [answers-as-they-come.md](answers-as-they-come.md) | A batch waited for the slowest of its offers, so creates are answered in a stream |
 | [measured-queues.md](measured-queues.md) | The window follows how long offers really queued, and creates wait in line for busy hosts |
 | [overload.md](overload.md) | Little's law and a standing queue say when to refuse; singles share offers; slow is not busy |
-| [stalls.md](stalls.md) | Our own hedges turned a stall into a collapse, so all extra work takes tokens from one throttle |
+| [hedge-storms.md](hedge-storms.md) | Our own hedges turned a stall into a collapse, so all extra work takes tokens from one throttle |
 | [trouble-ends-by-itself.md](trouble-ends-by-itself.md) | Storms of dials, snapshots and pulls had one shape, so every loop backs off and every peer has a bound |
 | [witness-seats.md](witness-seats.md) | Replacing a witness costs a copy of every key, so a cut or an overload no longer does it |
 | [sorting-by-cell.md](sorting-by-cell.md) | Clients send each cell's single creates to one scheduler, which makes 100,000 a second |
@@ -134,7 +134,6 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [attack-4.md](attack-4.md) | The attack again, by somebody who mended nothing: ten holes, of which two are the kernel's and remain |
 | [attack-5-walls.md](attack-5-walls.md) | Breaking what a program sees: a killed init that looked like a clean end, and where the broker differed from the kernel |
 | [attack-5-data.md](attack-5-data.md) | Breaking images, private roots and stored results: four mends, and what held |
-| [attack-5-ledger.md](attack-5-ledger.md) | Breaking lease extensions, restarts, repairs, `init` and dated creates: two mends, and which known issues have none |
 | [attack-5-ledger.md](attack-5-ledger.md) | Breaking lease extensions, restarts, repairs, `init` and dated creates: three mends, and which known issues have none |
 | [attack-6-ledger.md](attack-6-ledger.md) | Breaking leases, clones, partial answers and the faster results: a stale witness, a clone that lags, and a late kill |
 | [attack-5-clients.md](attack-5-clients.md) | Breaking the proxy, the address of `up` and the adapters: what was mended, and three wrong answers that remain |

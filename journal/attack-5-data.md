@@ -32,4 +32,4 @@ Tombstones, ballast, `ListRuns`, realms and the SDK's unreadable results were on
 - **Floods.** A read of a full queue takes 0.2 to 0.8 s, so a verdict beside a flood waits about a second. A queue for each berth would end that, at one descriptor each.
 - **A gap that begins to expire is given up whole**, by reading, though its later results may still be kept. The reader gets 410, so nothing is missed silently.
 - **The inode numbers of a writable root.** Both ways to do without empty layers choose the lower filesystem's numbers, and a host's cannot be chosen. With `xino`, overlayfs puts a layer's number in the top bits,
-  and that falls below 2^53 only with thousands of layers, where 500 are allowed. [The other options](private-roots.md#still-open-the-inode-numbers-of-a-writable-root) each need more than a small change.
+  and that falls below 2^53 only with thousands of layers, where 500 are allowed. [The other options](private-roots.md) each need more than a small change.

@@ -15,7 +15,7 @@ A reaper that was made when needed would be cheaper, but its directory in `/proc
 
 What held, with and without an image:
 
-- **Traces.** A second program printed over 4,200 facts after each of 12 kinds of first, and after `true`. They differed only in the host's own counters, and in what [security.md](../docs/security.md#an-init-that-stays) lists.
+- **Traces.** A second program printed over 4,200 facts after each of 12 kinds of first, and after `true`. They differed only in the host's own counters, and in what [security.md](../docs/sandbox.md#an-init-that-stays) lists.
   So a sandbox can still guess whether its init is new, which the last one can decide.
 - **Verdicts.** 40 cases gave the same reason and exit code as with new inits: four ways out of memory, kills, pauses, `cpu_time_s`, long commands, and limits that rose and fell. The next `true` had its usual usage.
 - In an image: snapshots, and changes of image, user and `disk_mib`.
@@ -30,7 +30,7 @@ About 75 programs ran warm and cold.
 | After a `chdir`, or `from sys import path`, a cold job imported its own `s/random.py` and a warm one did not. | Such a file in any directory makes the job cold. |
 | `-m` of a preloaded submodule printed a warning. | It runs cold. |
 
-These still differ, and [preload.md](../docs/preload.md#how-a-warm-job-differs) says so: a module that the program writes, a submodule reached by `getattr`, and when cycles are collected.
+These still differ, and [preload.md](../docs/preload.md#how-a-warm-job-differs-from-a-cold-one) says so: a module that the program writes, a submodule reached by `getattr`, and when cycles are collected.
 
 Fifteen sources of random numbers gave no repeat in 12 jobs. Two tenants with the same run shared neither template nor init.
 

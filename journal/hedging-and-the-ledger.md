@@ -1,6 +1,6 @@
 # A hedge must not make a create need the ledger
 
-The ping described here has since [gone](stalls.md): a worker now says when it is waiting for its witnesses.
+The ping described here has since [gone](hedge-storms.md): a worker now says when it is waiting for its witnesses.
 
 **Problem.** Creates are meant to go on while every ledger node is frozen. The test of that passed on
 a quiet machine and failed on a very busy one: one create got 503. The machine's disk turned out to

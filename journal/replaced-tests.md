@@ -157,7 +157,7 @@ The notes in the four sections above are true, and those changes are as strict a
 
 | change | verdict |
 |---|---|
-| The traffic simulation and the bench mark their offers as first attempts | **Looser, and no promise allows it.** A first attempt is refused with no look-up, but the clients mark only keys that they mint. So no flood now tests callers' own keys, as all did. With the mark off, `TestAFloodOfTheCPU` fails two of its three cases (simulated, seed 0): 50,000 by 100 starts 6,073 a second, not 10,511, against a limit of 9,350; 30,000 by 1 starts 4,096, not 7,395, against 5,950, its p99 is 0.77 s against 0.25, and 5.7% get a 503. The bench's raced keys and retries are still looked up. *Since then, by the author:* the simulation's marks are gone, its older limits and price of a look-up are back, and look-ups are shared again ([stalls](stalls.md#callers-own-keys)). The bench's marks are gone too. |
+| The traffic simulation and the bench mark their offers as first attempts | **Looser, and no promise allows it.** A first attempt is refused with no look-up, but the clients mark only keys that they mint. So no flood now tests callers' own keys, as all did. With the mark off, `TestAFloodOfTheCPU` fails two of its three cases (simulated, seed 0): 50,000 by 100 starts 6,073 a second, not 10,511, against a limit of 9,350; 30,000 by 1 starts 4,096, not 7,395, against 5,950, its p99 is 0.77 s against 0.25, and 5.7% get a 503. The bench's raced keys and retries are still looked up. *Since then, by the author:* the simulation's marks are gone, its older limits and price of a look-up are back, and look-ups are shared again ([stalls](hedge-storms.md#callers-own-keys)). The bench's marks are gone too. |
 | In `round_test.go` a paused seat reads what was sent to it when it resumes | **Looser.** The old test had a seat come back without its requests, and allowed 6 s; the claimant now takes up to 15 s, if the other two stay silent. The case is back, as `TestAClaimIsDecidedThoughAllThatWasSentToTheSeatsIsLost`, with 15 s. P3 sets no time. The pause is the likelier fault, and is held to 1 s. *Since then, by the author:* the claimant is mended, and the test has its 6 s again. |
 | A cell is stuck after 6 s, not 1 s | **Looser.** Workers hold room for its keys 5 s longer. P5 allows it, since no witness is a fault, and `TestACellWithoutWitnessesHoldsUpNoOther` is unchanged. |
 | `dispatch_test.go` | As strict about answers. "Those that waited share a look-up" went with its mechanism, so nothing bounds look-ups on a full fleet but one for each refused offer or call. *Since then:* both are back. |

@@ -81,7 +81,7 @@ The calls to a ledger, a scheduler's watches, voids and tails, the spool's shipm
 These were left as they are:
 
 - A witness's catch-up tries every 200 ms. A cell has only three, and all of its creates may be waiting. We gave it a backoff, and a test of how soon it notices a returning disk failed.
-- The protocols that do no I/O (`claim/round`, `scheduler/dispatch`) take their pauses from a request's age, and their retries from [a throttle](stalls.md). Builds pause by age too.
+- The protocols that do no I/O (`claim/round`, `scheduler/dispatch`) take their pauses from a request's age, and their retries from [a throttle](hedge-storms.md). Builds pause by age too.
 - A replica's sends to its peers, and a collector's stamps and probes, are one loop in each process.
 
 ## Three leads

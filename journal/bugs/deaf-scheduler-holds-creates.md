@@ -15,7 +15,7 @@ A response within 200 ms rules out a stall and slow links. The client asks the f
 
 **Why it is open for plain callers.** They need a 503 from the scheduler itself, within a second. Each source of evidence fails:
 
-- Its own silence is the same for 950 ms when links turn slow, and a 503 there would break the promise that slow links cause no refusals. In a stall, such retries once [collapsed the cluster](../stalls.md).
+- Its own silence is the same for 950 ms when links turn slow, and a 503 there would break the promise that slow links cause no refusals. In a stall, such retries once [collapsed the cluster](../hedge-storms.md).
 - Publishes go on reaching the ledger over slow links, so they show a cut only if one is known to have been sent after the silence began, and to have come quickly. An idle worker publishes once a second, so on a small fleet that comes too late.
 - Schedulers do not know each other, and a ledger calls no worker.
 

@@ -101,7 +101,7 @@ func (c *claimant) Decide(home uint32, req *nodev1.DecideRequest, then func(*nod
 }
 
 // candidates counts the claims that are charged for in a message. A key that is only looked up is charged
-// for once, at its scheduler, which is the cheapest that it can be: see journal/stalls.md.
+// for once, at its scheduler, which is the cheapest that it can be: see journal/hedge-storms.md.
 func candidates(claims []*nodev1.Binding) (n int) {
 	for _, claim := range claims {
 		if claim.Id != nil {
