@@ -16,7 +16,7 @@ All of it ran under cgroup v1 on Linux 7.3. **Six traces were closed, and four k
 
 ## Open
 
-[security.md](../docs/security.md#what-is-reused) lists them all. Only the first is new with kept inits.
+[security.md](../docs/sandbox.md#what-is-reused) lists them all. Only the first is new with kept inits.
 
 | trace | what would close it |
 |---|---|

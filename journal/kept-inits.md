@@ -5,7 +5,7 @@ Each start forked an init, copied 10 to 21 mounts, made five more and took them 
 
 **The decision.** Both designs are kept, and the default destroys everything. Reuse was to be the default only if a non-author found no trace of the last sandbox.
 [One found](attack-6-reuse.md) three that stay: the init's age, whether the last sandbox wrote a file, and a little of its peak of memory. [launch-figures.md](launch-figures.md) has what the default costs.
-With `--keep-inits`, an init stays for the next sandbox of its run, with its namespaces and mounts. [security.md](../docs/security.md#an-init-that-stays) has the rules. A start that destroys everything is still there, for every other case.
+With `--keep-inits`, an init stays for the next sandbox of its run, with its namespaces and mounts. [security.md](../docs/sandbox.md#an-init-that-stays) has the rules. A start that destroys everything is still there, for every other case.
 **The target is missed:** the host starts about 6,300 a second at 3.9 ms in overload, and keeps every bound at 5,500.
 
 ## The whole job

@@ -273,7 +273,7 @@ results are stored. Another SIGTERM changes nothing. SIGINT stops it at once, an
 	flags.StringVar(&runtimeName, "runtime", "linux", "linux, or simulated to run timers in place of processes")
 	flags.DurationVar(&killTime, "simulated-kill-time", 0, "how long each simulated sandbox takes to die; they die one after another")
 	flags.StringVar(&gvisorDir, "gvisor-dir", "", "what make gvisor builds (default: "+gvisor.DirName+" beside this program, if it is there)")
-	flags.BoolVar(&sandboxes.NewInits, "new-inits", false, "never start a sandbox in namespaces that an earlier one has used, at a cost in speed; see docs/security.md")
+	flags.BoolVar(&sandboxes.NewInits, "new-inits", false, "never start a sandbox in namespaces that an earlier one has used, at a cost in speed; see docs/sandbox.md")
 	flags.DurationVar(&sandboxes.SpareWait, "spare-wait", linux.DefaultSpareWait, "the longest that a new worker makes spare slots before it joins; it offers no room until it has made the rest")
 	flags.IntVar(&sandboxes.ImageSpares, "spare-image-slots", 0, "slots to keep ready or in use for a burst in images, from its first sandbox in one on; each takes about 2 MiB (default: it prepares only while such sandboxes are being started)")
 	flags.IntVar(&sandboxes.Spares, "spare-slots", 0, "unused slots to keep ready, made before it first joins (default: the cgroups of 128, and the network namespaces of 16)")

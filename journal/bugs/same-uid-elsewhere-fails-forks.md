@@ -17,7 +17,7 @@ Anybody can lock that file, so after 64 claims a worker takes a range all the sa
 
 **Cost.** Three system calls for each range. A worker's uids change when it restarts.
 
-**Left.** Processes that are no worker's, which the operator is told [to keep off these uids](../../docs/security.md#what-a-worker-does-to-its-host). Two mends were worked through on paper, and not built:
+**Left.** Processes that are no worker's, which the operator is told [to keep off these uids](../../docs/hosts.md). Two mends were worked through on paper, and not built:
 
 - A user namespace for the enclosure has its own counts of processes. But the kernel charges all its inotify watches to its one owner, so one sandbox could use up its neighbours'.
 - A user namespace or a `pids` cgroup for each sandbox would do. Either changes every start, and the second must be told apart from the host's refusals in `forks.go`.

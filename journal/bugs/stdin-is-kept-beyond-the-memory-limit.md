@@ -1,6 +1,6 @@
 # A sandbox keeps its stdin beyond its memory limit (open)
 
-**Who found it.** The documents listed it, among [what the kernel shares](../../docs/security.md#what-the-kernel-shares).
+**Who found it.** The documents listed it, among [what the kernel shares](../../docs/sandbox.md#what-the-kernel-shares).
 
 **How it shows.** A sandbox of 16 MiB spliced a command's stdin into pipes, and kept all of the 48 MiB that it was sent. When it copied instead, it was stopped at 12 MiB.
 

@@ -1,4 +1,4 @@
-// Package linux runs sandboxes as processes in Linux namespaces. docs/security.md says what they
+// Package linux runs sandboxes as processes in Linux namespaces. docs/sandbox.md says what they
 // can and cannot do, and package helper draws the processes.
 //
 // A start waits its turn at the host's gate, takes a slot (a uid and its cgroups) from the pool, and
