@@ -205,7 +205,9 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [shares.md](shares.md) | Every scheduler makes the same plan for shares, caps and reserves; small results go ahead |
 | [testing-cgroup-v2.md](testing-cgroup-v2.md) | A few tests that a slow CPU can pass, as a service, in a container and as a delegated user |
 | [runtime-packages.md](runtime-packages.md) | Splitting the runtime into layers while it was being changed; one pool, and what stayed outside it |
-| [looking-in.md](looking-in.md) | Logs from the init, only when asked; a shell that saves only changes; why no broker is as quick as the kernel |
+| [looking-in.md](looking-in.md) | Logs from the init, only when asked; a shell that saves only changes; why no broker is as quick as the kernel; a newcomer's walk |
+| [manual.md](manual.md) | The manual is divided by the reader's question, and why it was not halved |
+| [manual-details.md](manual-details.md) | Mechanisms and thresholds that left the manual |
 
 ## Bugs
 
