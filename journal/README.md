@@ -213,3 +213,5 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 
 [bugs/](bugs/README.md) has a file for each bug: who found it, its cause, its fix, its test and what the fix cost.
 [shortfalls.md](shortfalls.md) says where Swarmbox gives less than its brief asked, and why.
+
+[runs/](runs) has the reports that entries cite, and [tried/](tried) the patches of options that lost.

@@ -18,13 +18,13 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K11 | results refused a week after a repair with no notes | no fix exists | [why](bugs/result-is-refused-a-week-after-a-repair.md), with its [test](../internal/ledger/state/known_result_is_refused_a_week_after_a_repair_test.go). The results stay on the worker's disk |
 | K12 | stolen CPU reads `timeout` | fixed | [bug](bugs/stolen-cpu-reads-timeout.md) |
 | K13 | unreaped children escape `cpu_time_s` | fixed | [bug](bugs/unreaped-children-escape-cpu-time.md) |
-| K14 | a warm job needs no import | open | [test](../test/known/verdicts/sdk_warm_job_needs_no_import.py) |
-| K15 | warm jobs share a hash seed | open | [test](../test/known/verdicts/sdk_warm_jobs_share_a_hash_seed.py). Shared times and `.pth` files have none. |
+| K14 | a warm job needs no import | open | test (at 77872e88) |
+| K15 | warm jobs share a hash seed | open | test (at 77872e88). Shared times and `.pth` files have none. |
 | K16 | a failed write is judged only at the end | fixed | [bug](bugs/evicted-within-its-disk-request.md) |
-| K17 | a short freeze fires a program's own timer | open | [test](../test/known/verdicts/short_freeze_fires_a_programs_own_timer.py). [Stops by a program of the host](bugs/short-stops-fire-a-timer.md) are fixed. |
+| K17 | a short freeze fires a program's own timer | open | test (at 77872e88). [Stops by a program of the host](bugs/short-stops-fire-a-timer.md) are fixed. |
 | K18 | a true failure escapes as `starved` | fixed | [A program no longer starves itself](bugs/program-starves-itself.md), and [reruns take turns](bugs/reruns-starve-each-other.md). A job that other runs starve on every try is still `Lost`. |
 | K19 | inode numbers collide in Node.js | open | [test](../test/known/images/inode_numbers_collide_in_javascript.py) |
-| K20 | a file that the host removed from a root | open | [test](../test/known/verdicts/root_loses_a_file_unseen.py) |
+| K20 | a file that the host removed from a root | open | test (at 77872e88) |
 | K21 | a fault in an E2B command's last moment | open | [sdk_e2b_last_moment_cut_reads_as_timeout](../test/known/clients/sdk_e2b_last_moment_cut_reads_as_timeout.py) |
 | K22 | a stopped proxy with no keeper | not settled | not checked |
 | K23 | adapters score a limit that nobody set | fixed | `test_no_limit_that_nobody_set_is_scored` |
@@ -39,9 +39,9 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K32 | a fork splits hard links | not settled | snapshots.md states it, as Docker's behaviour |
 | K33 | line ends in builds; a RUN above its tenant's cap | fixed | [line ends](bugs/line-ends-change-a-build.md); [a create's 400](bugs/cluster-refusal-blamed-on-a-line.md), which the cap gives too, though no test has a cap |
 | K34 | a shell with an EXIT trap | fixed | [bug](bugs/shell-forgets-state.md) |
-| K35 | brokered calls differ from the kernel's | open | [its test](../test/known/verdicts/stop_interrupts_a_threaded_splice.py). Whether `sendfile` drops a reset was not checked |
+| K35 | brokered calls differ from the kernel's | open | its test (at 77872e88). Whether `sendfile` drops a reset was not checked |
 | K36 | a short lack of threads reads as the program's | not settled | by reading it still does: `threads-max` is looked at once a second. A test would have to change that setting of the host |
-| K37 | a move in the freezer, or a debugger, is a stop that never ends | open | [test](../test/known/verdicts/debugger_stops_a_sandbox_for_good.py). [A neighbour's tidying](bugs/freeze-never-ends.md) is fixed. |
+| K37 | a move in the freezer, or a debugger, is a stop that never ends | open | test (at 77872e88). [A neighbour's tidying](bugs/freeze-never-ends.md) is fixed. |
 | K38 | a paused sandbox reads `lost` only at its resume | not settled | By reading it still does, as for any sandbox: the worker looks for such a kill before each outcome, so no verdict is wrong. Not run. |
 | K39 | a cookie of bare JSON is dropped | fixed | [bug](bugs/port-proxy-drops-a-json-cookie.md) |
 | K40 | workers stay wedged by snapshots | fixed | [bug](bugs/unused-layers-outrank-everything.md) |
@@ -90,7 +90,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | K75 | a deaf scheduler holds creates | open | [test](../test/known/stalls/deaf_scheduler_holds_creates.py) |
 | K84 | the documents say that every shortfall is listed | fixed | the README lists those that have no test |
 | W1 | the loss at full size left the list | open | as K1 |
-| W2 | a starved runner exits with 0 | open | [Fixed if it uses a signal, or any process fails](bugs/starved-runner-exits-with-zero.md). Otherwise: [test](../internal/worker/runtime/linux/known_starved_runner_without_a_signal_is_scored_test.go) |
+| W2 | a starved runner exits with 0 | open | [Fixed if it uses a signal, or any process fails](bugs/starved-runner-exits-with-zero.md). Otherwise: test (at 77872e88) |
 | W3 | a moved replica starts again | fixed | `TestAMovedPeerIsHeardUnlessItGivesItsOldAddress` |
 | W4 | a stall after the accept | not settled | not checked |
 | W5 | revoked tokens were documented | fixed | as K52 |
@@ -122,7 +122,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | W33 | frameworks and others in CI | fixed in part | [the frameworks](bugs/suites-rot-outside-make-test.md) run in `make test` |
 | W34 | stolen time counts against a timeout | fixed | [bug](bugs/stolen-cpu-reads-timeout.md) |
 | W35 | `ok` ignores `frozen_s` | fixed | The field `unscorable`: test_frozen.py. Short freezes are K17. |
-| W36 | a slow store fires a test's own timer | open | A long wait sets `starved`, so what is left is W2's [test](../internal/worker/runtime/linux/known_starved_runner_without_a_signal_is_scored_test.go). |
+| W36 | a slow store fires a test's own timer | open | A long wait sets `starved`, so what is left is W2's test (at 77872e88). |
 | W37 | pending snapshots are not bounded in bytes | fixed | [bug](bugs/nothing-reserved-for-promised-snapshots.md) |
 | W38 | builds reach private hosts | fixed | [bug](bugs/build-reaches-private-hosts.md), and K53 |
 | W39 | a new hard link loses a root's readers | open | [its test](../test/known/host/new_hard_link_loses_a_roots_readers.py). A write in place during a flood of opens has none |
@@ -159,7 +159,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | A1 | a parent's ARGs | fixed | [bug](bugs/stage-forgets-args.md) |
 | A2 | a dressed source of COPY | fixed | [bug](bugs/source-of-copy-is-dressed.md) |
 | A3 | an archive's hosts file | fixed | [bug](bugs/source-of-copy-is-dressed.md) |
-| A4 | a mount is undone by a copy | open | [test](../test/known/images/sdk_mount_splits_hard_links.py), [a design that was not built](bugs/mount-splits-hard-links.md) |
+| A4 | a mount is undone by a copy | open | test (at 77872e88), [a design that was not built](bugs/mount-splits-hard-links.md) |
 | A5 | chmod of an archive | fixed | [bug](bugs/copy-gives-wrong-modes.md) |
 | A6 | a secret's mode and owner | fixed | [bug](bugs/secret-ignores-its-mode.md); a step that is not root's can still read a secret that names no mode or owner |
 | A7 | chown to an unknown name | fixed | [bug](bugs/copy-gives-wrong-modes.md) |
@@ -180,7 +180,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | A22 | a copy fails inside a 200 | fixed | [bug](bugs/s3-failures-with-no-error.md) |
 | A23 | a listing that is cut short looks whole | fixed | [bug](bugs/s3-failures-with-no-error.md) |
 | A24 | a freeze gives `EINTR`, which is scored | fixed | [bug](bugs/short-freeze-interrupts-a-call.md), [in a container](bugs/eintr-death-is-missed-in-a-container.md) |
-| A25 | attributes of 4,001 to 4,064 bytes | open | [test](../test/known/images/large_attribute_refuses_a_snapshot.py) |
+| A25 | attributes of 4,001 to 4,064 bytes | open | test (at 77872e88) |
 | builds lead 1 | a second proxy denies a new template for 1 s | fixed | [bug](bugs/proxy-denies-a-new-template.md) |
 | builds lead 2 | a URL with brackets | fixed | internal/build/copy.go gives curl -g |
 | cells lead 1 | `status` says `drained` while the last worker is only down | fixed | [bug](bugs/cell-reads-drained-while-its-worker-is-down.md) |
@@ -207,7 +207,7 @@ Its testers left leads of their own. Each row here was filled in by the model th
 | snapshots lead 1 | pending snapshots' retries saturate a store | not settled | by reading, each still retries about once a second. Not run on a faster store |
 | snapshots lead 2 | a removed working directory gives 127 | no fix exists | snapshots.md promises that deletions are kept, and the case "with no working directory" of `TestSnapshots` holds a fork to that. Not compared with Docker |
 | snapshots lead 3 | a pending snapshot's parent layer is evicted | fixed | [bug](bugs/nothing-reserved-for-promised-snapshots.md) |
-| snapshots lead 4 | the same as A25 | open | [test](../test/known/images/large_attribute_refuses_a_snapshot.py) |
+| snapshots lead 4 | the same as A25 | open | test (at 77872e88) |
 | snapshots lead 5 | sweeps were only read | fixed | [bug](bugs/sweep-frees-nothing.md) |
 | tenants lead 1 | a late call brings a token back | fixed | [bug](bugs/late-call-brings-back-a-token.md) |
 | tenants lead 2 | a namesake inherits a pause | fixed | as K53 |

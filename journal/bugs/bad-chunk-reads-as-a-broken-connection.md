@@ -8,4 +8,4 @@
 
 **Fix.** None was built. The proxy should flush the headers before it copies the body. The earlier fix stays, since without it an ordinary fault is scored against a sound agent.
 
-**Test.** [`sdk_bad_chunk_reads_as_a_broken_connection`](../../test/known/clients/sdk_bad_chunk_reads_as_a_broken_connection.py), which is expected to fail. It shows the proxy's part.
+**Test.** `sdk_bad_chunk_reads_as_a_broken_connection` (at 77872e88), which is expected to fail. It shows the proxy's part.

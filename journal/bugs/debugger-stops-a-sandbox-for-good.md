@@ -8,4 +8,4 @@
 
 **Weighed, and not built.** Tracing `sched_switch` is exact, and slows every switch of the host.
 
-**Test.** [`debugger_stops_a_sandbox_for_good`](../../test/known/verdicts/debugger_stops_a_sandbox_for_good.py), which is expected to fail.
+**Test.** `debugger_stops_a_sandbox_for_good` (at 77872e88), which is expected to fail.

@@ -9,4 +9,4 @@
 **Fix.** None was built. A layer can move a directory, so the first edit could move it below `/dev`, which a sandbox covers, and the second move it back.
 That needs moves in `convert.Editor`, whose paths are those of the layers below, for nested mounts too, and the copy stays for files.
 
-**Test.** [`sdk_mount_splits_hard_links`](../../test/known/images/sdk_mount_splits_hard_links.py), which is expected to fail.
+**Test.** `sdk_mount_splits_hard_links` (at 77872e88), which is expected to fail.

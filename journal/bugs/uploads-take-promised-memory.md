@@ -16,4 +16,4 @@
 If a lone request borrowed too, a create with large files could take the room that its own sandbox needs, on every try.
 
 **What remains.** One request of 100 MiB counts as 300, which is more than the margin of a host of under 5 GiB, and each of a host's workers can have two. To refuse it would keep such a file off a full host for good. It needs files to be streamed. To lend it only half of the margin would not do either, since kept output can hold that for as long as its sandbox lives.
-[`one_large_request_takes_promised_memory`](../../test/known/host/one_large_request_takes_promised_memory.py) shows it.
+`one_large_request_takes_promised_memory` (at 77872e88) shows it.

@@ -2,7 +2,7 @@
 
 **Open.**
 
-**Found by** a model that tested verdicts, with [`sdk_warm_job_needs_no_import`](../../test/known/verdicts/sdk_warm_job_needs_no_import.py), which is expected to fail.
+**Found by** a model that tested verdicts, with `sdk_warm_job_needs_no_import` (at 77872e88), which is expected to fail.
 
 **Cause.** The template has imported it, so it is an attribute of its package. A job runs cold only if its text names the submodule.
 

@@ -2,7 +2,7 @@
 
 **Open.**
 
-**Found by** a model that compared the promises with the documents' limits. [`sdk_warm_jobs_share_a_hash_seed`](../../test/known/verdicts/sdk_warm_jobs_share_a_hash_seed.py) is expected to fail.
+**Found by** a model that compared the promises with the documents' limits. `sdk_warm_jobs_share_a_hash_seed` (at 77872e88) is expected to fail.
 
 **Cause.** Every string, dictionary and set of a template holds hashes made with its seed.
 
