@@ -36,6 +36,13 @@ func (fakeAPI) ReadFeed(_ context.Context, r *apiv1.ReadFeedRequest) (*apiv1.Rea
 	return &apiv1.ReadFeedResponse{Cursor: r.Run + "|" + r.Cursor}, nil
 }
 
+func (fakeAPI) Drain(_ context.Context, r *apiv1.DrainRequest) (*apiv1.Empty, error) {
+	if r.Worker != "w" || r.WithinS != 30 || r.BeganUs != 1 {
+		return nil, apiv1.Errorf(apiv1.Error_conflict, "it got %v", r)
+	}
+	return &apiv1.Empty{}, nil
+}
+
 func (fakeAPI) Exec(r *apiv1.ExecRequest, stream apiv1.Swarmbox_ExecServer) error {
 	for _, word := range r.Command {
 		if word == "fail" {
@@ -97,6 +104,18 @@ func TestBothProtocolsShareThePort(t *testing.T) {
 		"reason": "reason_unspecified", "result_stored": false, "result_lost": false, "labels": {}}`, body)
 	_, body = curl(t, "GET", "http://"+address+"/v1/runs/a%2Fb:c/results?cursor=x", "")
 	require.JSONEq(t, `{"results": [], "caught_up": false, "lost": [], "result_lost": [], "unreadable": [], "cursor": "a/b:c|x"}`, body)
+}
+
+func TestANoticeIsReadFromTheBodyOrTheQuery(t *testing.T) {
+	url := "http://" + serve(t, Config{}) + "/v1/workers/w/drain"
+	for query, sent := range map[string]string{"": `{"within_s": 30, "began_us": 1}`, "?began_us=1": `{"within_s": 30}`, "?within_s=30&began_us=1": ""} {
+		_, body := curl(t, "POST", url+query, sent)
+		require.JSONEq(t, `{}`, body)
+	}
+	for query, sent := range map[string]string{"": `{"within": 30}`, "?within_s=soon": ""} {
+		response, body := curl(t, "POST", url+query, sent)
+		require.Equal(t, 400, response.StatusCode, body)
+	}
 }
 
 func TestErrors(t *testing.T) {

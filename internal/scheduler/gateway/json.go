@@ -10,6 +10,7 @@ import (
 	"net/http"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -82,7 +83,31 @@ func newJSONHandler(api apiv1.SwarmboxServer) (http.Handler, error) {
 	// The generated code cannot stream within a process. A later route overrides an earlier one.
 	return mux, errors.Join(
 		mux.HandlePath(http.MethodPost, "/v1/sandboxes/{id}/exec", execHandler(api)),
-		mux.HandlePath(http.MethodGet, "/v1/sandboxes/{id}/exec", attachHandler(api)))
+		mux.HandlePath(http.MethodGet, "/v1/sandboxes/{id}/exec", attachHandler(api)),
+		mux.HandlePath(http.MethodPost, "/v1/workers/{worker}/drain", drainHandler(api)))
+}
+
+// drainHandler reads both the body and the query. The generated code reads only one, and a notice that is overlooked
+// is a plain drain, which saves no sandbox.
+func drainHandler(api apiv1.SwarmboxServer) runtime.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request, path map[string]string) {
+		request := &apiv1.DrainRequest{}
+		err := jsonFormat.NewDecoder(r.Body).Decode(request)
+		if err == nil || err == io.EOF {
+			err = runtime.PopulateQueryParameters(request, r.URL.Query(), utilities.NewDoubleArray(nil))
+		}
+		if err != nil {
+			writeError(w, apiv1.Errorf(apiv1.Error_bad_request, "%v", err))
+			return
+		}
+		request.Worker = path["worker"]
+		if _, err := api.Drain(r.Context(), request); err != nil {
+			writeError(w, err)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_, _ = io.WriteString(w, "{}")
+	}
 }
 
 func writeError(w http.ResponseWriter, err error) {
