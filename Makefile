@@ -102,7 +102,7 @@ test-upgrade: build fault-deps
 # Of the independent check, make test runs only the test of its judge. See test/independent/README.md.
 .PHONY: independent test-judge
 CHECK ?= all
-independent: build $(CURDIR)/.venv/installed test-judge
+independent: build gvisor $(CURDIR)/.venv/installed test-judge
 	@scripts/need nft:nftables mkfs.ext4:e2fsprogs busybox:busybox-static ip:iproute2 nsenter:util-linux /usr/bin/python3:python3 /usr/bin/f2py3:python3-numpy
 	python3 test/independent/run.py $(CHECK)
 test-judge:

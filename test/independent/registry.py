@@ -27,14 +27,22 @@ def digest_of(data):
     return "sha256:" + hashlib.sha256(data).hexdigest()
 
 
+def with_libraries(program, folder):
+    libraries = re.findall(r"/\S+", subprocess.check_output(["ldd", shutil.which(program)], text=True))
+    return [(path, open(source, "rb").read()) for path, source in ({f"{folder}/{program}": shutil.which(program)} | {path[1:]: path for path in libraries}).items()]
+
+
+@functools.cache
+def tools_layer():
+    """What a Job's program needs."""
+    return pack(dict(entry for program in ("sh", "sleep", "seq") for entry in with_libraries(program, "bin")).items())
+
+
 @functools.cache
 def base_layer():
     """The archive is a source tree that is larger than its sandbox's memory, with links that lead out of their directories."""
     tree = [entry for n in range(200) for entry in [(f"src/{n}", DIRECTORY), (f"src/{n}/LICENSE", "../LICENSE")] + [(f"src/{n}/{i}.c", bytes(4000)) for i in range(100)]]
-    busybox, tar = shutil.which("busybox"), shutil.which("tar")
-    libraries = re.findall(r"/\S+", subprocess.check_output(["ldd", tar], text=True))
-    copies = {"bin/busybox": busybox, "opt/tar": tar} | {path[1:]: path for path in libraries}
-    return pack([(path, open(source, "rb").read()) for path, source in copies.items()]
+    return pack([("bin/busybox", open(shutil.which("busybox"), "rb").read()), *with_libraries("tar", "opt")]
                 + [(f"bin/{name}", "busybox") for name in ("sh", "cat", "gzip")] + [("tree.tar.gz", pack(tree)[0])])
 
 
@@ -85,7 +93,7 @@ class Registry:
 
     def push(self, repository, version):
         """Points REPOSITORY:latest at a new image, and returns its digest."""
-        layers = [base_layer(), *([data_layer()] if repository.startswith("large") else []), pack([("version", f"{repository} {version}".encode())])]
+        layers = [base_layer(), *([data_layer()] if repository.startswith("large") else [tools_layer()] if repository == "tools" else []), pack([("version", f"{repository} {version}".encode())])]
         config = {"os": "linux", "architecture": {"x86_64": "amd64", "aarch64": "arm64"}[platform.machine()], "config": {},
                   "rootfs": {"type": "layers", "diff_ids": [unzipped for _, unzipped in layers]}}
         manifest = {"schemaVersion": 2, "mediaType": MANIFEST, "config": self.add(json.dumps(config).encode(), "application/vnd.oci.image.config.v1+json"),

@@ -60,7 +60,7 @@ def inside(name, folder, seed):
     if child := os.fork():
         signal.signal(signal.SIGTERM, lambda *_: os.kill(child, signal.SIGINT))
         signal.signal(signal.SIGINT, signal.SIG_IGN)
-        while (ended := os.wait())[0] != child:
+        while os.wait()[0] != child:
             pass
         os._exit(0)
     from cluster import Cluster
