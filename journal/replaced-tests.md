@@ -1330,3 +1330,13 @@ The fault suite's harness is again that of `76097bc9`, so the verdicts on its co
 It now notes one every 50 ms, and sweeps with a new idle host. Its assertions are unchanged. No non-author has checked this.
 
 Two tests of what a new worker has ready failed on a stalled host, where making four spares took over the default 5 s. They now set `SpareWait` to an hour. Their assertions are unchanged, and no non-author has checked this either.
+
+## Three that failed on a loaded machine
+
+In each the product kept its promises, and the test assumed something about time.
+
+| test | why it was wrong | now |
+|---|---|---|
+| `TestASlowRegistryDoesNotGiveTheOldImage` | A pull that asks several times can begin a second check. The test aged the first by 29 s, while the second, a second old, had read the tag just before the next push. Its answer was within the promised 30 s. Of 400 runs, 35 had such a check in flight and 3 failed, all among those. The image was the previous one, not the oldest. | The tests' `pull` waits until no check is in flight. No assertion changed. |
+| `TestSnapshots/a stop counts in frozen_s…` | It took snapshots until the command's 2 s were over. Each stop wakes the command, so on a busy host it waited for a CPU just as its time ran out, and the sandbox was rightly lost. That was seen in one of two runs under load. The command could also begin after the first stop, whose length then counted in the test's favour. | The command is started first, with 5 s, and three snapshots follow. The assertions are the same, and fail if a stop does not extend the timeout. |
+| `TestASmallDiskUnderChurn…` | It wanted every failed create to be a refusal. After an unanswered attempt, a client rightly says `unavailable`. A pause of the worker for 7 s gives that. That this was the failure that had been seen is inferred: its output was not kept, and load alone did not bring it back in five runs. | Each job has a key, and only that answer is followed by another call with it. Each round must still end in a true refusal for the backlog. |

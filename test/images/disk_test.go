@@ -1,6 +1,7 @@
 package images
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -123,7 +124,13 @@ func TestASmallDiskUnderChurnLosesNothingWhileTheStoreIsDownAndRecovers(t *testi
 		var accepted []string
 		var lastRefusal string
 		within(t, "a refusal for the backlog", func() bool {
-			sb, err := l.WithPatience(patience, -1).Create(t.Context(), writer(image, 24, 32))
+			req := writer(image, 24, 32)
+			req.Key = fmt.Sprint(round, "-", len(accepted))
+			sb, err := l.WithPatience(patience, -1).Create(t.Context(), req)
+			if errors.Is(err, client.ErrUnavailable) && strings.Contains(err.Error(), "a later one was refused") {
+				t.Log(err) // a stalled host has left an attempt unanswered, and the key finds out what became of it
+				return false
+			}
 			if err != nil {
 				require.ErrorIs(t, err, client.ErrRefused)
 				if err.Error() != lastRefusal {

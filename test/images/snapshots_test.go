@@ -112,15 +112,18 @@ func TestSnapshots(t *testing.T) {
 	t.Run("a stop counts in frozen_s and against no timeout", func(t *testing.T) {
 		parent := l.open(t, &apiv1.CreateRequest{Image: small})
 		parent.sh("mkdir /m; cd /m; seq 20000 | xargs touch")
-		const timeout = 2 * time.Second
+		// Each stop wakes the command. On a busy host, one that came as its time ran out would rightly lose the sandbox.
+		const timeout, stops = 5 * time.Second, 3
 		began, exits := time.Now(), make(chan *apiv1.ExecEvent_Exit, 1)
+		command, err := l.StartExec(t.Context(), &apiv1.ExecRequest{Id: parent.id, Command: []string{"sleep", "120"}, TimeoutS: timeout.Seconds()})
+		require.NoError(t, err)
 		var took time.Duration
 		go func() {
-			exit, _ := l.Exec(t.Context(), &apiv1.ExecRequest{Id: parent.id, Command: []string{"sleep", "60"}, TimeoutS: timeout.Seconds()}, io.Discard, io.Discard)
+			exit, _ := command.Follow(t.Context(), io.Discard, io.Discard)
 			took = time.Since(began)
 			exits <- exit
 		}()
-		for len(exits) == 0 {
+		for range stops {
 			parent.snapshot("")
 		}
 		exit := <-exits
