@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -67,43 +69,53 @@ type sharedIDs struct {
 	Links                                           []uint32
 }
 
+// openHostTracer joins the host's set, or makes it. A worker that is slow or stopped while it makes one holds up the others only for a while.
+// Then just one of them has the next turn: with a set for each of hundreds of workers, a host does little else than run them.
 func openHostTracer(kernel layout, sandboxes Sandboxes, hostDir string) (*hostTracer, error) {
-	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	if err != nil {
-		return nil, err
-	}
-	// The number changes with the programs, so that a worker never takes another version's.
-	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-47-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := openSharedIDs(hostDir)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	lockBriefly(file)
-	var ids sharedIDs
-	if json.NewDecoder(file).Decode(&ids) == nil {
-		if m, err := joinHostTracer(ids); err == nil {
-			return m, nil
+	const patience, pause = 5 * time.Second, 20 * time.Millisecond
+	for began := time.Now(); ; time.Sleep(pause) {
+		hasTurn := takeTurn(file, int64(time.Since(began)/patience))
+		if shared, err := joinHostTracer(file); err == nil {
+			return shared, nil
+		}
+		if hasTurn {
+			break
 		}
 	}
 	m, err := newHostTracer(kernel, sandboxes)
 	if err != nil {
 		return nil, err
 	}
-	ids = sharedIDs{Accounts: idOf(m.accounts), FailedReads: idOf(m.failedReads), Sleepers: idOf(m.sleepers), Rings: idOf(m.rings), Tallies: idOf(m.tallies)}
+	ids := sharedIDs{Accounts: idOf(m.accounts), FailedReads: idOf(m.failedReads), Sleepers: idOf(m.sleepers), Rings: idOf(m.rings), Tallies: idOf(m.tallies)}
 	for _, link := range m.links {
 		ids.Links = append(ids.Links, idOf(link))
 	}
 	text, _ := json.Marshal(ids) // they are only numbers
+	if sooner, err := joinHostTracer(file); err == nil {
+		m.close()
+		return sooner, nil
+	}
 	_, _ = file.WriteAt(text, 0) // if this fails, the next worker makes its own
 	return m, nil
 }
 
-// lockBriefly does not wait long for a worker that has been stopped. Without the lock, two may each make a set.
-func lockBriefly(file *os.File) {
-	const patience, pause = 5 * time.Second, 20 * time.Millisecond
-	for began := time.Now(); unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil && time.Since(began) < patience; {
-		time.Sleep(pause)
+func openSharedIDs(hostDir string) (*os.File, error) {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return nil, err
 	}
+	// The number changes with the programs, so that a worker never takes another version's.
+	return os.OpenFile(filepath.Join(hostDir, "tracer-47-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
+}
+
+// takeTurn fails if another worker has that turn. A turn lasts until the file is closed.
+func takeTurn(file *os.File, turn int64) bool {
+	return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Start: turn, Len: 1}) != unix.EAGAIN
 }
 
 func newHostTracer(kernel layout, sandboxes Sandboxes) (*hostTracer, error) {
@@ -148,8 +160,12 @@ func newHostTracer(kernel layout, sandboxes Sandboxes) (*hostTracer, error) {
 	return m, nil
 }
 
-func joinHostTracer(ids sharedIDs) (*hostTracer, error) {
-	var err error
+func joinHostTracer(file *os.File) (*hostTracer, error) {
+	var ids sharedIDs
+	err := json.NewDecoder(io.NewSectionReader(file, 0, math.MaxInt64)).Decode(&ids)
+	if err != nil {
+		return nil, err
+	}
 	join := func(id uint32) int {
 		fd, joinErr := bpf(unix.BPF_MAP_GET_FD_BY_ID, &id)
 		err = errors.Join(err, joinErr)

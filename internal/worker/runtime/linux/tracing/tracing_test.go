@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -101,6 +102,33 @@ func TestAHostsWorkersShareTheProgramsThatKeepAccounts(t *testing.T) {
 	require.NoError(t, second.Close())
 	require.NoError(t, third.Close())
 	require.NoError(t, join().Close(), "once the last has gone")
+}
+
+func TestWorkersThatWaitForASlowOneShareOneSetToo(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("this needs root")
+	}
+	hostDir := t.TempDir()
+	slow, err := openSharedIDs(hostDir)
+	require.NoError(t, err)
+	defer slow.Close()
+	require.True(t, takeTurn(slow, 0))
+
+	tracers := make([]*Tracer, 6)
+	var opening errgroup.Group
+	for i := range tracers {
+		opening.Go(func() (err error) {
+			tracers[i], err = Open(Sandboxes{FirstUID: 1 << 30, FirstRangeUID: 1 << 31, UIDsPerRange: 1 << 16}, 1, hostDir)
+			return err
+		})
+	}
+	require.NoError(t, opening.Wait())
+	sets := map[uint32]bool{}
+	for _, tracer := range tracers {
+		sets[idOf(tracer.host.accounts)] = true
+		require.NoError(t, tracer.Close())
+	}
+	require.Len(t, sets, 1)
 }
 
 // Callers close what they were given before they look at the error, and 0 would be some other file.
