@@ -93,3 +93,24 @@ CPU is still 5.6 times the floor in the launch. The cancellation takes 3.4 ms of
 
 **The question.** With [each role on machines of its own, and earlier hedges](tail-of-accept.md), two cells had a p99 of 76 ms to accepted. Does the full size stay under 100 ms, with 24 cells and its worst machines?
 And does it start 95% of every second as six machines die at the peak? Two cells lose no seat and leader at once, and have no fleet that is 98% full.
+
+### Two attempts never began
+
+Both had the same 256 machines, at `3708764b`, and together cost 263 core-hours. [In the first](runs/kestrel-singles-7/progress.txt), 142 of the 144 workers' machines were ready within 100 s, and two were not after five minutes.
+We took those for bad machines, replaced one, left the other out and began again. That was a wrong guess: a third machine then did the same, though it had been ready in 39 s the first time.
+
+Each of the three made 50 inits a second and not 400, with twenty or more times as much system time as user time, and had lost 2.7 GB more than its neighbours before it had made any. The two that we have counters for had a third or more stolen in their first 20 s.
+2.7 GB is 13 MB for each of 208 workers, which pointed to something that they should have shared.
+
+**The cause.** A host's workers share one set of BPF programs, which the first makes under a lock. So that a stopped worker could not hold up the rest, each waited 5 s and then made its own.
+When the first was merely slow, they all gave up together, and every wake-up, signal and allocation of the host then ran up to 208 sets. That lasts as long as the workers do. 77872e88 has the same wait.
+
+**The mend.** Each further 5 s opens one more turn, which one worker takes, and a worker that finishes second drops its set. Waiting with no bound would have let a stopped worker hold up a host.
+Four machines of 4 cores started 208 workers each, while a real-time program took three quarters of every core for the first 25 s:
+
+| | sets, among 60 workers | all inits made | system time once ready |
+|---|---|---|---|
+| before | 15; too slow to count | after 85 s; two fifths after 108 s | 0.7 cores; not ready |
+| after | 1; 1 | after 55 s; 50 s | 0.5; 0.6 cores |
+
+Earlier runs had machines that were slow to get ready, and then slow throughout. We blamed the hypervisor, and some may have had several sets. We did not count them.
