@@ -96,10 +96,10 @@ And does it start 95% of every second as six machines die at the peak? Two cells
 
 ### Two attempts never began
 
-Both had the same 256 machines, at `3708764b`, and together cost 263 core-hours. [In the first](runs/kestrel-singles-7/progress.txt), 142 of the 144 workers' machines were ready within 100 s, and two were not after five minutes.
+Both had the same 256 machines, at `3708764b`, and together cost 263 core-hours. [In the first](runs/kestrel-singles-7/progress.txt), 142 of the 144 workers' machines were ready within two minutes, and two were not after five minutes.
 We took those for bad machines, replaced one, left the other out and began again. That was a wrong guess: a third machine then did the same, though it had been ready in 39 s the first time.
 
-Each of the three made 50 inits a second and not 400, with twenty or more times as much system time as user time, and had lost 2.7 GB more than its neighbours before it had made any. The two that we have counters for had a third or more stolen in their first 20 s.
+Each of the three made 50 inits a second and not 400, with twenty or more times as much system time as user time, and used about 2.7 GB more memory than its neighbours. The two that we have counters for had a third or more stolen in their first 20 s.
 2.7 GB is 13 MB for each of 208 workers, which pointed to something that they should have shared.
 
 **The cause.** A host's workers share one set of BPF programs, which the first makes under a lock. So that a stopped worker could not hold up the rest, each waited 5 s and then made its own.
