@@ -80,6 +80,21 @@ func TestAGuestThatRunsOutOfMemoryIsTheProgramsFault(t *testing.T) {
 	}
 }
 
+// The command's many mappings make its exit slow, and its daemon is not an orphan until that is over.
+func TestAGuestsCommandThatIsSlowToDieLeavesNoDescendant(t *testing.T) {
+	t.Parallel()
+	s := enclose(t, linux.Config{Kernels: findGVisor(t)}).Begin(&sandbox.Spec{Idle: true, MemoryMib: 512})
+	d := s.Converse(&apiv1.ExecRequest{KillScope: apiv1.ExecRequest_descendants, Command: []string{"python3", "-uSc", `import mmap, subprocess, time
+print(subprocess.Popen(["sleep", "1000"], start_new_session=True).pid, file=open("daemon", "w"))
+held = [mmap.mmap(-1, 4096) for _ in range(20000)]
+print("ready")
+time.sleep(1000)`}})
+	d.Hear("ready")
+	d.Cancel()
+	d.RequireEnding(apiv1.Reason_killed, runtime.KilledExitCode)
+	require.Equal(t, "dead\n", s.Output("for i in $(seq 300); do grep -qs 'State:.[^Z]' /proc/$(cat daemon)/status || exec echo dead; sleep 0.1; done; echo alive"))
+}
+
 func TestAGuestThatDiesOfAnythingElseIsLost(t *testing.T) {
 	t.Parallel()
 	for _, killer := range []string{"sh", unseenShell(t)} {

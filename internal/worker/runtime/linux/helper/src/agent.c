@@ -102,9 +102,20 @@ static void start_on_terminal(struct program *command, int64_t size, const int f
 
 static bool tell_nobody(void) { return true; }
 
+// Under gVisor a child is no longer live once its exit has begun, which is before its own children pass to us.
+// Returns whether there was any to wait for.
+static bool await_exiting_children(struct program *command) {
+    if (first_child_has_exited(&command->children)) // or its exit code would be lost
+        while (waitpid(-1, NULL, WNOHANG | __WALL) > 0) continue;
+    if (waitid(P_ALL, 0, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT | __WALL) < 0) return false;
+    await_child(ROUND_MS);
+    return true;
+}
+
 static void kill_all_of(struct program *command) {
     kill_command(command);
-    while (kill_children(command, ROUND_MS)) continue;
+    do reap_in_background(&command->children);
+    while (has_live_children() ? kill_listed_children(command, ROUND_MS) : await_exiting_children(command));
     while (waitpid(-1, NULL, WNOHANG | __WALL) > 0) continue;
 }
 

@@ -539,6 +539,7 @@ _Noreturn void run_agent(void);
 
 void serve_write(struct request *);
 void kill_command(struct program *);
+bool kill_listed_children(struct program *command, int wait_ms);
 bool kill_children(struct program *command, int wait_ms);
 void obey_for_command(struct program *, struct order);
 bool was_too_late(void);

@@ -135,9 +135,7 @@ void kill_command(struct program *command) {
 
 // Orphans of the command become our children, so this reaches those that left its process group.
 // Returns whether any that is to be killed may still live.
-bool kill_children(struct program *command, int wait_ms) {
-    reap_in_background(&command->children);
-    if (!has_live_children()) return false;
+bool kill_listed_children(struct program *command, int wait_ms) {
     // This comes before the list, which has the first process's children only once that has exited.
     bool any_left = !first_child_has_exited(&command->children) || command->kill_scope == KILL_DESCENDANTS;
     int proc = open_proc();
@@ -153,6 +151,11 @@ bool kill_children(struct program *command, int wait_ms) {
     fclose(children);
     if (any_left) await_child(wait_ms);
     return any_left;
+}
+
+bool kill_children(struct program *command, int wait_ms) {
+    reap_in_background(&command->children);
+    return has_live_children() && kill_listed_children(command, wait_ms);
 }
 
 // Waits for the rest of a command's output, for as long as the worker takes. But if something in the
