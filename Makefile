@@ -241,7 +241,7 @@ models:
 	@scripts/need spin:spin gcc:gcc
 	models/check $(MODEL_SIZES)
 
-# Ray, for comparison; see docs/benchmarks.md.
+# Ray, for comparison; see journal/baseline.md.
 .PHONY: bench-ray
 bench-ray: $(TOOLS)/ray/installed
 	@scripts/need bwrap:bubblewrap

@@ -206,6 +206,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [testing-cgroup-v2.md](testing-cgroup-v2.md) | A few tests that a slow CPU can pass, as a service, in a container and as a delegated user |
 | [runtime-packages.md](runtime-packages.md) | Splitting the runtime into layers while it was being changed; one pool, and what stayed outside it |
 | [looking-in.md](looking-in.md) | Logs from the init, only when asked; a shell that saves only changes; why no broker is as quick as the kernel; a newcomer's walk |
+| [earlier-figures.md](earlier-figures.md) | The benchmarks from before 0.5.0. Their reports are in [benchmarks/](benchmarks) |
 | [manual.md](manual.md) | The manual is divided by the reader's question, and why it was not halved |
 | [manual-details.md](manual-details.md) | Mechanisms and thresholds that left the manual |
 

@@ -21,7 +21,7 @@ size, and so each waited for about three offers. Even so the tenth-size run had 
 
 ## What it gained
 
-An eighth of the customer then had a p99 of 58 ms (run 11 of [these](../docs/benchmarks/many-machines.md)), where a
+An eighth of the customer then had a p99 of 58 ms (run 11 of [these](benchmarks/many-machines.md)), where a
 tenth had had 103 ms. Much else differed between those runs, with fewer workers to a machine above all, so that is
 not a measure of this change. The median rose by a few milliseconds, which is the wait for company.
 

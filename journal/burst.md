@@ -81,7 +81,7 @@ Each ran once at `bac88a3b`, in single creates, on new machines with twenty work
 | | first answers: p50, p90, p99, worst, s | stolen from the workers' machines |
 |---|---|---|
 | 5,000 on 2 machines | 3.8, 6.9, 7.7, 7.7 | 1 and 3% |
-| [100,000 on 40](../docs/benchmarks/burst.json) | 5.1, 9.5, 10.2, 10.6 | 5% at the median, 48% at worst |
+| [100,000 on 40](benchmarks/burst.json) | 5.1, 9.5, 10.2, 10.6 | 5% at the median, 48% at worst |
 
 The flag, the twenty workers, the shorter list of groups, the counted disks and the sync outside the lock all came between the cold runs and these. So none has a figure of its own.
 
@@ -90,7 +90,7 @@ The flag, the twenty workers, the shorter list of groups, the counted disks and 
 | | |
 |---|---|
 | It took | 10.6 s |
-| The limit | About 5.3 s with this code's costs: the workers' machines were busy for about 17 ms for each sandbox and its command, and have 320 cores. A start that cost only the 4.8 ms of [the runtime alone](../docs/benchmarks/images.md#beside-crun-and-runc), with a command of 2.8, would allow 2.4 s. |
+| The limit | About 5.3 s with this code's costs: the workers' machines were busy for about 17 ms for each sandbox and its command, and have 320 cores. A start that cost only the 4.8 ms of [the runtime alone](benchmarks/images.md#beside-crun-and-runc), with a command of 2.8, would allow 2.4 s. |
 | Half of the workers' machines had finished; 90%; the last | 10.3; 10.4; 10.6 s. All take creates until there are none left, so they end together. |
 | A create: typical; the slowest 1% | 3.9 and 10.1 s to accepted, and 5.1 and 10.2 s to its answer. A command took 77 ms, and 3.7 s. |
 | Starts in each second, in thousands | 10, 14, 16, 12, 12, 10, 9, 5, 7, 3, 2 |

@@ -5,7 +5,7 @@ All real: virtual machines on a tunnelled network, real sandboxes, and SeaweedFS
 ## The problem
 
 At half the customer's size, results were still unread two minutes after the store came back, where 60 s is promised
-(run 25 of [these](../docs/benchmarks/many-machines.md)). We blamed the store, whose busiest machines had no CPU left.
+(run 25 of [these](benchmarks/many-machines.md)). We blamed the store, whose busiest machines had no CPU left.
 
 That run's own report says otherwise. The store's CPU was nearly back to normal after 70 s, with 200,000 results unread, and the last
 50,000 came at under 6,000 a second from machines that were idle. So we ran one cell's share, [catch-up.json](../workloads/catch-up.json), and watched
@@ -38,7 +38,7 @@ It ends at the first small page, so a reader that keeps up gets one page for eac
 
 - A reader that pauses holds about three pages in its scheduler, not one. The [final check](final-check.md) stopped 60 of them and saw 2.4 GB,
   so since `88f3b03` only 8 streams on a scheduler go past their first page.
-- Nothing that shows on one machine: see [one-host.md](../docs/benchmarks/one-host.md#on-the-later-code).
+- Nothing that shows on one machine: see [one-host.md](benchmarks/one-host.md#on-the-later-code).
 - HTTP and the Python SDK still take a page for each call. They catch up as fast only with more partitions.
 
 ## Wrong guesses

@@ -1,7 +1,7 @@
 # The customer's run, on half the machines
 
 **Problem.** The run needed 222 machines, which were never to be had, and a dozen commands on each, of which one mistake voided it.
-[benchmarks.md](../docs/benchmarks.md#the-customers-run) has the result, and [many-machines.md](../docs/benchmarks/many-machines.md#the-second-round) every run on the way.
+[benchmarks.md](earlier-figures.md#the-customers-run) has the result, and [many-machines.md](benchmarks/many-machines.md#the-second-round) every run on the way.
 
 ## One layout, and no coordinator
 
@@ -38,7 +38,7 @@ The next trial should be ten machines with **24 cells** and 25 schedulers, which
 
 ## The first run of single creates
 
-A twelfth [had passed](../docs/benchmarks/many-machines/run-33.json) on 10 machines at `7b13e41`: 3,322 a second, a p99 of 44 ms, and 7.25 ms of CPU a sandbox.
+A twelfth [had passed](benchmarks/many-machines/run-33.json) on 10 machines at `7b13e41`: 3,322 a second, a p99 of 44 ms, and 7.25 ms of CPU a sandbox.
 At `5cc4d6f` it ran to its end, and [failed](runs/kestrel-singles-1.json) on latency.
 All 6,158,871 creates were accepted, at 39,951 a second in the launch, and all their results were read. 2,011,379 were live at once. The results of the cancellation came within 17 s, and none was lost.
 

@@ -3,7 +3,7 @@
 **The problem.** `host-images.json` asks for 3,000 starts a second at 6 ms of CPU. It [passed at 700](launch-figures.md), or at 1,100 with `--spare-slots`, and stopped near 1,300 with half of the cores idle.
 
 **The outcome.** A container's init now stays for its run, whatever the next image is, and slots are made ahead with no flag. Starts cost less, but **the ceiling has not moved, and the target is missed.**
-The kernel's lock on mounts sets it. [benchmarks.md](../docs/benchmarks.md#single-creates-on-one-machine) has the figures. The scripts, timers and losing designs are on `tried/imagestart-switches`.
+The kernel's lock on mounts sets it. [benchmarks.md](earlier-figures.md#single-creates-on-one-machine) has the figures. The scripts, timers and losing designs are on `tried/imagestart-switches`.
 
 ## The profile
 

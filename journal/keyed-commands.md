@@ -53,7 +53,7 @@ There were 180 workers and 6 schedulers, and about 2,600 commands a second. Afte
 |---|---|---|---|---|---|---|---|
 | 1 | 11,247 | 256,863 | 6.0 ms | 15.7 ms | 36.2 ms | 5.0 s | 0 |
 | 2 | 11,281 | 257,315 | 7.0 ms | 18.1 ms | 16.8 ms | 5.0 s | 0 |
-| [3](../docs/benchmarks/agents.json) | 11,247 | 256,973 | 7.0 ms | 18.4 ms | 18.8 ms | 5.0 s | 0 |
+| [3](benchmarks/agents.json) | 11,247 | 256,973 | 7.0 ms | 18.4 ms | 18.8 ms | 5.0 s | 0 |
 
 The aim was a p99 of 20 ms, so there is little to spare, and single seconds were over it, most of them while the sandboxes were being launched. In run 1 the p99 stayed at 35-65 ms from the first kill on, and
 that is not explained. The longest is the paused scheduler: the Go client finds a hang in the middle of a command only by calling again after 5 s of quiet.

@@ -2,7 +2,7 @@
 
 **The problem.** The figures for [kept inits](kept-inits.md) and [starts in images](starts-in-images.md) came from overloads, or from a busy machine. They did not say at what rate every limit holds.
 
-**The outcome.** [benchmarks.md](../docs/benchmarks.md#single-creates-on-one-machine) has those rates. Both targets are missed. Since inits stay by default, 1,000 a second in images and 5,500 with none pass in two runs of three.
+**The outcome.** [benchmarks.md](earlier-figures.md#single-creates-on-one-machine) has those rates. Both targets are missed. Since inits stay by default, 1,000 a second in images and 5,500 with none pass in two runs of three.
 **No rate of that code was shown to pass three times of three.** The search began too near the limits, and had no time left for lower rates. 850 and 5,000 are the ones to try.
 
 ## Every run since inits stay by default
@@ -46,7 +46,7 @@ Just before these, two commits took turns in images for 10 s on another machine,
 
 ### Pauses
 
-[benchmarks.md](../docs/benchmarks.md#pauses) has the three runs on G, from which at most 8 s were stolen. These are the runs of `0cc8dcc` on E, in seconds.
+[benchmarks.md](earlier-figures.md#pauses) has the three runs on G, from which at most 8 s were stolen. These are the runs of `0cc8dcc` on E, in seconds.
 
 | sandboxes | start | pauses | resumes | kill | stolen |
 |---|---|---|---|---|---|
@@ -123,7 +123,7 @@ What is left to try is fewer mounts for each start, and making disks ahead by de
 
 ## Short jobs, commands and forks
 
-[benchmarks.md](../docs/benchmarks.md#short-jobs-commands-and-forks) has the runs on F. In the first turn of commands, both commits missed the workload's limits. 0.4.0 ran only 780 a second, and also broke `exec.in-time`, `P5.not-queued` and `P5.room`.
+[benchmarks.md](earlier-figures.md#short-jobs-commands-and-forks) has the runs on F. In the first turn of commands, both commits missed the workload's limits. 0.4.0 ran only 780 a second, and also broke `exec.in-time`, `P5.not-queued` and `P5.room`.
 These earlier ones ran on D:
 
 | | `0dd8080` | 0.4.0 |

@@ -65,7 +65,7 @@ It sizes its queue of starts by the CPU that it really gets, and schedulers send
 
 ### Catching up after an outage of the store
 
-After 86 s without a store, one cell's share of [the full-size load](../docs/benchmarks.md#the-customers-run), with simulated sandboxes, was [cleared in 21 s](turns.md). An [earlier run of the whole load](../docs/benchmarks.md#under-faults), when collectors
+After 86 s without a store, one cell's share of [the full-size load](earlier-figures.md#the-customers-run), with simulated sandboxes, was [cleared in 21 s](turns.md). An [earlier run of the whole load](earlier-figures.md#under-faults), when collectors
 still slowed a catch-up on purpose, took nearly all of the 60 s.
 
 ### Transfers of results
@@ -179,7 +179,7 @@ The code is in [`internal/images`](../internal/images/image.go), which describes
    When four or more workers fetch a layer at once, they read it through each other, in a different tree for each 4 MiB. So collectors send it about once.
 5. **A start** (`worker/runtime/linux/container`) lays an empty scratch disk over the mounted image, in a user namespace of its own.
 
-[The measurements](../docs/benchmarks/images.md) include a launch of 200 images on a cold fleet. They are from before layers were shared. [The journal](shared-layers.md) has later ones, from `scripts/compare-images`, and the designs that lost.
+[The measurements](benchmarks/images.md) include a launch of 200 images on a cold fleet. They are from before layers were shared. [The journal](shared-layers.md) has later ones, from `scripts/compare-images`, and the designs that lost.
 
 ## From e2b.md
 

@@ -88,5 +88,5 @@ no: 0.29 offers for a create, where 0.25 is the least possible. The offer's shar
 replaced; see [placement.md](placement.md).
 
 On one machine, overload still cost leases, since a ledger's session weighed as much as one of a thousand workers'. With a
-larger weight (`164a5a1`) three runs of three lost nothing; see [flat-cost.md](../docs/benchmarks/flat-cost.md). That commit
+larger weight (`164a5a1`) three runs of three lost nothing; see [flat-cost.md](benchmarks/flat-cost.md). That commit
 came with other changes, and was not measured alone.

@@ -1,6 +1,6 @@
 # The whole job on one host
 
-Figures are from 32-core virtual machines; [the tables](../docs/benchmarks/one-host.md) have the runs.
+Figures are from 32-core virtual machines; [the tables](benchmarks/one-host.md) have the runs.
 Sandboxes are real unless it says otherwise. Most options were run once or twice, and runs of one
 build differ by 10%, so only the first cure is beyond doubt.
 

@@ -7,7 +7,7 @@ round trip. A timid one costs more: an offer is eight messages whether it holds 
 Figures marked *model* come from `placement/model_test.go`: the real views in simulated time, with
 arithmetic for workers and ledgers, one unseeded run each. Its "95% full" varies by a point, which
 moves attempts by about 0.02 (by 0.1 at 99%). The rest are real processes with simulated sandboxes;
-[the tables](../docs/benchmarks/placement.md) have their commands and machines. The rivals are in
+[the tables](benchmarks/placement.md) have their commands and machines. The rivals are in
 6126ae0, behind `scheduler --placement`, and were removed in 8c1fd94.
 
 ## Which worker

@@ -1,6 +1,6 @@
 # Reads after the whole ledger restarts
 
-Real: runs 15, 17 and 22 of [these](../docs/benchmarks/many-machines.md), and the [final check](final-check.md) on one machine.
+Real: runs 15, 17 and 22 of [these](benchmarks/many-machines.md), and the [final check](final-check.md) on one machine.
 
 A ledger that has been down does not know for how long. If a worker stays silent, its sandboxes may have been dead for an hour,
 so the ledger must not say `running`. They may have been renewed a second ago, so it must not yet say `lost`. It answered 503 until its verdict, 12 s

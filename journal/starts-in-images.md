@@ -45,7 +45,7 @@ Emptying a scratch disk by name, and not mounting it for each start on Linux 6.1
 
 ## Beside crun and runc
 
-`make bench-rivals` times the runtime alone: see [the figures](../docs/benchmarks/images.md#beside-crun-and-runc). The runtime takes 5.8 ms by itself, so the whole job cannot take 6.
+`make bench-rivals` times the runtime alone: see [the figures](benchmarks/images.md#beside-crun-and-runc). The runtime takes 5.8 ms by itself, so the whole job cannot take 6.
 
 ## Not built
 

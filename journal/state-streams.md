@@ -45,7 +45,7 @@ All four runs passed. CPU and messages are per create.
 | 4 | 25 | 15 | 107 | 239 | 809 | 1.42 | 180 | 18 |
 | 16 | 6 | 43 | 211 | 510 | 972 | 3.33 | 585 | 15 |
 
-![Cost per create by the number of cells](../docs/benchmarks/flat-cost/cells.svg)
+![Cost per create by the number of cells](benchmarks/flat-cost/cells.svg)
 
 The row for 2 cells was run while the machine's host was busier, and its CPU is probably too high.
 

@@ -74,7 +74,7 @@ Metadata went. Its one use was for a worker to declare the size of a shipment, a
 `wire` had only one end-to-end figure in its favour, and has grown to 1,844 lines without its tests. So `ffa6913` put two rivals behind
 `SWARMBOX_RIVAL` (removed in `6d3bbdd`). With `calls`, each call is gRPC's own. With `stream`, a connection's calls share one gRPC stream.
 These are medians, with ranges, of three 12 s runs of single creates on a quiet 32-core machine, with simulated sandboxes.
-[Every run](../docs/benchmarks/round-three-one-host.md#transports-between-nodes-simulated) is listed by role.
+[Every run](benchmarks/round-three-one-host.md#transports-between-nodes-simulated) is listed by role.
 
 | | `wire` | `stream` | `calls` |
 |---|---|---|---|

@@ -1,4 +1,4 @@
-// Command containerd times containerd on the job of workloads/host-images.json, as a peer: see docs/benchmarks/images.md.
+// Command containerd times containerd on the job of workloads/host-images.json, as a peer: see journal/benchmarks/images.md.
 // It is a module of its own, so that nothing else needs containerd's dependencies. Run it as root, by the script beside it.
 package main
 

@@ -113,7 +113,7 @@ func (l *Layout) seat(cell, number int) int {
 	return machines[(cell+number*len(machines)/witnessesPerCell)%len(machines)]
 }
 
-// What one machine of 8 cores and 32 GiB takes with room to spare; see docs/benchmarks/many-machines.md.
+// What one machine of 8 cores and 32 GiB takes with room to spare; see journal/benchmarks/many-machines.md.
 const (
 	workersPerMachine      = 400
 	sandboxesPerMachine    = 28_000

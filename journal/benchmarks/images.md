@@ -1,6 +1,6 @@
 # Images
 
-All of this is with real sandboxes, and from before 0.4.0 but for [the runs beside crun and runc](#beside-crun-and-runc). [benchmarks.md](../benchmarks.md#single-creates-on-one-machine) has the rate of starts today.
+All of this is with real sandboxes, and from before 0.4.0 but for [the runs beside crun and runc](#beside-crun-and-runc). [benchmarks.md](../earlier-figures.md#single-creates-on-one-machine) has the rate of starts today.
 
 ## A launch of 200 images on a cold fleet
 

@@ -1,8 +1,8 @@
 # The customer's run on many machines
 
-[benchmarks.md](../benchmarks.md) has the plots and costs of the full size. This page lists every run.
+[benchmarks.md](../../docs/benchmarks.md) has the plots and costs of the full size. This page lists every run.
 
-The runs on machines of 8 cores used `--shared-cpu-millis`, under which [a busy sandbox can starve its neighbours](../security.md#lean-sandboxes). Their sandboxes slept.
+The runs on machines of 8 cores used `--shared-cpu-millis`, under which [a busy sandbox can starve its neighbours](../../docs/security.md#lean-sandboxes). Their sandboxes slept.
 
 Everything here is **real**: a process for each node, namespaced sandboxes (`--lean`, since default ones do
 not fit 16,000 to a machine), a key on every create, incompressible 20 KB results in SeaweedFS with
@@ -83,4 +83,4 @@ Machines of 8 cores and 32 GiB, run with `swarmbox bench machine`. Batches are t
 | [38](kestrel-faults.json) | `kestrel-faults` | `64f7341` | 105 | 40,494 | 123 | Passed |
 | 39 | `kestrel-singles` | `64f7341` | 105 | | 17,000 in a second | **Collapsed**, and not checked |
 
-[bench.md](../bench.md#on-many-machines) has the commands.
+[bench.md](../../docs/bench.md#on-many-machines) has the commands.
