@@ -40,6 +40,9 @@ func Load(ctx context.Context, o Options) (*client.Project, error) {
 	if err := checkServed(parsed); err != nil {
 		return nil, err
 	}
+	if parsed, err = withEnvFiles(parsed); err != nil {
+		return nil, err
+	}
 	main, err := mainOf(parsed, o.Main)
 	if err != nil {
 		return nil, err
@@ -67,8 +70,14 @@ func parse(ctx context.Context, o Options) (*types.Project, error) {
 	if len(o.Files) == 0 {
 		return nil, errors.New("no Compose file is named")
 	}
-	options, err := cli.NewProjectOptions(o.Files, cli.WithWorkingDirectory(o.Dir), cli.WithEnv(o.Env), cli.WithOsEnv, cli.WithEnvFiles(), cli.WithDotEnv)
+	options, err := cli.NewProjectOptions(o.Files, cli.WithWorkingDirectory(o.Dir), cli.WithEnv(o.Env), cli.WithOsEnv, cli.WithEnvFiles())
 	if err != nil {
+		return nil, err
+	}
+	if err := checkFiles(slices.Concat(o.Files, options.EnvFiles)...); err != nil {
+		return nil, err
+	}
+	if err := cli.WithDotEnv(options); err != nil {
 		return nil, err
 	}
 	for _, secret := range []string{"SWARMBOX_TOKEN", "SWARMBOX_REGISTRY_PASSWORD"} { // which a task's file could pass to its sandbox
@@ -83,9 +92,27 @@ func parse(ctx context.Context, o Options) (*types.Project, error) {
 		if err != nil {
 			return nil, err
 		}
-		details.ConfigFiles = append(details.ConfigFiles, types.ConfigFile{Filename: name, Content: append(content, '\n')})
+		file := types.ConfigFile{Filename: name, Content: append(content, '\n')}
+		if err := checkReferences(ctx, file, details.WorkingDir, details.Environment, map[[2]string]bool{}); err != nil {
+			return nil, err
+		}
+		details.ConfigFiles = append(details.ConfigFiles, file)
 	}
-	return loader.LoadWithContext(ctx, details, loader.WithDiscardEnvFiles, func(o *loader.Options) { o.SetProjectName("swarmbox", false) })
+	return loader.LoadWithContext(ctx, details, withProjectName, func(o *loader.Options) { o.SkipResolveEnvironment, o.SkipResolveLabels = true, true })
+}
+
+func withProjectName(o *loader.Options) { o.SetProjectName("swarmbox", false) }
+
+// withEnvFiles adds each service's env_file to its environment.
+func withEnvFiles(parsed *types.Project) (*types.Project, error) {
+	for _, name := range parsed.ServiceNames() {
+		for _, file := range parsed.Services[name].EnvFiles {
+			if err := checkFiles(file.Path); err != nil {
+				return nil, fmt.Errorf("service %s: env_file: %w", name, err)
+			}
+		}
+	}
+	return parsed.WithServicesEnvironmentResolved(true)
 }
 
 func mainOf(parsed *types.Project, asked string) (string, error) {

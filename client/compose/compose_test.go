@@ -162,3 +162,52 @@ services: {a: {image: x, volumes: [./out:/out, ./out/a/b:/b, ./task:/task, ./tas
 	require.Equal(t, strings.Fields(". a a/b . file logs"), names)
 	require.NoError(t, sandbox.Normalize(&sandbox.Spec{Group: p.Group}))
 }
+
+func TestAFileThatIsEndlessOrHugeIsRefusedUnread(t *testing.T) {
+	const service = "services: {a: {image: x}}"
+	for place, files := range map[string]map[string]string{
+		"compose.yaml": {},
+		".env":         {"compose.yaml": service},
+		"env_file":     {"compose.yaml": "services: {a: {image: x, env_file: [/dev/null, {path: env_file, required: false}]}}"},
+		"included":     {"compose.yaml": "include: [included]"},
+		"extended":     {"compose.yaml": "services: {a: {extends: {file: extended, service: a}}}"},
+		"sub/.env":     {"compose.yaml": "include: [sub/c.yaml]", "sub/c.yaml": service},
+		"variables":    {"compose.yaml": "include: [{path: sub/c.yaml, env_file: variables}]", "sub/c.yaml": service},
+		"sub/named":    {"compose.yaml": "include: [sub/c.yaml]", "sub/c.yaml": "include: [$NAME]", "sub/.env": "NAME=named"},
+		"overlay":      {"compose.yaml": "include: [{path: sub/c.yaml, project_directory: .}]", "sub/c.yaml": "include: [{path: [d.yaml, overlay]}]", "d.yaml": service},
+		"sub/base": {
+			"compose.yaml": "services: {a: {extends: {file: sub/c.yaml, service: b}}}",
+			"sub/c.yaml":   "services: {b: {extends: c}, c: {extends: {file: base, service: d}}}",
+		},
+	} {
+		for refusal, create := range map[string]func(string) error{
+			"is a socket, a device or a pipe": func(file string) error { return syscall.Mkfifo(file, 0o600) },
+			"is a socket, a device":           func(file string) error { return os.Symlink("/dev/zero", file) },
+			"is over 16 MiB":                  func(file string) error { return os.WriteFile(file, make([]byte, sandbox.MaxSpecBytes+1), 0o600) },
+		} {
+			file := filepath.Join(write(t, files), place)
+			require.NoError(t, create(file))
+			_, err := load(t, strings.TrimSuffix(file, place))
+			require.ErrorContains(t, err, file+" "+refusal)
+			require.NoError(t, os.Remove(file))
+		}
+	}
+}
+
+func TestFilesThatAreNotServedAreNotRead(t *testing.T) {
+	for text, key := range map[string]string{
+		"services: {a: {image: x, label_file: pipe}}":                           "services.a.label_file",
+		"{services: {a: {image: x, secrets: [s]}}, secrets: {s: {file: pipe}}}": "services.a.secrets",
+		"{services: {a: {image: x, configs: [c]}}, configs: {c: {file: pipe}}}": "services.a.configs",
+	} {
+		dir := write(t, map[string]string{"compose.yaml": text})
+		require.NoError(t, syscall.Mkfifo(dir+"/pipe", 0o600))
+		_, err := load(t, dir)
+		require.ErrorContains(t, err, key)
+	}
+}
+
+func TestFilesThatIncludeEachOtherAreRefused(t *testing.T) {
+	_, err := load(t, write(t, map[string]string{"compose.yaml": "include: [sub/c.yaml]", "sub/c.yaml": "include: [../compose.yaml]"}))
+	require.ErrorContains(t, err, "include cycle")
+}

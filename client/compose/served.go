@@ -14,7 +14,7 @@ import (
 // After an = come the only values that are served. Those in the second part change nothing that a program could notice here.
 var served = strings.Fields(`
 	services.*.image  services.*.build.context  services.*.build.dockerfile  services.*.build.args  services.*.build.target
-	services.*.entrypoint  services.*.command  services.*.environment  services.*.user  services.*.working_dir
+	services.*.entrypoint  services.*.command  services.*.environment  services.*.env_file  services.*.user  services.*.working_dir
 	services.*.stdin_open  services.*.tty  services.*.hostname  services.*.container_name  services.*.network_mode
 	services.*.networks.*.aliases  services.*.depends_on.*.condition  services.*.depends_on.*.required  services.*.healthcheck
 	services.*.cpus  services.*.mem_limit  services.*.mem_reservation  services.*.pids_limit
