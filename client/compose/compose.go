@@ -74,7 +74,7 @@ func parse(ctx context.Context, o Options) (*types.Project, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkFiles(slices.Concat(o.Files, options.EnvFiles)...); err != nil {
+	if err := cmp.Or(checkFiles(o.Files...), checkEnvFiles(options.EnvFiles...)); err != nil {
 		return nil, err
 	}
 	if err := cli.WithDotEnv(options); err != nil {
@@ -92,6 +92,9 @@ func parse(ctx context.Context, o Options) (*types.Project, error) {
 		if err != nil {
 			return nil, err
 		}
+		if err := textfile.CheckUTF8(content); err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
 		file := types.ConfigFile{Filename: name, Content: append(content, '\n')}
 		if err := checkReferences(ctx, file, details.WorkingDir, details.Environment, map[[2]string]bool{}); err != nil {
 			return nil, err
@@ -107,7 +110,7 @@ func withProjectName(o *loader.Options) { o.SetProjectName("swarmbox", false) }
 func withEnvFiles(parsed *types.Project) (*types.Project, error) {
 	for _, name := range parsed.ServiceNames() {
 		for _, file := range parsed.Services[name].EnvFiles {
-			if err := checkFiles(file.Path); err != nil {
+			if err := checkEnvFiles(file.Path); err != nil {
 				return nil, fmt.Errorf("service %s: env_file: %w", name, err)
 			}
 		}

@@ -211,3 +211,16 @@ func TestFilesThatIncludeEachOtherAreRefused(t *testing.T) {
 	_, err := load(t, write(t, map[string]string{"compose.yaml": "include: [sub/c.yaml]", "sub/c.yaml": "include: [../compose.yaml]"}))
 	require.ErrorContains(t, err, "include cycle")
 }
+
+func TestAnEncodingThatCannotBeReadIsNamed(t *testing.T) {
+	const service = "services: {a: {image: x, env_file: vars}}"
+	for refusal, files := range map[string]map[string]string{
+		"compose.yaml: line 2 is not UTF-8":      {"compose.yaml": service + "\n# r\xe9ponses"},
+		"vars has a zero byte, as in UTF-16":     {"compose.yaml": service, "vars": "\xff\xfeA\x00=\x001\x00"},
+		".env has a zero byte, as in UTF-16":     {"compose.yaml": service, ".env": "\xff\xfeA\x00=\x001\x00"},
+		"service a: the variable B is not UTF-8": {"compose.yaml": service, "vars": "A=1 # r\xe9ponses\nB=caf\xe9"},
+	} {
+		_, err := load(t, write(t, files))
+		require.ErrorContains(t, err, refusal)
+	}
+}

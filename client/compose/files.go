@@ -1,6 +1,7 @@
 package compose
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -26,6 +27,19 @@ func checkFiles(names ...string) error {
 			return fmt.Errorf("%s is a socket, a device or a pipe, and must be a plain file", name)
 		case info.Size() > sandbox.MaxSpecBytes:
 			return fmt.Errorf("%s is over %d MiB, which is too large for a Compose file or its variables", name, sandbox.MaxSpecBytes>>20)
+		}
+	}
+	return nil
+}
+
+// checkEnvFiles also refuses UTF-16, as PowerShell writes it, of which the parser would only show the bytes.
+func checkEnvFiles(names ...string) error {
+	if err := checkFiles(names...); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if text, _ := os.ReadFile(name); bytes.IndexByte(text, 0) >= 0 { // the parser reports an error
+			return fmt.Errorf("%s has a zero byte, as in UTF-16: save the file as UTF-8", name)
 		}
 	}
 	return nil
@@ -71,7 +85,7 @@ func checkReferences(ctx context.Context, file types.ConfigFile, dir string, env
 		if envFiles == nil {
 			envFiles = []string{filepath.Join(project, ".env")}
 		}
-		if err := checkFiles(envFiles...); err != nil {
+		if err := checkEnvFiles(envFiles...); err != nil {
 			return err
 		}
 		added, _ := dotenv.GetEnvFromFile(env, envFiles) // .env may be missing

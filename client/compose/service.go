@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/compose-spec/compose-go/v2/types"
 
@@ -23,6 +24,11 @@ func serviceOf(parsed *types.Project, from types.ServiceConfig) (s *apiv1.Servic
 	s = &apiv1.Service{
 		Name: from.Name, Image: from.Image, Entrypoint: from.Entrypoint, Command: from.Command, Env: from.Environment.ToMapping(),
 		User: from.User, Hostname: from.Hostname, OpenStdin: from.StdinOpen || from.Tty,
+	}
+	for name, value := range s.Env {
+		if !utf8.ValidString(value) {
+			return nil, fmt.Errorf("the variable %s is not UTF-8, and may be Windows-1252: save its file as UTF-8", name)
+		}
 	}
 	// An empty command is none to Docker's engine, which then runs the image's.
 	if from.Entrypoint != nil && len(from.Entrypoint) == 0 {
