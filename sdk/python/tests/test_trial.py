@@ -104,19 +104,22 @@ async def test_only_a_file_that_is_missing_may_fail_to_come_out(
     sent.write_bytes(bytes(101 << 20) + b"end")
     sent.chmod(0o600)
     async with started(f"{registry}/debian:agent", "/new/app") as trial:
-        await trial.upload_file(sent, "/new")
+        await trial.files.upload_file(sent, "/new")
         assert (await trial.exec(["stat", "-c%a %U", "/new/large", "/new/app"])).stdout == (
             b"600 root\n755 agent\n"
         )
-        await trial.download_file("/new/large", back)
+        await trial.files.download_file("/new/large", back)
         assert back.read_bytes() == sent.read_bytes()
         with pytest.raises(NotFound):
-            await trial.download_file("/none", back)
+            await trial.files.download_file("/none", back)
         with pytest.raises(OSError, match="No such file"):
-            await trial.download_directory("/none", tmp_path)
+            await trial.files.download_directory("/none", tmp_path)
         assert (await trial.exec(["mkdir", "-p", "/new/app" + f"/{'d' * 200}" * 30])).ok
-        await trial.download_directory("/new/app", tmp_path / "too deep")
-        for call in trial.download_directory("/new/app", back / "in a file"), trial.exec(["true"]):
+        await trial.files.download_directory("/new/app", tmp_path / "too deep")
+        for call in (
+            trial.files.download_directory("/new/app", back / "in a file"),
+            trial.exec(["true"]),
+        ):
             with pytest.raises(SandboxLost, match="could not be copied"):
                 await call
 
@@ -137,9 +140,9 @@ async def test_files_go_in_and_out_whatever_the_agent_does_to_tar(
     (sent / "outside").symlink_to("/etc/passwd")
     async with started(f"{registry}/debian:test") as trial:
         assert (await trial.exec(["bash", "-c", damage])).ok
-        await trial.upload_directory(sent, "/tests")
-        await trial.upload_file(sent / "run", "/tests/a")
-        await trial.download_directory("/tests", back)
+        await trial.files.upload_directory(sent, "/tests")
+        await trial.files.upload_file(sent / "run", "/tests/a")
+        await trial.files.download_directory("/tests", back)
         assert (await trial.exec(["test", "/tests/outside", "-ef", "/etc/passwd"])).ok
     assert (back / "inside").is_symlink() and (back / "inside").read_bytes() == bytes(range(256))
     assert (back / "a/empty").is_dir() and (back / "a/run").stat().st_mode & 0o100
@@ -158,7 +161,7 @@ async def test_an_uploaded_file_goes_through_a_link(
         links = "cd /tmp; echo old >real; ln -s real one; ln -s tmp/one /two; ln -s tmp/none /loose"
         assert (await trial.exec(["sh", "-c", links])).ok
         for link in "/two", "/loose":
-            await trial.upload_file(tmp_path / "new", link)
+            await trial.files.upload_file(tmp_path / "new", link)
         show = "readlink /two; cat /tmp/real /tmp/none"
         assert (await trial.exec(["sh", "-c", show])).stdout == b"tmp/one\nnewnew"
 
@@ -184,7 +187,7 @@ async def test_sparse_files_neither_fill_the_trainers_disk_nor_spoil_it(
         for size in "64M", "100G":
             make = f"source /dev/null && truncate -s {size} /logs/holes && echo 0 >/logs/reward"
             assert (await trial.exec(in_best_shell(make))).ok
-            await trial.download_directory("/logs", tmp_path / size)
+            await trial.files.download_directory("/logs", tmp_path / size)
             assert (tmp_path / size / "reward").read_text() == "0\n"
     holes = (tmp_path / "64M/holes").stat()
     assert holes.st_size == 64 << 20 and holes.st_blocks < 8192
@@ -211,18 +214,18 @@ async def test_no_program_spoils_its_trial_by_changing_a_files_kind(
 
         logs, one = tmp_path / "logs", tmp_path / "one"
         await make("touch a file; mkdir -p b c/d; ln -s b e; ln -s loop loop")
-        await trial.download_directory("/logs", logs)
-        await trial.download_file("/logs/a", one)
+        await trial.files.download_directory("/logs", logs)
+        await trial.files.download_file("/logs/a", one)
         await make("mkdir a e; echo 1 | tee a/new b c e/new")
-        await trial.download_directory("/logs", logs)
+        await trial.files.download_directory("/logs", logs)
         assert [(logs / name).read_text() for name in ("a/new", "b", "e/new")] == ["1\n"] * 3
         assert (logs / "c/d").is_dir()
         for call in (
-            trial.download_file("/logs/c", logs / "c"),
-            trial.download_file("/logs/c", logs / "file/c"),
-            trial.download_directory("/logs/a", logs / "file"),
-            trial.download_directory("/logs/a", logs / "loop"),
-            trial.download_directory("/logs/a", one),
+            trial.files.download_file("/logs/c", logs / "c"),
+            trial.files.download_file("/logs/c", logs / "file/c"),
+            trial.files.download_directory("/logs/a", logs / "file"),
+            trial.files.download_directory("/logs/a", logs / "loop"),
+            trial.files.download_directory("/logs/a", one),
         ):
             with pytest.raises(OSError, match="in the way"):
                 await call
@@ -242,13 +245,13 @@ async def test_holes_take_no_room_without_tar_and_crowd_out_no_reward(
         return unpack(archive, target, max_bytes)
 
     monkeypatch.setattr("swarmbox._file_by_file.unpack", measure)
-    monkeypatch.setattr("swarmbox._trial._MAX_DOWNLOAD_BYTES", 40 << 20)
+    monkeypatch.setattr("swarmbox._trial_files._MAX_DOWNLOAD_BYTES", 40 << 20)
     dotted = "for i in {1..16}; do truncate -s ${i}M a; printf x >>a; done"
     make = f"rm /usr/bin/tar; cd /logs; {dotted}; truncate -s 16M b c; echo 0 >reward"
     async with started(f"{registry}/debian:test", "/logs") as trial:
         assert (await trial.exec(["bash", "-ec", make])).ok
-        await trial.download_directory("/logs", tmp_path / "all")
-        await trial.download_file("/logs/a", tmp_path / "one")
+        await trial.files.download_directory("/logs", tmp_path / "all")
+        await trial.files.download_file("/logs/a", tmp_path / "one")
     assert sorted(os.listdir(tmp_path / "all")) == ["a", "b", "reward"]
     assert (tmp_path / "all/reward").read_text() == "0\n"
     copies = tmp_path / "all/a", tmp_path / "one"
@@ -262,7 +265,7 @@ async def test_hard_links_stay_links_without_tar(registry: str, tmp_path: Path) 
     make = "rm /usr/bin/tar; cd /logs; seq 9999 >a; cp a b; ln a c; mkdir d; ln b d/e"
     async with started(f"{registry}/debian:test", "/logs") as trial:
         assert (await trial.exec(["bash", "-ec", make])).ok
-        await trial.download_directory("/logs", tmp_path)
+        await trial.files.download_directory("/logs", tmp_path)
     a, b, c, e = ((tmp_path / name).stat().st_ino for name in ("a", "b", "c", "d/e"))
     assert a == c != b == e
     assert (tmp_path / "d/e").read_text().endswith("\n9999\n")
@@ -283,7 +286,7 @@ async def test_an_upload_without_tar_replaces_what_is_in_its_way(
     )
     async with started(f"{registry}/debian:test", "/tests") as trial:
         assert (await trial.exec(["bash", "-ec", make], cwd="/tests")).ok
-        await trial.upload_directory(tmp_path, "/tests")
+        await trial.files.upload_directory(tmp_path, "/tests")
         done = await trial.exec(["cat", *names, "real/in", "own"], cwd="/tests")
     assert done.stdout == b"111111110\n"
 
@@ -308,7 +311,7 @@ async def test_an_entrypoint_that_the_platform_held_up_has_not_failed(
         yield pb.ExecEvent(exit=pb.ExecEvent.Exit(exit_code=1, unscorable="starved"))
 
     async with started(extend_debian(registry, "held-up", {}, Entrypoint=["false"])) as trial:
-        monkeypatch.setattr("swarmbox._sandbox.follow", starved)
+        monkeypatch.setattr("swarmbox._entrypoint.follow", starved)
         with pytest.raises(SandboxLost, match="starved"):
             await trial.sandbox.run_entrypoint()
 
@@ -335,8 +338,8 @@ async def test_a_small_tmpdir_costs_no_file(
     async with started(f"{registry}/debian:test", "/logs") as trial:
         monkeypatch.setattr("tempfile.tempdir", str(small_disk))
         assert (await trial.exec(["sh", "-c", NOISY])).ok
-        await trial.download_directory("/logs", logs)
-        await trial.upload_directory(logs, "/again")
+        await trial.files.download_directory("/logs", logs)
+        await trial.files.upload_directory(logs, "/again")
         assert (await trial.exec(["cmp", "/logs/noise", "/again/noise"])).ok
 
 
@@ -347,16 +350,16 @@ async def test_an_agent_whose_logs_do_not_fit_is_scored_unless_a_grader_needs_th
     registry: str, small_disk: Path, monkeypatch: pytest.MonkeyPatch, room_is_taken_meanwhile: bool
 ) -> None:
     if room_is_taken_meanwhile:
-        monkeypatch.setattr("swarmbox._trial.room_for_download", lambda _: 2 << 30)
+        monkeypatch.setattr("swarmbox._trial_files.room_for_download", lambda _: 2 << 30)
     image, logs = f"{registry}/debian:test", small_disk / "logs"
     async with started(image, "/logs") as trial, started(image) as grader:
         assert (await trial.exec(["sh", "-c", NOISY])).ok
-        await trial.download_directory("/logs", logs)
+        await trial.files.download_directory("/logs", logs)
         assert os.listdir(logs) == ["reward"]
-        await trial.upload_directory(logs, "/logs")
+        await trial.files.upload_directory(logs, "/logs")
         grader.mark = trial.mark
         with pytest.raises(SandboxLost, match="too little room"):
-            await grader.upload_directory(logs, "/logs")
+            await grader.files.upload_directory(logs, "/logs")
 
 
 @pytest.mark.anyio
@@ -370,7 +373,7 @@ async def test_many_small_files_fill_no_disk_and_crowd_out_no_reward(
     litter = f"cd /logs; for i in {{1..{count}}}; do echo >a$i; echo >z$i; done; echo 0 >reward"
     async with started(f"{registry}/debian:test", "/logs") as trial:
         assert (await trial.exec(["bash", "-ec", litter])).ok
-        await trial.download_directory("/logs", small_disk / "logs", ["reward"])
+        await trial.files.download_directory("/logs", small_disk / "logs", ["reward"])
     assert (small_disk / "logs/reward").read_text() == "0\n"
     assert shutil.disk_usage(small_disk).free > 8 << 20
 
@@ -386,9 +389,9 @@ async def test_a_file_that_no_disk_would_get_spoils_no_trial(
         assert (
             await trial.exec(["sh", "-ec", f"{first}; mkfifo pipe; ln -s / /logs/out"], cwd="/logs")
         ).ok
-        await trial.download_directory("/logs", logs)
+        await trial.files.download_directory("/logs", logs)
         grader.mark = trial.mark
-        await grader.upload_directory(logs, "/logs")
+        await grader.files.upload_directory(logs, "/logs")
         assert not os.listdir(logs) and not trial.mark.error
 
 
@@ -440,9 +443,9 @@ async def test_a_program_that_ends_its_own_sandbox_spoils_no_trial(
             for command in hog, ["true"]:
                 assert (await trial.exec(command)).reason == "out_of_memory"
             (tmp_path / "tests").write_text("")
-            await trial.upload_file(tmp_path / "tests", "tests")
+            await trial.files.upload_file(tmp_path / "tests", "tests")
             with pytest.raises(FileNotFoundError, match="ran out of memory"):
-                await trial.download_file("tests", tmp_path / "back")
+                await trial.files.download_file("tests", tmp_path / "back")
             await trial.audit()
             assert names_limit
             return

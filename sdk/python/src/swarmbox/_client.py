@@ -38,6 +38,7 @@ from ._types import (
     from_result,
     from_status,
 )
+from ._waits import for_services
 
 IDLE = Job([], idle=True)
 _STORE_WAIT_S = 30
@@ -118,7 +119,7 @@ class AsyncClient:
             sandbox = await self._starts.start(job, run, line.show)
         try:
             if job.group:
-                await sandbox._await_services()
+                await for_services(sandbox)
         except BaseException:
             if not job.key:
                 sandbox._kill_soon()

@@ -4,7 +4,9 @@ import asyncio
 import copy
 import itertools
 import secrets
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from typing import Literal, TypedDict
 
 from ._command import FOLLOWING, Collector, follow
 from ._errors import SwarmboxError, Unavailable, from_answer
@@ -15,6 +17,31 @@ from ._types import ExecResult
 
 _MAX_BATCH_EXECS = 100  # the platform's limit
 _MAX_BATCH_BYTES = 48 << 10  # a larger exec goes alone
+
+
+class ExecOptions(TypedDict, total=False):
+    key: str
+    """Names the command in its sandbox: one key gives one execution. Minted if not set."""
+    stdin: bytes | str
+    cwd: str
+    """Absolute, or relative to the working directory."""
+    env: Mapping[str, str]
+    """Laid over the sandbox's environment."""
+    timeout_s: float
+    """By default, until the sandbox ends."""
+    cpu_time_s: float
+    """The CPU time that it and its descendants may use. By default there is no limit."""
+    user: str
+    """In a sandbox that has an image, whom to run as. By default, the sandbox's user."""
+    output_is_verdict: bool
+    """As in `Job`."""
+    shown_as: Sequence[str]
+    """What the sandbox's history shows in place of the command, if that is only a wrapper."""
+    background: bool
+    """It neither waits for its sandbox's full CPU request nor holds that."""
+    kill_scope: Literal["session", "process", "descendants"]
+    """What a timeout or a cancellation kills. By default its descendants, but for daemons that have
+    left its session. "process" spares all that it has started, as Docker and E2B do."""
 
 
 @dataclass(slots=True)

@@ -3,28 +3,16 @@
 import asyncio
 import contextlib
 import copy
-import posixpath
 import secrets
 import signal
-import time
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Mapping, Sequence
-from typing import Literal, TypedDict, Unpack
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Sequence
+from typing import Unpack
 
+from . import _entrypoint, _waits
 from ._command import MAX_OUTPUT_BYTES, AsyncCommand, as_output, follow
 from ._directories import MAX_DOWNLOAD_BYTES, LocalPath, download, download_one, upload
-from ._errors import (
-    BadRequest,
-    Conflict,
-    Expired,
-    Forbidden,
-    NotFound,
-    SandboxLost,
-    ServiceFailed,
-    SwarmboxError,
-    Unavailable,
-    spoiled,
-)
-from ._execs import Execs
+from ._errors import BadRequest, Conflict, Expired, Forbidden, NotFound, SandboxLost, SwarmboxError
+from ._execs import ExecOptions, Execs
 from ._files import FILE_WAIT_S, RemoteFile
 from ._inside import Inside
 from ._logs import Stats, read_logs, read_stats
@@ -43,66 +31,13 @@ from ._types import (
     Reason,
     Result,
     State,
-    from_result,
     from_service,
     to_argv,
     to_bytes,
 )
 
 _RAISING = Manner(wait_s=2)  # the platform waits so long for room
-_RESULT_WAIT_S = 2.0
-_LOSS_WAIT_S = 20.0  # a status says `lost` at most 15 s after a call has
 _KILL_AT_CLOSE_S = 5.0
-_PAUSED_LOOK_S = 1.0
-_ENTRYPOINT_KEY = "swarmbox.entrypoint"
-_ENTRYPOINT_IS_UP = "swarmbox: the entrypoint has run"
-_ENTRYPOINT_WAIT_S = 5.0
-_ENTRYPOINT_TAIL_BYTES = 2000
-_SHELLS_AND_LAUNCHERS = {
-    "sh",
-    "ash",
-    "bash",
-    "dash",
-    "ksh",
-    "zsh",
-    "fish",
-    "env",
-    "tini",
-    "dumb-init",
-}
-
-
-def _sets_nothing_up(word: str) -> bool:
-    return (
-        word in ("", "pipefail")
-        or word[0] == "-"
-        or posixpath.basename(word) in _SHELLS_AND_LAUNCHERS
-    )
-
-
-class ExecOptions(TypedDict, total=False):
-    key: str
-    """Names the command in its sandbox: one key gives one execution. Minted if not set."""
-    stdin: bytes | str
-    cwd: str
-    """Absolute, or relative to the working directory."""
-    env: Mapping[str, str]
-    """Laid over the sandbox's environment."""
-    timeout_s: float
-    """By default, until the sandbox ends."""
-    cpu_time_s: float
-    """The CPU time that it and its descendants may use. By default there is no limit."""
-    user: str
-    """In a sandbox that has an image, whom to run as. By default, the sandbox's user."""
-    output_is_verdict: bool
-    """As in `Job`."""
-    shown_as: Sequence[str]
-    """What the sandbox's history shows in place of the command, if that is only a wrapper."""
-    background: bool
-    """It neither waits for its sandbox's full CPU request nor holds that."""
-    kill_scope: Literal["session", "process", "descendants"]
-    """What a timeout or a cancellation kills. By default its descendants, but for daemons that have
-    left its session. "process" spares all that it has started, as Docker and E2B do."""
 
 
 class AsyncSandbox(Block):
@@ -141,22 +76,6 @@ class AsyncSandbox(Block):
         async with self._inside.calling(self.id):
             status = await self._transport.call("StopService", request, pb.ServiceStatus)
         return from_service(status)
-
-    async def _await_services(self) -> None:
-        """Return once they are up, or the group has ended in another way than by failing to."""
-        try:
-            while True:
-                details = await self._inspect()  # which waits
-                if all(service.phase >= pb.ServiceStatus.up for service in details.services):
-                    return
-                await asyncio.sleep(_PAUSED_LOOK_S if details.paused else 0)
-        except Conflict:
-            result = await self.result()
-        if result.reason is Reason.FAILED_TO_START:
-            why = result.stderr.decode(errors="replace").strip()
-            if result.unscorable:
-                raise spoiled(result.unscorable, f"the platform held the group up, and then {why}")
-            raise ServiceFailed(why)
 
     async def exec(
         self,
@@ -228,33 +147,7 @@ class AsyncSandbox(Block):
 
         `entrypoint` takes the place of the image's, as Docker's `--entrypoint` does.
         """
-        if entrypoint is None:
-            entrypoint = (await self._inspect()).entrypoint
-        if all(map(_sets_nothing_up, to_argv(entrypoint))):
-            return
-        # In two parts, so that an entrypoint which prints its arguments does not say it.
-        first, rest = _ENTRYPOINT_IS_UP.split(maxsplit=1)
-        idle = ["sh", "-c", f"echo {first} '{rest}'; exec sleep infinity"]
-        request = self._exec_request([*entrypoint, *idle], {"key": _ENTRYPOINT_KEY})
-        request.drop_unread = True
-        tail = b""
-        async with contextlib.aclosing(follow(self._inside, request)) as events:
-            event = await anext(events)
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_ENTRYPOINT_WAIT_S):
-                    while not event.HasField("exit"):
-                        tail = tail[-_ENTRYPOINT_TAIL_BYTES:] + event.stdout + event.stderr
-                        if _ENTRYPOINT_IS_UP.encode() in tail:
-                            return
-                        event = await anext(events)
-        if why := event.exit.unscorable:
-            raise SandboxLost(f"the image's entrypoint ended after the platform held it up: {why}")
-        if event.HasField("exit"):
-            said = (tail + event.stdout + event.stderr)[-_ENTRYPOINT_TAIL_BYTES:]
-            raise Conflict(
-                f"the image's entrypoint {list(entrypoint)} ended with code "
-                f"{event.exit.exit_code}: {said.decode(errors='replace')}"
-            )
+        await _entrypoint.run(self, entrypoint)
 
     def command(self, key: str) -> AsyncCommand:
         """Use a command that was started elsewhere."""
@@ -389,11 +282,7 @@ class AsyncSandbox(Block):
         Every call gives the same sandbox. It raises `SandboxLost` if there is no snapshot. `job`
         has the settings, and is needed only by a sandbox that came from `attach`.
         """
-        lost = await self._get()
-        give_up_at = time.monotonic() + _LOSS_WAIT_S
-        while lost.state not in (pb.exited, pb.lost) and time.monotonic() < give_up_at:
-            request = pb.WaitRequest(id=self.id, wait_s=_RESULT_WAIT_S)
-            lost = await self._transport.call("Wait", request, pb.Sandbox, reading(_RESULT_WAIT_S))
+        lost = await _waits.for_loss(self)
         if lost.state != pb.lost:
             raise Conflict(f"sandbox {self.id} is {pb.State.Name(lost.state)}, and not lost")
         if not lost.notice.snapshot:
@@ -435,20 +324,7 @@ class AsyncSandbox(Block):
 
     async def result(self) -> Result:
         """Wait for the sandbox's own command to end, and for its result to be stored."""
-        request = pb.WaitRequest(id=self.id, wait_s=_RESULT_WAIT_S)
-        how = reading(_RESULT_WAIT_S)
-        exited_at = None
-        while True:
-            with contextlib.suppress(NotFound):
-                result = await self._transport.call("GetResult", request, pb.Result, how)
-                return from_result(result, result.key)
-            sandbox = await self._get()
-            if not sandbox.result_stored and (sandbox.state == pb.lost or sandbox.result_lost):
-                raise loss_of(sandbox)
-            if sandbox.state == pb.exited:
-                exited_at = exited_at or time.monotonic()
-                if time.monotonic() - exited_at > self._transport.patience_s:
-                    raise Unavailable(f"sandbox {self.id} exited, but its result is not stored")
+        return await _waits.for_result(self)
 
     async def kill(self) -> None:
         """End the sandbox, unless it has ended."""

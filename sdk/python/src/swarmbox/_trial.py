@@ -5,36 +5,26 @@ import contextlib
 import copy
 import dataclasses
 import errno
-import logging
-import os
 import time
-from collections.abc import AsyncIterator, Collection, Sequence
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import Unpack
 
-from . import _file_by_file, _unscored
+from . import _unscored
 from ._adapters import MEMORY_WITH_NO_LIMIT_MIB, check_scorable, failure_to_start
 from ._client import AsyncClient
-from ._directories import CLASHES
 from ._errors import BadRequest, Conflict, Forbidden, NotFound, SwarmboxError, spoiled
-from ._logins import registry_of
+from ._execs import ExecOptions
 from ._packing import Packing, Timers
-from ._sandbox import AsyncSandbox, ExecOptions
-from ._transfers import CopyFailed, download_file, room_for_download, upload_file, write_into
+from ._sandbox import AsyncSandbox
+from ._trial_files import TrialFiles
+from ._trial_job import for_group, with_defaults
 from ._types import MAX_FROZEN_S, ExecResult, Exit, Job, Reason, Usage, from_usage
 
 MAX_OUTPUT_BYTES = 16 << 20
 WEB_PORTS = 80, 443
-# For a task that names no limit, and so has the whole host under Docker.
-_CPU_REQUEST_MILLIS, _SPARE_CPU_MILLIS = 1000, 3000
-_DISK_WITH_NO_LIMIT_MIB, _DISK_REQUEST_MIB = 64 << 10, 4 << 10
-_MAX_DOWNLOAD_BYTES = _DISK_WITH_NO_LIMIT_MIB << 20
-# A trainer that has no room for a download of this size is at fault. A larger one is the agent's.
-_PROMISED_DOWNLOAD_BYTES = 1 << 30
-_NO_ROOM = errno.ENOSPC, errno.EDQUOT
 _ASK_CAUSE_S, _PROOF_S = 1.0, 10.0
 _MIN_SPARE_MIB = 64
-_KEEPS_ALIVE = "sleep infinity", "tail -f /dev/null"
 _UNFIT = "no worker has"
 # A framework's timers run on while a trial waits for the platform.
 _MAX_WAIT_S, _MAX_WAITING_SHARE = 5.0, 0.1
@@ -93,8 +83,7 @@ class Trial:
         self._own_memory_limit_mib = 0  # if the task names none
         self._limited_services: set[str] = set()  # those that do name one
         self._started_at = self._waited_before_s = 0.0
-        self._downloaded_files: set[Path] = set()
-        self._downloaded_directories: set[Path] = set()
+        self.files = TrialFiles(self)
 
     @property
     def client(self) -> AsyncClient:
@@ -126,17 +115,10 @@ class Trial:
         """
         packing = Packing() if job.group else packing or Packing.from_environment()
         self._begin()
-        job, has_image = dataclasses.replace(job, idle=True), bool(job.image or job.group)
-        job.registry_auth = job.registry_auth or _login_for(job.image)
+        job, has_image = with_defaults(job), bool(job.image or job.group)
         if job.group:
             self._is_group = True
             self._limited_services = {s.name for s in job.group._message.services if s.memory_mib}
-        if not job.cpu_millis:
-            job.cpu_request_millis = job.cpu_request_millis or _CPU_REQUEST_MILLIS
-            job.cpu_millis = job.cpu_request_millis + _SPARE_CPU_MILLIS
-        if has_image and not job.disk_mib:
-            job.disk_request_mib = job.disk_request_mib or _DISK_REQUEST_MIB
-            job.disk_mib = max(job.disk_request_mib, _DISK_WITH_NO_LIMIT_MIB)
         try:
             sandbox = await self._create(job, spare_memory_mib, packing)
         except SwarmboxError as error:
@@ -160,24 +142,8 @@ class Trial:
         entrypoint: Sequence[str] | None = None,
         spare_memory_mib: int = MEMORY_WITH_NO_LIMIT_MIB,
     ) -> None:
-        """Under Docker no program can kill a container's first process. So a main service whose
-        command only keeps it alive is idle here, unless something waits for its entrypoint."""
-        assert job.group
-        job = dataclasses.replace(job, group=copy.deepcopy(job.group))
-        assert job.group
-        main, *others = job.group._message.services
-        if login := _login_for(main.image):  # which no other registry may see
-            for service in main, *others:
-                if registry_of(service.image) == registry_of(main.image):
-                    service.registry_auth.username, service.registry_auth.password = login
-        is_awaited = main.HasField("health_check") or any(
-            dependency.service == main.name for other in others for dependency in other.depends_on
-        )
-        if " ".join(main.command).removeprefix("sh -c ") in _KEEPS_ALIVE and not is_awaited:
-            if entrypoint is None and main.entrypoint:
-                entrypoint = [word for word in main.entrypoint if word]
-            main.idle = True
-            del main.command[:], main.entrypoint[:]
+        """`entrypoint` takes the place of an idle main service's."""
+        job, main, entrypoint = for_group(job, entrypoint)
         sandbox = await self.start(job, workdir, spare_memory_mib=spare_memory_mib)
         if main.idle:
             await sandbox.run_entrypoint(entrypoint)
@@ -383,87 +349,6 @@ class Trial:
             return ExecResult(_KILLED_CODE, Reason.OUT_OF_MEMORY, b"", stderr, False)
         return done
 
-    async def upload_file(self, source: Path, target: str) -> None:
-        self._check_is_whole(source)
-        async with self.changing() as sandbox:
-            try:
-                await upload_file(sandbox, source, target, "root")
-            except CopyFailed:
-                await write_into(sandbox, source, target, "root")
-
-    async def upload_directory(self, source: Path, target: str) -> None:
-        self._check_is_whole(source)
-        async with self.changing() as sandbox:
-            try:
-                await sandbox.upload(source, target, user="root")
-            except OSError as error:  # an agent that has broken tar must still be graded
-                if not isinstance(error, CopyFailed) and error.errno not in _NO_ROOM:
-                    raise
-                await _file_by_file.upload(sandbox, source, target, "root")
-
-    async def download_file(self, source: str, target: Path, service: str = "") -> None:
-        async with self._downloading(source, target, service) as sandbox:
-            limit = min(
-                max(room_for_download(target), _PROMISED_DOWNLOAD_BYTES), _MAX_DOWNLOAD_BYTES
-            )
-            await download_file(sandbox, source, target, "root", limit)
-            self._downloaded_files.add(target)
-
-    async def download_directory(
-        self, source: str, target: Path, needed: Collection[str] = (), service: str = ""
-    ) -> None:
-        """No number of other files crowds out a small one that is `needed`, such as a reward."""
-        async with self._downloading(source, target, service) as sandbox:
-            limit = min(room_for_download(target), _MAX_DOWNLOAD_BYTES)
-            try:
-                left_out, was_cut = await _download(sandbox, source, target, limit, needed)
-            except OSError as error:
-                if error.errno not in _NO_ROOM:
-                    raise
-                limit = 0  # others have taken the room meanwhile
-                left_out, was_cut = await _download(sandbox, source, target, limit, needed)
-            if was_cut and limit < _PROMISED_DOWNLOAD_BYTES:
-                self.mark.cut_short[target] = self.sandbox_id
-            self._downloaded_directories.add(target)
-        if left_out:
-            logging.getLogger("swarmbox").warning(
-                "the download of %s left out %d entries, such as %.200r, that are links "
-                "to outside it, special files, unreadable, too large or too many",
-                source,
-                len(left_out),
-                left_out[0],
-            )
-
-    def _check_is_whole(self, source: Path) -> None:
-        """A grader's sandbox must not lack an agent's files for this machine's want of room."""
-        for path, sandbox_id in self.mark.cut_short.items():
-            if sandbox_id != self.sandbox_id and (
-                source.is_relative_to(path) or path.is_relative_to(source)
-            ):
-                self._lose("download", f"this machine had too little room for all of {path}")
-
-    @contextlib.asynccontextmanager
-    async def _downloading(
-        self, source: str, target: Path, service: str
-    ) -> AsyncIterator[AsyncSandbox]:
-        """Frameworks take a failed download for a file that the agent did not make."""
-        async with self.calling(service) as sandbox:
-            try:
-                yield sandbox
-            except OSError as error:
-                if error.errno in CLASHES and self._has_shaped(target):
-                    raise CopyFailed(f"an earlier download is in the way: {error}") from error
-                if not isinstance(error, CopyFailed):
-                    self._lose(
-                        "download", f"{source} could not be copied out of the sandbox: {error}"
-                    )
-                raise
-
-    def _has_shaped(self, path: Path) -> bool:
-        """Whether the sandbox has chosen what kind of file is at a local path, or above it."""
-        above = self._downloaded_directories
-        return path in self._downloaded_files or any(map(path.is_relative_to, above))
-
     @property
     def _waited_s(self) -> float:
         return self._waited_before_s + (self._client._transport.waited_s if self._client else 0)
@@ -474,23 +359,6 @@ class Trial:
 
 async def _proves(sandbox: AsyncSandbox, script: str) -> bool:
     return bool(script) and (await sandbox.exec(["sh", "-c", script], timeout_s=_PROOF_S)).ok
-
-
-def _login_for(image: str) -> tuple[str, str] | None:
-    if not registry_of(image) or "SWARMBOX_REGISTRY_USER" not in os.environ:
-        return None
-    return os.environ["SWARMBOX_REGISTRY_USER"], os.environ.get("SWARMBOX_REGISTRY_PASSWORD", "")
-
-
-async def _download(
-    sandbox: AsyncSandbox, source: str, target: Path, max_bytes: int, needed: Collection[str]
-) -> tuple[list[str], bool]:
-    """Return the names that were left out, and whether any was for want of room."""
-    if not await _file_by_file.is_too_large(sandbox, source, "root", max_bytes):
-        with contextlib.suppress(CopyFailed):
-            tree = source.rstrip("/") + "/"  # and not a file that has taken its place
-            return await sandbox.download(tree, target, user="root", max_bytes=max_bytes), False
-    return await _file_by_file.download(sandbox, source, target, "root", max_bytes, needed)
 
 
 def as_text(done: ExecResult) -> tuple[int, str, str]:

@@ -362,14 +362,14 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
         self, source_path: str, target_path: Path | str, *, service: str | None = None
     ) -> None:
         async with self._ungraded_if_spoiled() as trial:
-            await trial.download_file(source_path, Path(target_path), self._other(service))
+            await trial.files.download_file(source_path, Path(target_path), self._other(service))
 
     async def service_download_dir(
         self, source_dir: str, target_dir: Path | str, *, service: str | None = None
     ) -> None:
         async with self._ungraded_if_spoiled() as trial:
             other = self._other(service)
-            await trial.download_directory(source_dir, Path(target_dir), _REWARDS, other)
+            await trial.files.download_directory(source_dir, Path(target_dir), _REWARDS, other)
 
     def _other(self, service: str | None) -> str:
         """The main service has no name in a sandbox that is no group."""
@@ -381,20 +381,20 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
 
     async def upload_file(self, source_path: Path | str, target_path: str) -> None:
         async with self._ungraded_if_spoiled() as trial:
-            await trial.upload_file(Path(source_path), target_path)
+            await trial.files.upload_file(Path(source_path), target_path)
 
     async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
         async with self._ungraded_if_spoiled() as trial:
-            await trial.upload_directory(Path(source_dir), target_dir)
+            await trial.files.upload_directory(Path(source_dir), target_dir)
 
     async def download_file(self, source_path: str, target_path: Path | str) -> None:
         async with self._ungraded_if_spoiled() as trial:
-            await trial.download_file(source_path, Path(target_path))
+            await trial.files.download_file(source_path, Path(target_path))
 
     async def download_dir(self, source_dir: str, target_dir: Path | str) -> None:
         async with self._ungraded_if_spoiled() as trial:
             try:
-                await trial.download_directory(source_dir, Path(target_dir), _REWARDS)
+                await trial.files.download_directory(source_dir, Path(target_dir), _REWARDS)
             except RanOut:
                 if source_dir != _VERIFIER_LOGS:
                     raise

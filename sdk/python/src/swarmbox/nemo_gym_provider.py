@@ -97,12 +97,12 @@ class SwarmboxProvider:
         return SandboxExecResult(stdout, stderr, exit_code)
 
     async def upload_file(self, handle: SandboxHandle, source_path: Path, target_path: str) -> None:
-        await _trial(handle).upload_file(source_path, target_path)
+        await _trial(handle).files.upload_file(source_path, target_path)
 
     async def download_file(
         self, handle: SandboxHandle, source_path: str, target_path: Path
     ) -> None:
-        await _trial(handle).download_file(source_path, target_path)
+        await _trial(handle).files.download_file(source_path, target_path)
 
     async def status(self, handle: SandboxHandle) -> SandboxStatus:
         if not _trial(handle).sandbox_id:

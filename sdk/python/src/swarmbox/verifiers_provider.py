@@ -30,7 +30,8 @@ from verifiers.v1.runtimes import (
 from ._blocking import Client
 from ._command import AsyncCommand
 from ._errors import SwarmboxError
-from ._sandbox import AsyncSandbox, ExecOptions
+from ._execs import ExecOptions
+from ._sandbox import AsyncSandbox
 from ._trial import MAX_OUTPUT_BYTES, WEB_PORTS, Trial, as_text
 from ._types import Job, Output
 
