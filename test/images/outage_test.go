@@ -170,3 +170,25 @@ func TestASleeperThatWakesToWaitForItsImageIsStalled(t *testing.T) {
 	require.Equal(t, sum, string(result.Stdout), result.Reason)
 	require.True(t, result.Usage.Starved, result.Usage)
 }
+
+func TestAServerOfImagesThatStandsStillStarvesItsReader(t *testing.T) {
+	l := start(t, workers(1, 1))
+	req := shell(l.busybox(t, "held:v1", "note"), "touch ready; until [ -e end ]; do dd if=/bin/sh of=/dev/null bs=4k count=1 iflag=direct; sleep 0.05; done; exit 1")
+	req.WholeImage, req.DiskMib, req.TimeoutS = true, 16, 2*patience.Seconds()
+	sb, err := l.Create(t.Context(), req)
+	require.NoError(t, err)
+	s := session{l, t, sb.Id}
+	s.sh("until [ -e ready ]; do sleep 0.05; done")
+	server := l.imageServer(t)
+	require.NoError(t, syscall.Kill(server, syscall.SIGSTOP))
+	within(t, "the reader to be starved", func() bool {
+		details, err := l.Inspect(t.Context(), sb.Id)
+		require.NoError(t, err, "the server dies if it is stopped for a lease")
+		return details.Usage.GetStarved()
+	})
+	require.NoError(t, syscall.Kill(server, syscall.SIGCONT))
+	require.NoError(t, l.WriteFile(t.Context(), sb.Id, &apiv1.File{Path: "end"}))
+	result, err := l.WaitResult(t.Context(), sb.Id)
+	require.NoError(t, err)
+	require.NotEmpty(t, result.Unscorable, result)
+}

@@ -24,15 +24,41 @@ type imageWait struct {
 	device     *os.File            // its statistics
 	work       *scratch.DeviceWork // when they were last read
 	wasWaiting bool                // a thread was in the kernel at the last look
+
+	served    scratch.DeviceWork // at the last look
+	wasHeldUp bool               // likewise, a thread was in the kernel while the server was slow
 }
 
 func NewImageWait(clock *server.Waits, device *os.File) *imageWait {
 	seen, _ := clock.Waited()
-	return &imageWait{clock: clock, seen: seen, device: device}
+	served, _ := scratch.ReadDeviceWork(device)
+	return &imageWait{clock: clock, seen: seen, device: device, served: served}
 }
 
 // A server of images that has a CPU to itself takes less than this for each request, and for each of its sectors.
 const promptRequest, promptSector = 200 * time.Microsecond, time.Second / (256 << 20 / 512)
+
+// A server that takes longer than this starves its readers. Their own reads cannot make it so slow: see journal/bugs/slow-image-server.md.
+const slowRequest, slowSector = 10 * promptRequest, 10 * promptSector
+
+// serverStall returns how much longer than a slow server the image's device has taken since the last call, apart from its fetches.
+// That counts only for a sandbox that has or had a thread waiting for I/O.
+func (w *imageWait) serverStall(fetching time.Duration, waitsForIO func() bool) time.Duration {
+	now, known := scratch.ReadDeviceWork(w.device)
+	if !known {
+		return 0
+	}
+	busy, requests := now.Busy-w.served.Busy, now.Requests-w.served.Requests
+	if requests > 0 { // older kernels count a whole tick as busy for each read that comes alone
+		busy = min(busy, now.ReadTime-w.served.ReadTime)
+	}
+	late := busy - fetching - time.Duration(requests)*slowRequest - time.Duration(now.Sectors-w.served.Sectors)*slowSector
+	wasHeldUp := w.wasHeldUp
+	if w.served, w.wasHeldUp = now, late > 0 && waitsForIO(); !w.wasHeldUp && !wasHeldUp {
+		return 0
+	}
+	return max(late, 0)
+}
 
 // excuse returns how much of an interval's lost time may have gone to a server that was late with what it had on its disk.
 // Others' reads and the host's load decide that, and a program that reads thousands of files waits for it each time.
@@ -52,7 +78,7 @@ func (w *imageWait) excuse(lost time.Duration, isWaiting func() bool) time.Durat
 	return min(max(now.Busy-last.Busy-prompt, 0), lost)
 }
 
-// imageStall counts from the last call. No bound applies to it, so that an outage of the store loses no sandbox.
+// imageStall counts from the last call. No bound applies to its waits for fetches, so that an outage of the store loses no sandbox.
 func (m *Meter) imageStall(hasRun bool) time.Duration {
 	w := m.image
 	if w == nil {
@@ -60,7 +86,8 @@ func (m *Meter) imageStall(hasRun bool) time.Duration {
 	}
 	total, unbroken := w.clock.Waited()
 	w.stall, w.seen, w.wentOn = max(total-w.seen, 0), total, unbroken > 0
-	isInIt := w.wentOn && m.cgroups.HasThreadIn("D")
+	waitsForIO := func() bool { return m.cgroups.HasThreadIn("D") }
+	forServer, isInIt := w.serverStall(w.stall, waitsForIO), w.wentOn && waitsForIO()
 	if !isInIt && !w.wasInIt && !(hasRun && unbroken <= w.stall) {
 		w.stall = 0
 	}
@@ -68,7 +95,7 @@ func (m *Meter) imageStall(hasRun bool) time.Duration {
 	for _, t := range m.timeouts {
 		t.forImage += w.stall
 	}
-	return w.stall
+	return w.stall + forServer
 }
 
 func (w *imageWait) longestGap() time.Duration {

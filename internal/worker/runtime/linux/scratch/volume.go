@@ -45,7 +45,8 @@ const SlowestRequest, slowestSector = 10 * time.Millisecond, time.Second / (8 <<
 type DeviceWork struct {
 	Requests, Sectors int64 // completed
 	Busy              time.Duration
-	Waiting           bool // requests are in flight
+	ReadTime          time.Duration // the sum of its completed reads' times
+	Waiting           bool          // requests are in flight
 }
 
 // OpenStatistics returns nil for a filesystem that is not on one block device. The file is kept open, since any path
@@ -71,7 +72,7 @@ func (v *Volume) Measure() {
 
 func ReadDeviceWork(statistics *os.File) (_ DeviceWork, known bool) {
 	// Documentation/block/stat.rst of Linux has the fields.
-	const reads, readSectors, writes, writtenSectors, inFlight, busyMs = 0, 2, 4, 6, 8, 9
+	const reads, readSectors, readMs, writes, writtenSectors, inFlight, busyMs = 0, 2, 3, 4, 6, 8, 9
 	fields := ReadStatistics(statistics)
 	if len(fields) <= busyMs {
 		return DeviceWork{}, false
@@ -83,6 +84,7 @@ func ReadDeviceWork(statistics *os.File) (_ DeviceWork, known bool) {
 	return DeviceWork{
 		Requests: field(reads) + field(writes), Sectors: field(readSectors) + field(writtenSectors),
 		Busy: time.Duration(field(busyMs)) * time.Millisecond, Waiting: field(inFlight) > 0,
+		ReadTime: time.Duration(field(readMs)) * time.Millisecond,
 	}, true
 }
 
