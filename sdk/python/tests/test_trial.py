@@ -14,12 +14,13 @@ from typing import IO
 
 import pytest
 
-from swarmbox import BadRequest, Conflict, Job, NotFound, SandboxLost, spoiled_trials
+from swarmbox import BadRequest, Conflict, Group, Job, NotFound, Reason, SandboxLost, spoiled_trials
 from swarmbox._adapters import in_best_shell
 from swarmbox._directories import unpack
 from swarmbox._port_route import PortRoute
 from swarmbox._proto import api_pb2 as pb
 from swarmbox._trial import Trial
+from swarmbox._trial_job import for_group
 
 from .cluster import Cluster, eventually, up
 from .registry import extend_debian
@@ -314,6 +315,62 @@ async def test_an_entrypoint_that_the_platform_held_up_has_not_failed(
         monkeypatch.setattr("swarmbox._entrypoint.follow", starved)
         with pytest.raises(SandboxLost, match="starved"):
             await trial.sandbox.run_entrypoint()
+
+
+def group_of(image: str, command: list[str]) -> Job:
+    services = [{"name": name, "image": image, "command": command} for name in ("main", "db")]
+    return Job([], group=Group({"services": services}), memory_mib=64, disk_mib=64)
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+@pytest.mark.parametrize("service", ["", "db"])
+async def test_a_command_that_ends_its_own_service_spoils_nothing(
+    registry: str, service: str
+) -> None:
+    trial = Trial("trials", "it names no memory")
+    try:
+        await trial.start_group(group_of(f"{registry}/busybox:test", ["httpd", "-f"]), None)
+        kill = "until killall -9 httpd; do sleep 0.1; done; exec sleep 600"
+        done = await trial.exec(["sh", "-c", kill], service=service)
+        assert (done.exit_code, done.reason) == (137, Reason.COMPLETED)
+        with pytest.raises(BadRequest, match="is not running"):
+            await trial.exec(["true"], service=service)
+        trial.mark.check()
+    finally:
+        await trial.stop()
+
+
+@pytest.mark.anyio
+@pytest.mark.usefixtures("shared")
+async def test_a_service_that_is_stopped_under_a_command_spoils_it(registry: str) -> None:
+    trial = Trial("trials", "it names no memory")
+    try:
+        await trial.start_group(group_of(f"{registry}/busybox:test", ["httpd", "-f"]), None)
+        command = asyncio.create_task(
+            trial.exec(["sh", "-c", "touch /up; sleep 600"], service="db")
+        )
+        await trial.sandbox.service("db").exec(["sh", "-c", "until [ -e /up ]; do sleep 0.1; done"])
+        await trial.sandbox.stop_service("db")
+        with pytest.raises(Conflict, match="killed from outside"):
+            await command
+    finally:
+        await trial.stop()
+
+
+@pytest.mark.parametrize(
+    ("command", "is_idle"),
+    [
+        ("sleep 86400", True),
+        ("/bin/bash -c exec sleep inf", True),
+        ("sh -c tail -f /dev/null", True),
+        ("sleep 5", False),
+        ("sh -c ./serve; sleep infinity", False),
+    ],
+)
+def test_a_command_that_only_keeps_main_alive_is_left_out(command: str, is_idle: bool) -> None:
+    _, main, _ = for_group(group_of("image", command.split()), None)
+    assert main.idle == is_idle
 
 
 @pytest.fixture

@@ -16,6 +16,7 @@ from ._client import AsyncClient
 from ._errors import BadRequest, Conflict, Forbidden, NotFound, SwarmboxError, spoiled
 from ._execs import ExecOptions
 from ._packing import Packing, Timers
+from ._proto import api_pb2 as pb
 from ._sandbox import AsyncSandbox
 from ._trial_files import TrialFiles
 from ._trial_job import for_group, with_defaults
@@ -35,14 +36,15 @@ _OWNER_IF_MISSING = (
 )
 _ENDED = "the sandbox has ended"
 _RAN_OUT = f"{_ENDED}, since its programs ran out of memory"
+_MAIN_ENDED = f"{_ENDED}, since its main service's program has"
 _KILLED_CODE = 137
 
 
 class RanOut(FileNotFoundError):
     """Programs have ended their own sandbox, as a memory hog does under gVisor.
 
-    That spoils no trial, or it would spare the model its score. From then on each command is killed
-    for want of memory, no file is found, and what is written is dropped.
+    That spoils no trial, or it would spare the model its score. From then on each command is
+    killed, no file is found, and what is written is dropped.
     """
 
 
@@ -70,8 +72,12 @@ class Trial:
     then fail too.
     """
 
-    def __init__(self, run: str, no_memory_limit: str) -> None:
-        """`no_memory_limit` begins the error for a task that needed more than it was given."""
+    def __init__(self, run: str, no_memory_limit: str, *, ends_with_main: bool = False) -> None:
+        """`no_memory_limit` begins the error for a task that needed more than it was given.
+
+        With `ends_with_main`, a group whose main service has ended itself counts as `RanOut`.
+        """
+        self._ends_with_main = ends_with_main
         self.mark = Mark()
         self.sandbox_id = self.workdir = ""
         self._run, self._no_memory_limit = run, no_memory_limit
@@ -218,7 +224,9 @@ class Trial:
                     await sandbox.result()  # until then it can be inspected as if it lived
                 await self.audit()  # the sandbox's own state may explain these
                 if self.has_run_out:
-                    raise RanOut(errno.ENOENT, _RAN_OUT) from error
+                    raise RanOut(
+                        errno.ENOENT, _MAIN_ENDED if self._is_group else _RAN_OUT
+                    ) from error
                 raise
             await self.audit()
         except asyncio.CancelledError:
@@ -304,6 +312,8 @@ class Trial:
             check_scorable(result)
             self.has_run_out = True
             return result.usage, 1
+        if self._ends_with_main and self._is_group and _has_ended_itself(details.services[0]):
+            self.has_run_out = True
         at_tasks = (s.memory_kills for s in details.services if s.name in self._limited_services)
         return from_usage(details.usage), details.memory_kills - sum(at_tasks)
 
@@ -338,14 +348,18 @@ class Trial:
                 )
                 if done.reason is Reason.KILLED:
                     await self.audit()  # its programs may have ended the sandbox
+                    if self._is_group and _has_ended_itself(
+                        await _status_after_kill(sandbox, service)
+                    ):
+                        done = dataclasses.replace(done, reason=Reason.COMPLETED)
                 elif done.unscorable == "starved":
                     await self.audit()  # a cause that a rerun would meet again is the one to name
                     if not done.exit_code and await _proves(sandbox, proof_of_success):
                         done = dataclasses.replace(done, unscorable=None)
                 if not self.has_run_out:
                     self.check(done)
-        except RanOut:
-            stderr = f"swarmbox: {_RAN_OUT}\n".encode()
+        except RanOut as error:
+            stderr = f"swarmbox: {error.strerror}\n".encode()
             return ExecResult(_KILLED_CODE, Reason.OUT_OF_MEMORY, b"", stderr, False)
         return done
 
@@ -355,6 +369,18 @@ class Trial:
 
     def _lose(self, cause: str, why: str) -> None:
         self.mark.spoil(spoiled(cause, why))
+
+
+async def _status_after_kill(sandbox: AsyncSandbox, service: str) -> pb.ServiceStatus:
+    """A service's end kills its commands, and their exits can come before its status shows it."""
+    with contextlib.suppress(BadRequest):  # which comes only once the status does
+        await sandbox.exec(["true"], timeout_s=_PROOF_S)
+    return next(s for s in (await sandbox._inspect()).services if service in ("", s.name))
+
+
+def _has_ended_itself(service: pb.ServiceStatus) -> bool:
+    """A model can bring that about, as with `pkill`, so it must not be spared its score."""
+    return service.exit.reason in (pb.completed, pb.out_of_memory) and not service.exit.unscorable
 
 
 async def _proves(sandbox: AsyncSandbox, script: str) -> bool:

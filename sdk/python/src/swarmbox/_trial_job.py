@@ -3,6 +3,7 @@
 import copy
 import dataclasses
 import os
+import re
 from collections.abc import Sequence
 
 from ._logins import registry_of
@@ -12,7 +13,9 @@ from ._types import Job
 # For a task that names no limit, and so has the whole host under Docker.
 _CPU_REQUEST_MILLIS, _SPARE_CPU_MILLIS = 1000, 3000
 DISK_WITH_NO_LIMIT_MIB, _DISK_REQUEST_MIB = 64 << 10, 4 << 10
-_KEEPS_ALIVE = "sleep infinity", "tail -f /dev/null"
+_KEEPS_ALIVE = re.compile(
+    r"((/usr)?/bin/)?((ba)?sh -c (exec )?)?(sleep (inf|infinity|\d{5,})|tail -f /dev/null)"
+)
 
 
 def with_defaults(job: Job) -> Job:
@@ -47,7 +50,7 @@ def for_group(
     is_awaited = main.HasField("health_check") or any(
         dependency.service == main.name for other in others for dependency in other.depends_on
     )
-    if " ".join(main.command).removeprefix("sh -c ") in _KEEPS_ALIVE and not is_awaited:
+    if _KEEPS_ALIVE.fullmatch(" ".join(main.command)) and not is_awaited:
         if entrypoint is None and main.entrypoint:
             entrypoint = [word for word in main.entrypoint if word]
         main.idle = True

@@ -109,6 +109,7 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
         self._trial = Trial(
             f"harbor-{job_name}"[:_MAX_RUN_CHARS],
             "the task names no memory_mb as its limit (see also spare_memory_mib)",
+            ends_with_main=True,  # Harbor counts no trial whose verifier cannot run
         )
 
     @staticmethod

@@ -330,6 +330,17 @@ def test_a_services_files_are_collected_once_main_has_stopped(
     assert verdict(result) == 1
 
 
+def test_an_agent_that_kills_the_main_services_program_is_scored(
+    cluster: Cluster, registry: str, tmp_path: Path
+) -> None:
+    files = {
+        "environment/docker-compose.yaml": "services: {main: {command: sleep 9999}}",
+        "solution/solve.sh": "#!/bin/bash\npkill -9 sleep; exec sleep 600",
+    }
+    result = trial(cluster, tmp_path, "oracle", f"{registry}/debian:test", more=files)
+    assert verdict(result) == 0 and result["reward_valid"]
+
+
 def test_a_service_that_is_never_healthy_is_no_reward(
     cluster: Cluster, registry: str, tmp_path: Path
 ) -> None:
