@@ -9,6 +9,7 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [agent-escapes-a-copy-without-tar](agent-escapes-a-copy-without-tar.md) | An agent escaped its verdict through the copy that needs no `tar` |
 | [agent-escapes-with-a-sparse-file](agent-escapes-with-a-sparse-file.md) | An agent escaped its verdict with a sparse file |
 | [agent-fills-the-trainers-disk](agent-fills-the-trainers-disk.md) | An agent that fills its trainer's disk is not scored (open) |
+| [agent-kills-its-service](agent-kills-its-service.md) | An agent escaped its score by killing its service's program |
 | [agent-removes-tar](agent-removes-tar.md) | An agent that removed `tar` escaped its verdict |
 | [backlog-of-news-not-stale](backlog-of-news-not-stale.md) | A backlog of news did not read `stale` |
 | [bad-chunk-reads-as-a-broken-connection](bad-chunk-reads-as-a-broken-connection.md) | A malformed chunk reads as a broken connection (open) |
@@ -49,6 +50,7 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [command-line-leaves-programs](command-line-leaves-programs.md) | The command line left programs running that nobody could find |
 | [command-line-small-faults](command-line-small-faults.md) | Three small faults of the command line |
 | [commands-wait-on-a-deaf-scheduler](commands-wait-on-a-deaf-scheduler.md) | Commands stayed on a scheduler that reached no worker |
+| [compose-reads-without-end](compose-reads-without-end.md) | A Compose file that named `/dev/zero` or a pipe was read without end |
 | [containers-share-memory](containers-share-memory.md) | Workers in two containers each promised all of their host's memory |
 | [containers-share-uids](containers-share-uids.md) | Workers in two containers gave their sandboxes the same uids |
 | [copied-mark-stops-a-sound-cell](copied-mark-stops-a-sound-cell.md) | A store's backup stopped a sound cell |
