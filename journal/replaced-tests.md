@@ -1327,9 +1327,9 @@ The other changes to tests only rename or add. Only new tests gained a skip.
 The fault suite's harness is again that of `76097bc9`, so the verdicts on its cores and its crowd concern forms that are gone.
 
 `TestAWorkerWithManyCgroupsLeavesThemWhileItsHostIsBusy` failed once. It noted one waiting start, which a host forgets in seconds, and probably one removal took longer than that.
-It now notes one every 50 ms, and sweeps with a new idle host. Its assertions are unchanged. No non-author has checked this.
+It now notes one every 50 ms, and sweeps with a new idle host. Its assertions are unchanged.
 
-Two tests of what a new worker has ready failed on a stalled host, where making four spares took over the default 5 s. They now set `SpareWait` to an hour. Their assertions are unchanged, and no non-author has checked this either.
+Two tests of what a new worker has ready failed on a stalled host, where making four spares took over the default 5 s. They now set `SpareWait` to an hour. Their assertions are unchanged.
 
 ## Three that failed on a loaded machine
 
@@ -1340,3 +1340,17 @@ In each the product kept its promises, and the test assumed something about time
 | `TestASlowRegistryDoesNotGiveTheOldImage` | A pull that asks several times can begin a second check. The test aged the first by 29 s, while the second, a second old, had read the tag just before the next push. Its answer was within the promised 30 s. Of 400 runs, 35 had such a check in flight and 3 failed, all among those. The image was the previous one, not the oldest. | The tests' `pull` waits until no check is in flight. No assertion changed. |
 | `TestSnapshots/a stop counts in frozen_s…` | It took snapshots until the command's 2 s were over. Each stop wakes the command, so on a busy host it waited for a CPU just as its time ran out, and the sandbox was rightly lost. That was seen in one of two runs under load. The command could also begin after the first stop, whose length then counted in the test's favour. | The command is started first, with 5 s, and three snapshots follow. The assertions are the same, and fail if a stop does not extend the timeout. |
 | `TestASmallDiskUnderChurn…` | It wanted every failed create to be a refusal. After an unanswered attempt, a client rightly says `unavailable`. A pause of the worker for 7 s gives that. That this was the failure that had been seen is inferred: its output was not kept, and load alone did not bring it back in five runs. | Each job has a key, and only that answer is followed by another call with it. Each round must still end in a true refusal for the backlog. |
+
+## A non-author's verdicts on the last of these
+
+A model that wrote none of them read each change. It did not run them against planted bugs.
+
+| change | verdict |
+|---|---|
+| `TestAWorkerWithManyCgroupsLeavesThemWhileItsHostIsBusy` notes a start every 50 ms | As strict: both assertions stand. That one host which was busy is later seen to be idle has moved to `TestAWorkerThatStopsLeavesOthersDocksWhileItsHostIsBusy`. |
+| Two tests set `SpareWait` to an hour | As strict about what is ready. They no longer need four spares within 5 s, which nothing promises. |
+| The library's `pull` waits for a check in flight | As strict. No assertion changed. |
+| The test of a stop takes three snapshots in 5 s | As strict. Its bound uses the longest stop, and not their number. It no longer has a stop at the deadline. |
+| `TestASmallDiskUnderChurn…` calls again after an unanswered attempt | **Looser in one way:** an attempt that gets no answer is now only logged. Overload may give that answer, and the rule `P5.answered` covers it on a healthy cluster. What the test is for, losses and refusals, is as it was. |
+| `TestWhatWasReadFirst…` waits for a record of all 3 MB | Stricter. It now also checks the record. |
+| `test/images` leaves the race detector out of the compression library | No limit changed. **It is narrower:** a race on a buffer that only that library touches on one side is missed there. The tests under `internal/images` keep all of it. |
