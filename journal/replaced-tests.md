@@ -1354,3 +1354,5 @@ A model that wrote none of them read each change. It did not run them against pl
 | `TestASmallDiskUnderChurn…` calls again after an unanswered attempt | **Looser in one way:** an attempt that gets no answer is now only logged. Overload may give that answer, and the rule `P5.answered` covers it on a healthy cluster. What the test is for, losses and refusals, is as it was. |
 | `TestWhatWasReadFirst…` waits for a record of all 3 MB | Stricter. It now also checks the record. |
 | `test/images` leaves the race detector out of the compression library | No limit changed. **It is narrower:** a race on a buffer that only that library touches on one side is missed there. The tests under `internal/images` keep all of it. |
+A disk that froze for up to 2 s at a time then failed `TestAnOldRecordGetsItsVolumesOnceItsRegistryAnswers`: a check waits only 1.5 s for its record, and the test went on without it.
+It and `TestASecondCollectorGivesOnlyWhatHasBeenPulled` now wait for the record. `TestANameIsInTheStoreBeforeItsImageIsReady` keeps its store in memory. No assertion changed.

@@ -99,15 +99,20 @@ func (s *site) settle(l *Library, req *nodev1.PrepareImageRequest) (answer *node
 func (s *site) pull(l *Library) *nodev1.PrepareImageResponse {
 	s.t.Helper()
 	answer := s.settle(l, &nodev1.PrepareImageRequest{Image: s.tag, Recheck: true})
-	// A refusal does not wait long for its record, and the disk may be slow. And a pull that asks several times can begin
-	// a second check, which must not overlap what the test does next.
-	require.Eventually(s.t, func() bool {
+	awaitRest(s.t, l, s.tag)
+	return answer
+}
+
+// awaitRest waits for the work that outlasts an answer. A check does not wait long for its record, and the disk may be slow.
+// And a pull that asks several times can begin a second check, which must not overlap what the test does next.
+func awaitRest(t *testing.T, l *Library, image string) {
+	t.Helper()
+	require.Eventually(t, func() bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		n := l.names[sandbox.ImageKeyOf(s.tag, nil)]
+		n := l.names[sandbox.ImageKeyOf(image, nil)]
 		return !n.recording && n.checked == nil
 	}, time.Minute, 10*time.Millisecond)
-	return answer
 }
 
 func TestASlowRegistryDoesNotGiveTheOldImage(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,9 +41,7 @@ func TestANameIsInTheStoreBeforeItsImageIsReady(t *testing.T) {
 	defer registry.Close()
 	image, err := registry.Push(t.Context(), "any:v1", imagetest.Image(v1.Config{}, imagetest.Layer(imagetest.File("file", 0o644, ""))))
 	require.NoError(t, err)
-	objects, err := store.Open(t.TempDir())
-	require.NoError(t, err)
-	slow := &slowToName{Store: objects}
+	slow := &slowToName{Store: memoryStore{objects: &sync.Map{}, before: sound}} // a disk could outlast storePatience
 	l := New(t.Context(), Config{}, slow, func() (string, error) { return ".", nil }, slog.New(slog.DiscardHandler))
 
 	require.Eventually(t, func() bool { return l.Prepare(&nodev1.PrepareImageRequest{Image: image}).Image != nil }, time.Minute, time.Millisecond)
@@ -90,4 +89,6 @@ func TestASecondCollectorGivesOnlyWhatHasBeenPulled(t *testing.T) {
 
 	require.Eventually(t, func() bool { return first.Prepare(&nodev1.PrepareImageRequest{Image: image}).Image != nil }, time.Minute, time.Millisecond)
 	require.Eventually(t, func() bool { return second.Prepare(hedge).Image != nil }, time.Minute, time.Millisecond)
+	awaitRest(t, first, image)
+	awaitRest(t, second, image)
 }

@@ -29,6 +29,7 @@ func TestAnOldRecordGetsItsVolumesOnceItsRegistryAnswers(t *testing.T) {
 			image = l.Prepare(&nodev1.PrepareImageRequest{Image: name, Known: known}).Image
 			return image != nil
 		}, time.Minute, time.Millisecond)
+		awaitRest(t, l, name)
 		manifest, err := images.ManifestOf(image.File)
 		require.NoError(t, err)
 		return image, manifest.Volumes
