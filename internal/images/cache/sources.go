@@ -175,7 +175,12 @@ func (l *layer) read(ctx context.Context, calls [][]*nodev1.ByteRange, mode read
 	}
 	for pauses, isFirst := fetchPauses, true; ; isFirst = false {
 		failure, busy, storeIsWrong := errors.New("it has no source"), false, false
+		// Collectors would look for a pending layer in the store, which may be slow or hung. Its maker has room again within milliseconds.
+		awaitsMaker := false
 		for _, s := range l.sources(int64(calls[0][0].Offset), mode) {
+			if awaitsMaker && s.kind == collectorKind {
+				continue
+			}
 			data, err := readChecked(s)
 			if err == images.ErrDamaged && s.kind == collectorKind { // it may have cached what the store has since had mended
 				data, err = readChecked(source{s.Peer, s.kind, nodev1.ReadLayerRequest_from_store})
@@ -189,6 +194,7 @@ func (l *layer) read(ctx context.Context, calls [][]*nodev1.ByteRange, mode read
 				return data, err
 			case codeOf(err) == apiv1.Error_refused:
 				busy = true
+				awaitsMaker = awaitsMaker || l.mayBeOnlyHere() && s.Address == l.image.Load().GetMaker().GetAddress()
 			case codeOf(err) == apiv1.Error_not_found || err == images.ErrDamaged:
 				storeIsWrong = storeIsWrong || s.kind == collectorKind
 				l.noteLacking(s)
@@ -272,7 +278,13 @@ func (l *layer) call(ctx context.Context, s source, ranges []*nodev1.ByteRange) 
 // mayBeOnlyHere is true of a layer that a worker made, until the store is known to have it.
 func (l *layer) mayBeOnlyHere() bool { return l.name.MadeHere && !l.isStored.Load() }
 
+// isInStore has little patience for a small layer, which is fetched whole sooner than every collector gives up on a hung store.
 func (l *layer) isInStore(ctx context.Context) bool {
+	if l.name.ChunkBytes <= maxWarmedBytes {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, findTimeout)
+		defer cancel()
+	}
 	_ = l.askStore(ctx) // without an answer it may not be
 	return l.isStored.Load()
 }
