@@ -132,6 +132,9 @@ func (b *Blob) readSome(into []byte, at int64) (int, error) {
 	for fetches := 0; err != nil && b.Fetch != nil && fetches < maxFetches; fetches++ {
 		end := i + 1
 		for end < len(b.Chunks) && b.Chunks[end].At < at+int64(len(into)) {
+			if b.NoteRead != nil { // before the wait, so that a report has all of a read or none
+				b.NoteRead(end)
+			}
 			end++
 		}
 		if err := b.Fetch(i, end); err != nil {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,14 +20,17 @@ import (
 	"time"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/lab/imagetest"
 	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // randomLayer has one file. sum is what sha256sum says of that.
@@ -135,13 +139,34 @@ func TestAnImageIsReadOnDemandAndThenFetchedWhole(t *testing.T) {
 	require.Equal(t, restSum, s.sh("sha256sum < /rest"))
 }
 
+// recordedFirstBytes returns how much the store's only start-up set has, from its layer's first byte on and with no gap.
+func (l lab) recordedFirstBytes(t *testing.T) int {
+	paths := files(t, l.cluster.DefaultStore(), "layer-*-startup")
+	if len(paths) == 0 {
+		return 0
+	}
+	frame, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	data, err := zstd.DecodeTo(nil, frame)
+	require.NoError(t, err)
+	record := &nodev1.StartupRecord{}
+	require.NoError(t, record.UnmarshalVT(data))
+	require.Len(t, record.Reports, 1)
+	var chunks uint32
+	for slices.Contains(record.Reports[0].Chunks, chunks) {
+		chunks++
+	}
+	return int(chunks) * images.ChunkBytes
+}
+
 func TestWhatWasReadFirstIsFetchedBeforeALaterStart(t *testing.T) {
 	l := start(t, workers(1, 1))
 	large, _ := randomLayer("large", 24)
 	image := l.push(t, "recorded:v1", v1.Config{}, busybox(t), large)
 	const script = "head -c 3000000 /large | sha256sum"
 	want := l.output(t, shell(image, script))
-	within(t, "the record", func() bool { return bytesOnDisk(t, l.cluster.DefaultStore(), "layer-*-startup") > 0 })
+	// The first record is of only 2 s, which on a busy machine is a part of that.
+	within(t, "a record of all that it read", func() bool { return l.recordedFirstBytes(t) >= 3_000_000 })
 	l.cluster.Role(cluster.Worker)[0].Kill()
 	require.NoError(t, os.RemoveAll(filepath.Join(l.cluster.Role(cluster.Worker)[0].Dir, "images")))
 	l.restart(t, cluster.Collector)

@@ -82,12 +82,10 @@ func (c *Cache) fetchAndMount(m *mount, image *nodev1.Image, progress *progress)
 	if err != nil {
 		return err
 	}
-	id := rand.Uint64()
 	source := &server.Source{
-		Image:     image.File,
-		Fetch:     func(layer int, chunks []uint32) error { return m.layers[layer].demand(m.ctx, chunks) },
-		Expect:    func(layer int, chunks []uint32) { m.layers[layer].expect(chunks) },
-		NoteReads: func(layer int, chunks []uint32) { m.layers[layer].reportReads(id, chunks) },
+		Image:  image.File,
+		Fetch:  func(layer int, chunks []uint32) error { return m.layers[layer].demand(m.ctx, chunks) },
+		Expect: func(layer int, chunks []uint32) { m.layers[layer].expect(chunks) },
 	}
 	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
 		return err
@@ -117,6 +115,7 @@ func (c *Cache) fetchAndMount(m *mount, image *nodev1.Image, progress *progress)
 		return err
 	}
 
+	source.NoteReads = m.reporterOfReads()
 	if source.Tables, err = os.CreateTemp(c.Dir, temporaryPrefix); err != nil {
 		return err
 	}
@@ -126,6 +125,20 @@ func (c *Cache) fetchAndMount(m *mount, image *nodev1.Image, progress *progress)
 	m.tablesBytes = bytesOnDisk(source.Tables.Stat())
 	c.account(m.tablesBytes)
 	return err
+}
+
+// reporterOfReads leaves out the layers that are whole before the mount, since they are small or were here already.
+// It does not ask again later: the rest of a layer is often fetched before the last report.
+func (m *mount) reporterOfReads() func(layer int, chunks []uint32) {
+	id, wasPartial := rand.Uint64(), make([]bool, len(m.layers))
+	for i, l := range m.layers {
+		wasPartial[i] = l.missing.Load() > 0
+	}
+	return func(layer int, chunks []uint32) {
+		if l := m.layers[layer]; wasPartial[layer] && l.fetched.Load() {
+			l.track(l.ctx, &nodev1.FindLayerRequest{Reads: &nodev1.StartupReads{Mount: id, Chunks: chunks}})
+		}
+	}
 }
 
 // prepare fetches a layer's index, and its start-up set or all of it.

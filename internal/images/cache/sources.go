@@ -95,12 +95,6 @@ func (l *layer) announce() {
 	l.track(l.ctx, &nodev1.FindLayerRequest{Holder: l.asHolder()})
 }
 
-func (l *layer) reportReads(mount uint64, chunks []uint32) {
-	if l.fetched.Load() && l.missing.Load() > 0 { // or else it was small, or was here already
-		l.track(l.ctx, &nodev1.FindLayerRequest{Reads: &nodev1.StartupReads{Mount: mount, Chunks: chunks}})
-	}
-}
-
 // sources lists whom to ask for the part that has an offset, in order: a relay, workers that may have it, and collectors.
 // In a launch, a worker that has only some of the layer is unlikely to have what its relays lack, so it comes last.
 func (l *layer) sources(offset int64, mode readMode) (sources []source) {
