@@ -24,7 +24,11 @@ import (
 // patience bounds a wait for which no time is promised.
 const patience = 2 * time.Minute
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+// The race detector leaves out the compression library, in which it makes the conversion of Debian take 40 s of CPU more.
+// The tests under internal/images run with all of it. See journal/bugs/debian-outlasts-the-tests-patience.md.
+func TestMain(m *testing.M) {
+	clustertest.Main(m, "-gcflags=github.com/klauspost/compress/...=-race=false")
+}
 
 // A lab is a cluster, a client and a registry.
 type lab struct {

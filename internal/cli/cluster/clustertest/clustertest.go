@@ -32,12 +32,14 @@ const (
 )
 
 var (
-	buildDir string
-	crash    = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )`)
+	buildDir   string
+	buildFlags []string
+	crash      = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )`)
 )
 
-// Main runs a package's tests, and then removes the binary that they built.
-func Main(m *testing.M) {
+// Main runs a package's tests, and then removes the binary that they built. go build gets the flags.
+func Main(m *testing.M, flags ...string) {
+	buildFlags = flags
 	var err error
 	buildDir, err = os.MkdirTemp("", "swarmbox-build-")
 	if err != nil {
@@ -52,7 +54,7 @@ var build = sync.OnceValues(func() (string, error) {
 		return built, nil
 	}
 	binary := filepath.Join(buildDir, "swarmbox")
-	args := []string{"build", "-buildvcs=false", "-o", binary}
+	args := append([]string{"build", "-buildvcs=false", "-o", binary}, buildFlags...)
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		args = append(args, "-race")
 	}
