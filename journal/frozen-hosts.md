@@ -60,7 +60,7 @@ A program reads its root with no helper in between.
 | Look for `EIO` at each system call's return | It slows every call on the host, and terminals give `EIO` too. |
 | **Note which disks each sandbox has read from** | It runs only for a real read of a disk, and sees page faults and `exec` too. |
 
-A sandbox is lost if one of its disks failed any read in its life. Disks are hashed to 32 classes, and loop devices to 32 others, so that an account needs one word.
+A sandbox is lost if one of its disks failed any read in its life. Disks were hashed to 32 classes, and loop devices to 32 others, so that an account needed one word. That [lost sound forks](bugs/another-disk-loses-a-fork.md), so it now names them.
 A filesystem that has shut down fails with no read at all, so each outcome also asks its root for an attribute. Failures of bio-based volumes are traced, but that is untested.
 
 ## Hosts that cannot be traced

@@ -11,6 +11,7 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [agent-fills-the-trainers-disk](agent-fills-the-trainers-disk.md) | An agent that fills its trainer's disk is not scored (open) |
 | [agent-kills-its-service](agent-kills-its-service.md) | An agent escaped its score by killing its service's program |
 | [agent-removes-tar](agent-removes-tar.md) | An agent that removed `tar` escaped its verdict |
+| [another-disk-loses-a-fork](another-disk-loses-a-fork.md) | A fork was lost for a disk that it had never read |
 | [backlog-of-news-not-stale](backlog-of-news-not-stale.md) | A backlog of news did not read `stale` |
 | [bad-chunk-reads-as-a-broken-connection](bad-chunk-reads-as-a-broken-connection.md) | A malformed chunk reads as a broken connection (open) |
 | [bad-disk-of-a-root](bad-disk-of-a-root.md) | A failed read of a root is blamed on the program (open) |
@@ -72,6 +73,7 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [dead-worker-fails-tenants-reads](dead-worker-fails-tenants-reads.md) | With tenants, a worker's death failed reads |
 | [dead-workers-sandbox-dies-slowly](dead-workers-sandbox-dies-slowly.md) | A dead worker's sandbox took over 20 minutes to die |
 | [deaf-scheduler-holds-creates](deaf-scheduler-holds-creates.md) | A scheduler that is cut from all workers holds creates |
+| [debian-outlasts-the-tests-patience](debian-outlasts-the-tests-patience.md) | Under the race detector, converting Debian outlasted the tests' patience |
 | [debugger-stops-a-sandbox-for-good](debugger-stops-a-sandbox-for-good.md) | A debugger's stop never ends |
 | [direct-write-blames-program](direct-write-blames-program.md) | A full disk failed a direct write, and the program was blamed |
 | [directory-store-truncates-first](directory-store-truncates-first.md) | A failed write to a directory store destroyed the object that was there |
@@ -383,6 +385,7 @@ One file for each bug: how it showed, its cause, the mend, its test and its cost
 | [stalled-handshake-fails-a-test](stalled-handshake-fails-a-test.md) | A stalled handshake failed `TestTenants` |
 | [stalled-kernel](stalled-kernel.md) | On a stalled kernel a restarted worker exited, and an accepted sandbox waited |
 | [start-and-file-call-give-up-on-the-store](start-and-file-call-give-up-on-the-store.md) | A start and a file call gave up on the store |
+| [start-up-set-has-only-two-seconds](start-up-set-has-only-two-seconds.md) | A start-up set often had only the first 2 s |
 | [starts-wait-behind-their-keys](starts-wait-behind-their-keys.md) | Starts waited behind their keys and labels |
 | [starved-runner-exits-with-zero](starved-runner-exits-with-zero.md) | A starved test runner that exited with 0 was scored |
 | [status-batch-breaks-memory-budget](status-batch-breaks-memory-budget.md) | Status reads took a scheduler far beyond its memory budget |
