@@ -1359,3 +1359,24 @@ It and `TestASecondCollectorGivesOnlyWhatHasBeenPulled` now wait for the record.
 ## The record of first reads
 
 `TestWhatWasReadFirstIsFetchedBeforeALaterStart` waited for any record in the store, though the first [has only 2 s of reads](bugs/start-up-set-has-only-two-seconds.md). It now waits for one that has every chunk that was read. All its assertions are kept.
+
+## Every line that the fault tests have lost since 77872e88
+
+A model that wrote none of these read each file of the scenarios, workloads, checker, rollouts, independent judge and `scripts/test` that has lost a line. It ran nothing for this. No seed, rate or bound has moved.
+
+| file | verdict |
+|---|---|
+| *commands-outlive-schedulers*, *snapshots-nodes-fail* | **Stricter**: each must exercise more rules. |
+| *rolling-restart* | **As strict**: a longer load. Its drain timeout is judged above. |
+| The checker's `histogram.go`, `rates.go`, `verdict.go`, `planted_test.go` | **As strict**: each old percentile is the same number, and the rest is new figures and scenes. |
+| The checker's `snapshots.go` | **As strict** for every old call. Only writes after an end, deletions and recoveries take the new branches. |
+| `scripts/test` | **Stricter**: two more steps, and none has gone. The shared Go tests have four cores fewer. |
+| The oracle's `images.fetched-over-read` is replaced | **Neither implies the other.** No gate now bounds what a worker fetches, so one that fetched whole images would pass if it were quick. [That was the intent](rollouts-gates.md). |
+| The oracle's `pause.memory-freed` is waived without swap | **As strict**: it passed then too, and now says that it was not measured. |
+| The oracle counts a worker as dead from its notice | **As strict** for the old faults. Losses there fail `faults.not-kept-after-notice` unless the rollout still gets its right verdict. |
+| The rollouts' `calls.go`, `trainer.go`, `run.go` | **Looser**, as judged above: most snapshots end their sandbox. Nothing else is. A node that crashes is still an error on one machine, but **is not looked for on a fleet**. |
+| The rollouts' `images.go`, `main.go`, `pause.go`, `tenants.go`, `record.go` and tests | **As strict**: code has moved, and the tests only gained assertions. |
+| The independent check's `drain` | **Looser by 5 s** for a worker whose sandboxes had commands, as judged above. The documents promise that minute. |
+
+The independent judge's other changes are that model's own, so they still need another reader. Each applies only to what is new: a notice may lose its worker's sandboxes,
+a group may read `running` before its main program starts, and a pause of its worker may count in its `frozen_s`. The marks `upgrade` and `cache` excuse nothing.

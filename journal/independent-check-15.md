@@ -1,0 +1,47 @@
+# The independent check of 0.5.0
+
+**Problem.** No plan of [test/independent](../test/independent/README.md) touched what is new since 77872e88. A model that had written none of the system listed 34 more promises from the documents, and added nine plans and fifteen rules.
+It read the system's code only to trace a break.
+
+| choice | why |
+|---|---|
+| A fifth of the ordinary programs run as groups | Every old rule then sees groups, with the observer's ground truth. A probe alone could not see a service outlive the fence. |
+| Generations are one node, and an upgrade excuses nothing | `capacity`, `no-needless-loss` and `creates-go-on` then check an upgrade as they are. |
+| gVisor has probes only | Its programs are not in the host's `/proc`. The fence is checked by counting guests' kernels 10 s into a cut. |
+| Clients use plain HTTP, as the documents give it | The project's own tests of a notice all use gRPC or the command line. |
+
+## Two bugs, both mended
+
+**A notice over HTTP was a plain drain.** The documents give `{"within_s": 30}`, but that route read only its query, and answered 200. In *notices*, 16 agents of 16 were lost with their files when their machines went.
+The route now reads both. Taking the body alone would have dropped `?began_us=`, which 77872e88 has. Afterwards 26 were saved, and 10 had `no_time` behind a dead store.
+The first guess was that the cores were too full to save anything. The workers' logs had no word of a notice.
+
+**Under gVisor, a daemon could outlive a kill of every descendant.** It did in one command of four. gVisor stops counting a child as live when its exit begins, which is before its children pass to the monitor. So the monitor found nothing left to kill.
+A command with 20,000 mappings, which is slow to exit, left its daemon in five runs of five. The monitor now waits for such a child, and it left none in six.
+
+## Where the documents said too little
+
+| seen | now |
+|---|---|
+| A file of over 256 KiB in memory kept its `identity` through a write. | It is overwritten in place, as the documents said. They now add that a download which spans such a write can have parts of both versions. |
+| A group read `running` before its main program began, and sometimes before any service had. | The documents say so. |
+
+## `stalled_s` is too large on a full host
+
+`starved-true` broke in most plans whose cores were full for long. It demands `starved` wherever `stalled_s` is over a third of the time and half a second.
+But [the kernel's count](stall-count.md) now decides `starved`, while `stalled_s` is still an estimate that errs towards more. One command slept for 1.2 s of its 1.67, and had 1.58 s of stalls.
+
+Of 125 such outcomes, 117 had not lived long enough beyond their sleep to have been starved. The other eight could have been, by at most 0.2 s, if none of their delay was their own quota's. So no wrong verdict was shown.
+The rule stays as it is, since the two figures do disagree.
+
+## The new plans on four cores of a busy machine
+
+Each ran twice or more. With two plans on the four cores, those were full, and deadlines broke in most. Alone on them:
+
+| plan | sandboxes | |
+|---|---|---|
+| notices, upgrades, groups, ends, packing | 9,064 | Every promise held. |
+| gvisor | 955 | After the mend, only `starved-true`, once. |
+| looking-in, layer-caches, features-storm | 4,179 | Once in each, starts on several workers stalled together for about 2 s with idle cores. Other clusters shared the kernel. |
+
+One run of *snapshots* lost 57 sound sandboxes in six seconds, as another program made hard links to the host's `/usr`. That is the known `new_hard_link_loses_a_roots_readers`.
