@@ -14,6 +14,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/container"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/pool"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/rootfs"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/supplies"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/wire"
 )
 
@@ -139,6 +140,7 @@ func noteInit(c *cgroup.Group, kept *pool.KeptInit) {
 
 // MakeInit returns nil if it fails, and a start will say why.
 func (e *enclosure) MakeInit(b *pool.Slot, key pool.InitKey) *pool.KeptInit {
+	e.placeholders.Release(supplies.SuperblocksOfInit)
 	p, q := &process{enclosure: e, backend: native{}, slot: b, tenant: b.Tenant, root: rootfs.NewWatch(key.Root), initKey: key}, wire.NewRequest()
 	p.bindParts()
 	defer q.Close()

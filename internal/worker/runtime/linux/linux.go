@@ -122,10 +122,10 @@ type linuxRuntime struct {
 	gateways *egress.Host
 	lender   runtime.Lender // may be nil
 
-	returning          bool // it has run before
-	move               hostdir.Move
-	spares             pool.Spares // but for inits and views: see newStocker
-	releaseSuperblocks func()
+	returning    bool // it has run before
+	move         hostdir.Move
+	spares       pool.Spares // but for inits and views: see newStocker
+	placeholders supplies.Placeholders
 }
 
 // Open prepares to run sandboxes. As root it enforces every limit or fails. As any other user it

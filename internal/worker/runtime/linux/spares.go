@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
@@ -15,6 +14,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/hostdir"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/pool"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/rootfs"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/supplies"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/wire"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -39,16 +39,15 @@ const DefaultSpareWait = 5 * time.Second
 // stockUp makes the first spares, in an enclosure of their own, since that may outlast a lease.
 // A worker that is returning has results to ship, and waits only for the cgroups that it can take over at once.
 func (r *linuxRuntime) stockUp(patience time.Duration) error {
-	r.releaseSuperblocks = func() {}
 	if r.returning {
 		if err := r.move.Announce(r.hostDir, r.dock); err != nil {
 			return err
 		}
 	} else if !r.lean { // whose sandboxes have none
-		r.releaseSuperblocks = sync.OnceFunc(r.HoldSuperblocks(r.slots.Kept.ViewsAhead))
+		r.HoldSuperblocks(&r.placeholders, r.slots.Kept.ViewsAhead > 0)
 	}
 	r.undo = append(r.undo, func() error {
-		r.releaseSuperblocks()
+		r.placeholders.ReleaseAll()
 		r.move.Close()
 		return nil
 	})
@@ -147,11 +146,12 @@ func (e *enclosure) keepStocked() {
 		}
 	})
 	e.move.Finish(e.Broken)
-	e.stocker.KeepFilled(e.releaseSuperblocks)
+	e.stocker.KeepFilled(e.placeholders.ReleaseAll)
 }
 
 // MakeView implements pool.Maker.
 func (e *enclosure) MakeView(b *pool.Slot, root *rootfs.Root) pool.View {
+	e.placeholders.Release(supplies.SuperblocksOfView)
 	q := wire.NewRequest()
 	q.Number(forView)
 	q.Number(int64(root.Number))

@@ -27,6 +27,10 @@ type Maker interface {
 // Spares is how many of each are to be ready. Views are made only for slots that can have no init, which makes its own.
 type Spares struct{ Slots, Networks, Inits, Views int }
 
+// Once starts have drawn on the pool, only so many slots are kept free until the host is idle again. Each new cgroup holds the lock
+// that every start needs, for milliseconds on a large host, and a steady load never uses it. See journal/slow-hosts.md.
+const spareSlotsUnderLoad = 128
+
 // A Stocker keeps a pool stocked for one fence.
 type Stocker struct {
 	Pool   *Pool
@@ -48,7 +52,7 @@ func (s *Stocker) NoteDrawn() { env.Wake(s.Drawn) }
 
 // Fill makes a new worker's spares of every kind, until ctx ends.
 func (s *Stocker) Fill(ctx context.Context) {
-	s.refill(ctx)
+	s.refill(ctx, s.Wanted.Slots)
 	s.makeViews(ctx)
 	for s.inSpareTime(ctx, s.addSpareInit) {
 	}
@@ -56,15 +60,16 @@ func (s *Stocker) Fill(ctx context.Context) {
 
 // KeepFilled runs until the fence has begun. It calls onDraw after starts.
 func (s *Stocker) KeepFilled(onDraw func()) {
-	for ctx := s.Fence.Broken; ; {
-		s.refill(ctx)
+	for ctx, slots := s.Fence.Broken, s.Wanted.Slots; ; {
+		s.refill(ctx, slots)
 		select {
 		case <-s.Drawn:
 			onDraw()
 		case <-ctx.Done():
 			return
 		}
-		if (s.Pool.lacksSpares(s.Wanted.Slots) || s.lacksNetworks()) && !ctxtime.Sleep(ctx, hostdir.RestockDelay) {
+		slots = min(s.Wanted.Slots, spareSlotsUnderLoad)
+		if (s.Pool.lacksSpares(slots) || s.lacksNetworks()) && !ctxtime.Sleep(ctx, hostdir.RestockDelay) {
 			return
 		}
 	}
@@ -74,8 +79,8 @@ func (s *Stocker) lacksNetworks() bool {
 	return s.Pool.Networks.Count() < min(s.Wanted.Networks, s.Pool.WithoutInit())
 }
 
-// Sweep is called each SweepEvery. It drops the inits, views and bases that are idle, and makes spare inits once the host has stopped
-// starting sandboxes.
+// Sweep is called each SweepEvery. It drops the inits, views and bases that are idle, and makes the remaining spares once the host has
+// stopped starting sandboxes.
 func (s *Stocker) Sweep() {
 	s.Pool.dropIdle(time.Now())
 	surplus := s.Pool.FreeCount() - s.Pool.WithoutInit() - s.Wanted.Inits
@@ -91,20 +96,27 @@ func (s *Stocker) Sweep() {
 		s.NoteDrawn() // its slot needs a network namespace again, and that one may not have come back
 	}
 	// A host that is short of memory needs the next sweep, so this does not wait for memory.
-	for s.Wanted.Inits > 0 && s.Host.Idle(time.Now()) && !s.HostLacksMemory.Load() && s.inSpareTime(s.Fence.Broken, s.addSpareInit) {
+	makeWhileIdle := func(add func() bool) bool {
+		return s.Host.Idle(time.Now()) && !s.HostLacksMemory.Load() && s.inSpareTime(s.Fence.Broken, add)
+	}
+	for s.Wanted.Slots > spareSlotsUnderLoad && s.Pool.lacksSpares(s.Wanted.Slots) && makeWhileIdle(s.addSlots) {
+	}
+	for s.Wanted.Inits > 0 && makeWhileIdle(s.addSpareInit) {
 	}
 }
 
 // refill makes the slots and network namespaces that are lacking.
-func (s *Stocker) refill(ctx context.Context) {
-	s.RefillSlots(ctx)
+func (s *Stocker) refill(ctx context.Context, slots int) {
+	s.refillSlots(ctx, slots)
 	for s.lacksNetworks() && s.inSpareTime(ctx, s.addNetwork) {
 	}
 }
 
 // RefillSlots makes only the slots.
-func (s *Stocker) RefillSlots(ctx context.Context) {
-	for s.Pool.lacksSpares(s.Wanted.Slots) && s.inSpareTime(ctx, s.addSlots) {
+func (s *Stocker) RefillSlots(ctx context.Context) { s.refillSlots(ctx, s.Wanted.Slots) }
+
+func (s *Stocker) refillSlots(ctx context.Context, wanted int) {
+	for s.Pool.lacksSpares(wanted) && s.inSpareTime(ctx, s.addSlots) {
 	}
 }
 

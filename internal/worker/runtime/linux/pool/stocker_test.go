@@ -24,7 +24,7 @@ func TestSparesGiveWayToStartsThatAreLate(t *testing.T) {
 		}
 		restock := func() time.Duration {
 			began := time.Now()
-			s.refill(t.Context())
+			s.RefillSlots(t.Context())
 			require.Equal(t, s.Wanted.Slots, s.Pool.FreeCount())
 			return time.Since(began)
 		}
