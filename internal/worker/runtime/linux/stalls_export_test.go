@@ -62,7 +62,7 @@ func (c contentFrom) Open() io.ReadCloser { return io.NopCloser(c.source) }
 func EndInGrace(running runtime.Command) {
 	c := running.(*command)
 	length := hooksOf(c.process).LengthOf(c.timeout)
-	_ = c.Order(wire.OrderExtend, -length.Microseconds())
+	_ = c.Order(wire.OrderExtend, -(*length + time.Hour).Microseconds()) // on a busy host it has been extended
 	_ = c.Order(wire.OrderSignal, int64(unix.SIGTERM))
 	*length = -time.Hour
 }
