@@ -1356,6 +1356,11 @@ A model that wrote none of them read each change. It did not run them against pl
 | `test/images` leaves the race detector out of the compression library | No limit changed. **It is narrower:** a race on a buffer that only that library touches on one side is missed there. The tests under `internal/images` keep all of it. |
 A disk that froze for up to 2 s at a time then failed `TestAnOldRecordGetsItsVolumesOnceItsRegistryAnswers`: a check waits only 1.5 s for its record, and the test went on without it.
 It and `TestASecondCollectorGivesOnlyWhatHasBeenPulled` now wait for the record. `TestANameIsInTheStoreBeforeItsImageIsReady` keeps its store in memory. No assertion changed.
+
+`TestACommandThatEndsAfterItsDeadlineLeavesNoChildren` moved a deadline back by the timeout's length, which probably left it ahead once stalls had extended it. It now moves it an hour further.
+Beside 14 busy loops on four cores it failed 2 of 34 runs before, and none of 92 after. No assertion changed.
+
+Left as they are: two tests of `internal/rpc` whose dial took over its 2 s on four overloaded cores, and three of `raftlog` that made too few appends in two minutes on a disk that was frozen for a third of the time.
 ## The record of first reads
 
 `TestWhatWasReadFirstIsFetchedBeforeALaterStart` waited for any record in the store, though the first [has only 2 s of reads](bugs/start-up-set-has-only-two-seconds.md). It now waits for one that has every chunk that was read. All its assertions are kept.
