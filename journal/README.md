@@ -200,6 +200,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [attack-6-verdicts.md](attack-6-verdicts.md) | A non-author tries pauses, evictions and `cpu_time_s` |
 | [attack-7-cells-and-pauses.md](attack-7-cells-and-pauses.md) | A non-author tries moving keys and pauses: short pauses that were scored, and old flags that stopped a cell |
 | [attack-7-tenants-and-builds.md](attack-7-tenants-and-builds.md) | A non-author tries tenants and builds: stale tags, an archive cached unopened, and Dockerfiles that kept a scheduler busy |
+| [attack-8-data.md](attack-8-data.md) | A non-author tries shared forks, files in pieces, logs and spare slots under faults, and finds no wrong byte |
 | [calls-for-a-lease.md](calls-for-a-lease.md) | The calls for a lease |
 | [one-account-for-the-disk.md](one-account-for-the-disk.md) | One account for a worker's disk |
 | [tenants-apart.md](tenants-apart.md) | A scheduler asks whose a sandbox is, since an ID proves nothing |

@@ -79,3 +79,39 @@ The chart's choices come from reading, since there was no Kubernetes to try them
 - **Workers mount the machine's `/dev`**, because a container's own is a copy that gets no new loop devices.
 
 Helm takes 60 s to build on 32 cores, and 6 minutes of CPU, so `make test` builds it beside SeaweedFS. The chart's tests then take 5 s.
+
+## Before 0.5.0
+
+A model that wrote none of the code built three earlier releases, and ran each with real sandboxes and TLS on four cores of a busy machine.
+
+**Stored data.** Each release filled a cluster, whose nodes were then all killed, the collectors first. This one started on the same directories and store.
+An image's files were compared by content, mode, owner, time, links and attributes, but for `/etc`'s own time and the five files that a sandbox is given. That was done twice: on the old workers' caches, and with empty ones.
+
+| what had been stored | 126b900 | 687ab01f | 77872e88 |
+|---|---|---|---|
+| results, with their files and labels, of which 30 were only in spools | 110 | 122 | 122 |
+| keys that gave the same ID, with 8 of live sandboxes, which reached the feed as `lost` | 118 | 130 | 130 |
+| a feed, from its start and from an old cursor | whole | whole | whole |
+| a pulled image | the same, once converted again | the same, with its registry down | likewise |
+| snapshots: a live sandbox's, a grandchild whose parent had been deleted, one at exit, a tenant's, and one in the added cell | | 5 | 5 |
+| built images, by digest, by tag, and by a tenant's tag | | 3 | 3 |
+| a deleted snapshot and a removed tag | | stay so | stay so |
+| a tenant's token, cap and walls; an added cell; a paused run | | kept | kept |
+| new snapshots on old snapshots and builds, with `end` and without | | 4 | 4 |
+
+Nothing was lost or changed. With its registry down, 126b900's image got 429, as the changelog warns. Workers and sandboxes were killed with no power cut, so unsynced writes were not at risk.
+
+**Under load, from 77872e88.** `make test-upgrade` restarted all 11 nodes. Of 4,774 creates all were accepted, and all their results were read. 37 rules held and none broke.
+A first run was cut off by the tester's own time limit, just after its load and before any verdict.
+
+The changelog's order was then followed on three ledgers, two collectors, two schedulers and four workers, with 6 s between nodes. The Python SDK and the command line were 77872e88's throughout, and for 20 s afterwards.
+
+| in use | done, with no error or rerun |
+|---|---|
+| jobs, half of them in an image | 1,536 |
+| two chains of snapshots and forks, checked against [a model of their files](../test/images/testdata/model.py) | 186, and each again from the store alone |
+| files and trees of up to 20 MiB, in and out | 292 |
+| commands of 3 s, each run once with all its output | 38 |
+| the command line's `run`, `exec`, `snapshot`, `pause`, `resume`, `kill --run`, `images rm` and `build` | 36 rounds |
+
+Every node exited with 0, and a worker's drain took 6 to 9 s. Not run: an upgrade side by side from 77872e88, a store in S3, and new clients against old nodes.
