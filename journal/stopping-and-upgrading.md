@@ -85,7 +85,7 @@ Helm takes 60 s to build on 32 cores, and 6 minutes of CPU, so `make test` build
 A model that wrote none of the code built three earlier releases, and ran each with real sandboxes and TLS on four cores of a busy machine.
 
 **Stored data.** Each release filled a cluster, whose nodes were then all killed, the collectors first. This one started on the same directories and store.
-An image's files were compared by content, mode, owner, time, links and attributes, but for `/etc`'s own time and the five files that a sandbox is given. That was done twice: on the old workers' caches, and with empty ones.
+An image's files were compared by content, mode, owner, time, links and attributes, but `/usr` only by content, and not `/etc` itself or files that a sandbox is given, such as `/etc/hosts`. That was done twice: on the old workers' caches, and with empty ones.
 
 | what had been stored | 126b900 | 687ab01f | 77872e88 |
 |---|---|---|---|
