@@ -163,3 +163,37 @@ A model that did not write them ran ten writers on one machine's fleet, by comma
 | notice | during and after an upgrade; with SIGTERM; of 1 s; repeated; of no time; with the collector stopped; for paused, unused, full, forked and constantly written sandboxes | Every one was saved, or with the collector stopped said `no_time`. |
 
 Each generation keeps room for its own largest raise. So while old packed sandboxes live, a new one whose full request is over half of the worker should be refused. That was read, and not run.
+
+## Sixteen runs on four cores
+
+**The question.** What causes the last run's missing verdicts, its waste, its losses under notice and its slow forks? No real machines could be had, so each run had four cores of a machine whose load was 100 to 200, and a disk that others shared.
+The store, the trainer and every node were on those cores. Each run had a scaled copy of the workload, and none had a baseline. No verdict was wrong in any.
+
+| run | seed | live | what it had | build | outcome |
+|---|---|---|---|---|---|
+| 1 | 201 | 32 | a quarter of the memory and of the written bytes; the first four faults | before | **10 of 96 lost on live machines**, and 14.6% wasted. All kept after notice |
+| 2, 5 | 202 | 16 | full set-ups; an upgrade every 18 s | before | 25% and 29% wasted; 9% and 4% missing |
+| 3, 4 | 202 | 16 | the same | layers fetched before a fork starts | 19% and 17% wasted; 16% and none missing |
+| 6, 7 | 203 | 48 | notice, with about 45 MB in each sandbox | before | All of 21 and 25 were saved, in 22 and 23 s. 17% wasted in each |
+| 8 | 204 | 16 | many forks, and no fault | before | Forks took 9 s at the p99, while the shared disk stalled. 3% wasted |
+| 9, 11, 13 | 205-207 | 24 | forks while the store hangs | before | Forks beside their parent took 11, 10 and 36 s at the p99. One run wasted 12% |
+| 10, 12, 14 | 205-207 | 24 | the same | [mended](spreading-forks.md#a-pending-snapshot-waited-for-the-store) | 0.4, 0.3 and 0.6 s. None wasted |
+| a fleet of 14 network namespaces | 7 | 16 | every clause in 130 s, with set-ups of 3 MB | before that mend | 5 of 27 gates failed: the baseline, the launch's reads of tiny layers, and three on time. None of 64 was wasted |
+| 15 | 208 | 32 | run 1's sizes; every clause in 290 s | mended | **[5 of 27 failed](runs/rollouts-four-cores-seed-208.txt)**: the baseline, two on commands' times, 7% missing and 12% wasted. Forks and notice passed |
+
+**Run 1's losses** were forks that read `lost` when another program's loop device failed a read. Disks were told apart by a hash of five bits. They are now told apart exactly, and no later run lost any.
+
+**The notice is bound by the store.** In run 7 the worker had packed all of its 1.1 GB within 5 s. A collector then received a layer in about 0.4 s, checked it in 0.1, and typically took 3 to 7 s to store it.
+The store took about 100 MB/s in all, and half of that was the other worker's graders' snapshots. Nothing puts a notice's snapshots first. Nothing was changed.
+
+**Graders are starved by waits for CPUs, and hardly by fetches.** In run 5 the starved ones had waited for a fetch for 0.6 s at most, and the kernel had counted up to 8.6 s of waits for a CPU.
+A grader away from its files uses about 1.5 s of CPU for 10,000 of them, and the server of images and the loop device use more. After an upgrade every grader is away from its files. Run 15 showed two things that make that worse. **Neither is mended.**
+
+- **One grader has many workers fetch its snapshot.** Of 32 such images, 20 were fetched and mounted by all five workers. Each retry of a create draws anew from the image's arc. By our reading a retired worker counts as a full one, so it lengthens that arc, and a scheduler cannot tell the two apart.
+  To try: a draw that depends on the snapshot's name while the arc has no surplus.
+- **Results wait for the store, so the reruns come together.** All 14 wasted rollouts were first starved between the upgrade and the store's return. Their reruns began within 5 s of each other, and starved each other, even with a full request: the workers declared more CPU than the four cores.
+
+**Wrong guesses.**
+
+- That compression, which gets a quarter of the cores, was why a worker with notice was 80% idle. One encoder passes 1.7 GB/s of random bytes. It does only 150 to 210 MB/s of programs, so it may bind for real files.
+- That fetching a snapshot's own layers before a fork starts would end the starving. It took the waits for fetches to none, and the waste did not clearly change. It would also delay every template's first fork, so it was left out.

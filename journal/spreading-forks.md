@@ -40,3 +40,19 @@ One run each, of 600 s, with other changes between them, such as forks that shar
 
 **Spreading costs five forks in eight several seconds.** Another worker needs the snapshot packed, fetched and mounted. When a dozen groups forked at once, that often took over the 8 s.
 Those forks then ran on their parent's worker after all, late, which is most of why the gate on forks there read 20 s. Making that path quick is what is left.
+
+## A pending snapshot waited for the store
+
+A worker sends at most 256 MiB a second to others, and refuses reads beyond that. A refused read went on to the collectors, which looked in the store for a layer that it did not yet have.
+So a fetch from a healthy worker waited for a busy or hung store, and outlasted the 8 s. Before it, the question whether the store has the layer took a second for each collector.
+
+Two groups forked from 100 MB on three workers, on four cores, while the store hung for 30 s. Each run has four fetches. The builds ran in turn.
+
+| | each fetch, s | a fork beside its parent, p99 | a fork elsewhere, p99 |
+|---|---|---|---|
+| before, three runs | 13 to 31; 13 to 29; 3 to 34 | 10.8, 9.7, 35.6 | none got there; none; 42.8 |
+| a read waits for a busy maker, one run | 3.5 to 3.7 | 0.4 | 5.2 |
+| **and a layer of up to 256 MiB has one second for the question**, two runs | 1.7 to 2.2; 2.5 to 3.0 | 0.3, 0.6 | 3.4, 5.8 |
+
+A layer that the store is known to have still goes to the collectors at once. The price of the second change is that one hung collector can make a worker fetch a small stored layer whole.
+Having the maker queue reads was not built: a dozen groups would queue for longer than a read's timeout. This has not been run on real workers, so its part in their 20 s is not known.
