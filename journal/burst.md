@@ -81,7 +81,7 @@ Each ran once at `bac88a3b`, in single creates, on new machines with twenty work
 | | first answers: p50, p90, p99, worst, s | stolen from the workers' machines |
 |---|---|---|
 | 5,000 on 2 machines | 3.8, 6.9, 7.7, 7.7 | 1 and 3% |
-| [100,000 on 40](benchmarks/burst.json) | 5.1, 9.5, 10.2, 10.6 | 5% at the median, 48% at worst |
+| [100,000 on 40](../docs/benchmarks/burst.json) | 5.1, 9.5, 10.2, 10.6 | 5% at the median, 48% at worst |
 
 The flag, the twenty workers, the shorter list of groups, the counted disks and the sync outside the lock all came between the cold runs and these. So none has a figure of its own.
 

@@ -17,7 +17,7 @@ Each had new machines, which were not picked. Stolen time is over the whole run,
 |---|---|---|---|---|---|---|---|---|
 | [1](runs/one-cell/attempt-1.json) | `3b1c64c5` | Sleepers are parked, lean sandboxes have no superblock, no room before the slots, and slower dials | 15, 3, 27; 13 | 0 | 2,276 | 543; 1,512 | 53% | **Failed.** 402 starts took over 3 s. The cancellation had 5,900 runnable tasks, and 1,420 renewals were late |
 | [2](runs/one-cell/attempt-2.json) | `7a65a696` | [Shares of the host's CPU](host-cpu-shares.md), turns to kill, and odds by a host's wait | 23, 6, 20; 36 | 0 | 609 | 268; 710 | 78% | **Failed** on latency. One renewal was late. The load's own machine had 60% stolen for 45 s |
-| [3](benchmarks/one-cell.json) | `6ff75468` | Fewer creates while offers queue, [witnesses that stay](witness-seats.md), and a cheaper create | 12, 5, 9; 12 | 0 | 0 | 86; 276 | 98% | **Passed** |
+| [3](../docs/benchmarks/one-cell.json) | `6ff75468` | Fewer creates while offers queue, [witnesses that stay](witness-seats.md), and a cheaper create | 12, 5, 9; 12 | 0 | 0 | 86; 276 | 98% | **Passed** |
 | [4](runs/one-cell/attempt-4.json) | `cff65aaf` | [Three more savings](sleepers.md) | 12, 5, 49; 30 | 0 | 20,734 | 784; 1,920 | 38% | **Failed.** One workers' machine had half of its CPU for the whole run. It refused what it could not start, and the other two were full. 75 starts took over 3 s |
 | [wide](runs/one-cell/wide.json) | `6ff75468` | Twelve machines of workers, and three of load | 1 to 16; 17 | 0 | 0 | 73; 87 | 100% | **Passed** |
 

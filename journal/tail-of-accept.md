@@ -15,7 +15,7 @@ Four cells had 61% of the slow creates, and the other twenty had 1.4% over 100 m
 | 84 and 87: no leader, no relay | 1,200 to 1,500 | 45% | 34 and 49 ms | 0.8 to 2.4% |
 
 A leader takes 3,000 packets a second, through a tunnel that runs on its machine's cores. With two, a machine has little to spare, and two of five such machines fell behind.
-A cell's fast path needs every witness and its slow path needs the leader, so that machine stalled both. [The new layout](../workloads/layouts/kestrel-singles-apart.json) gives witnesses machines of their own. It has run [with two cells](#two-cells-of-real-machines), and not at full size.
+A cell's fast path needs every witness and its slow path needs the leader, so that machine stalled both. [The new layout](../workloads/layouts/kestrel-singles-apart.json) gives witnesses machines of their own. It has run [with two cells](#two-cells-of-real-machines), and [passed at full size](where-the-time-goes.md#it-passes-at-a9512580).
 
 **Wrong guesses.** That theft was enough to explain it; and that it was lost packets. Nearly all retransmissions were probes for a tail that had only been late.
 
