@@ -154,7 +154,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [cost-of-the-fixes-to-687ab01f.md](cost-of-the-fixes-to-687ab01f.md) | Those fixes timed in turn |
 | [settled.md](settled.md) | What became of each doubt about 687ab01f |
 | [shortfalls.md](shortfalls.md) | Where the documents promise less than the brief |
-| [slow-hosts.md](slow-hosts.md) | The tests on a host whose hypervisor steals |
+| [slow-hosts.md](slow-hosts.md) | The tests on a host whose hypervisor steals, and on one that has just booted |
 | [who-vouches-for-a-ledger.md](who-vouches-for-a-ledger.md) | Only a live worker ends a restarted ledger's doubt, and every life is marked in the store |
 | [sandbox-sees-its-size.md](sandbox-sees-its-size.md) | `/sys` with the fewest mounts, and the variables for thread pools |
 | [cluster-map.md](cluster-map.md) | The cluster's map, and why only `swarmbox init` founds a cell |

@@ -89,3 +89,44 @@ So the last is only [a patch](tried/fault-suite-on-fewer-cores.patch), which nev
 And at `6160a7ff` 17 steady scenarios failed, nearly all for refusals, while 3 to 9 cores were stolen beside the simulation. The later rounds, with next to none stolen, passed. *slow-not-busy* refused 9 creates of 56,480, in seconds when 3 cores were stolen, and so failed too.
 
 Wrong guesses: the turns for starts; 5,473 cgroups that an earlier failure had left; one scenario that stalls the others; and a quota on the machine's CPU. Pinning each scenario to two cores, above, had failed because all 32 were still in use.
+
+## A host that has just booted
+
+*slow-not-busy* then failed in CI with 83% accepted, while every other scenario passed. On a fresh machine of 32 cores with Linux 6.18 it failed with nothing stolen.
+A profile showed why, there and on 7.3. The load passed the host's [record of superblocks](cold-slots.md#2-the-stalls-a-hosts-record-of-superblocks), so the kernel was enlarging a table in every memory cgroup, under
+`shrinker_mutex`, which each start takes twice. That held the lock for 0.4 to 0.7 of each second, and helpers spun for it on 2 to 3 of their 8 CPUs. The record lasts until a reboot, **so a rerun on the same host hides the failure**.
+
+There were two mistakes.
+
+1. The bench gives these workers `--spare-slots=625` and `--spare-wait=50s`. Each held 625 placeholders, counting on its spare inits for the rest. But inits are made last, and the wait ran out first.
+   A worker now holds six for each spare slot, and gives up five as it makes each init.
+2. A worker kept 625 slots *free*, so under load the host made 6,000 more than it used. Each new memory cgroup holds the same lock for about 1.5 ms, to make its own table.
+   A worker now keeps at most 128 free under load, and makes the rest when its host is idle.
+
+Neither changes a worker that has no `--spare-slots`. Each cell below is one run, under `perf`. Rates are multiples of the scenario's. Runs marked * lacked the two faults that delay packets, since that machine had no `nft`.
+
+| build | host | rate | cores stolen, at most | refused | helpers' cores, at most | of which spinning for that lock |
+|---|---|---|---|---|---|---|
+| before | fresh | 1 * | 0.1 | 1,943 | 6.2 | 3.1 |
+| before | after that run, and still growing | 1.5 * | 0.1 | 13,261 | 6.8 | 2.9 |
+| before, helpers on all CPUs | grown | 1.5 * | 0.4 | 0 | 7.3 | 3.1 |
+| 77872e88 | grown | 1.5 * | 0.3 | 0 | 7.2 | 3.3 |
+| only more placeholders (1,750 each) | fresh | 1 *, 1, 1 | 0.1, 0.4, 7.9 | 0, 0, 7,233 | 4.4, 5.0, 6.5 | 1.0, 1.1, 0.7 |
+| the same | grown | 1.5 *, 1.5 | 11.6, 0.1 | 23,094, 0 | 6.8, 6.1 | 1.1, 1.7 |
+| the same, helpers on all CPUs | grown | 1.5 *, 1.5 | 0.1, 3.1 | 0, 0 | 7.9, 7.3 | 3.6, 2.4 |
+| the same, helpers on the last eight | grown | 1.5 | 0 | 0 | 6.2 | 2.1 |
+| **both mends** | fresh | 1 | 0 | **0** | 3.5 | 0.1 |
+| | grown | 1 | 4.2 | **0** | 3.2 | 0.1 |
+| | grown | 1 | a program took 45% of each core | **0** | 2.5 | 0.2 |
+| | grown | 1 | 15.4, and a program took 25% | over half | 7.5 | 0 |
+| | fresh | 1.5 | 0 | 5,984 | 6.3 | 0.9 |
+| | fresh | 1.5 | 16.1 | most | 6.6 | 0.1 |
+| | grown | 2 | 3.1 | 10,500 | 6.7 | 1.5 |
+
+**The margin is under the half that we aimed for.** At 1.5 times the rate a fresh host refused only in its first 13 s, with its helpers' eight CPUs nearly full. We take that to be the making of the inits that the wait had left no time for.
+More CPUs for helpers would probably pass there. They were left at eight, since twelve collapsed above when a few cores were stolen, and spells cannot be had at will to compare them again. **A spell that takes a quarter of the machine still fails the scenario.**
+
+In the runs that counted them, nearly every refusal was for late starts or for too many waiting, in seconds whose slowest starts took 1 to 7 s. So admission was left alone.
+The same tables take 16 bytes for each superblock in each cgroup, so these 10,000 spares now cost about 9 GB from the start. The load had brought them to about as much before, in 16,000 cgroups.
+
+Wrong guesses: that the eight CPUs, the turns or the new refusals were the cause; and that 77872e88 was sound, which we ran only on a grown host. The first mend worked by luck, as it still counted on inits that a slower host would not have made.
