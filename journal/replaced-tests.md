@@ -1385,3 +1385,5 @@ A model that wrote none of these read each file of the scenarios, workloads, che
 
 The independent judge's other changes are that model's own, so they still need another reader. Each applies only to what is new: a notice may lose its worker's sandboxes,
 a group may read `running` before its main program starts, and a pause of its worker may count in its `frozen_s`. The marks `upgrade` and `cache` excuse nothing.
+
+A second model read the lines that the new plans changed in the independent judge. Each applies only to groups, notices, upgrades side by side or collectors' caches, so the earlier plans are judged as before.
