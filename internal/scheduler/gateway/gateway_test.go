@@ -108,7 +108,7 @@ func TestBothProtocolsShareThePort(t *testing.T) {
 
 func TestANoticeIsReadFromTheBodyOrTheQuery(t *testing.T) {
 	url := "http://" + serve(t, Config{}) + "/v1/workers/w/drain"
-	for query, sent := range map[string]string{"": `{"within_s": 30, "began_us": 1}`, "?began_us=1": `{"within_s": 30}`, "?within_s=30&began_us=1": ""} {
+	for query, sent := range map[string]string{"": `{"within_s": 30, "began_us": 1}`, "?began_us=1": `{"within_s": 30}`, "?within_s=30&began_us=1": "", "?began_us=1&within_s=30": "null"} {
 		_, body := curl(t, "POST", url+query, sent)
 		require.JSONEq(t, `{}`, body)
 	}

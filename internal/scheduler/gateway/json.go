@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -92,7 +93,10 @@ func newJSONHandler(api apiv1.SwarmboxServer) (http.Handler, error) {
 func drainHandler(api apiv1.SwarmboxServer) runtime.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request, path map[string]string) {
 		request := &apiv1.DrainRequest{}
-		err := jsonFormat.NewDecoder(r.Body).Decode(request)
+		var err error
+		if body, ok := r.Body.(readyBody); ok && string(bytes.TrimSpace(body.Bytes())) != "null" { // which some clients send for no body
+			err = jsonFormat.NewDecoder(body).Decode(request)
+		}
 		if err == nil || err == io.EOF {
 			err = runtime.PopulateQueryParameters(request, r.URL.Query(), utilities.NewDoubleArray(nil))
 		}
