@@ -1387,3 +1387,5 @@ The independent judge's other changes are that model's own, so they still need a
 a group may read `running` before its main program starts, and a pause of its worker may count in its `frozen_s`. The marks `upgrade` and `cache` excuse nothing.
 
 A second model read the lines that the new plans changed in the independent judge. Each applies only to groups, notices, upgrades side by side or collectors' caches, so the earlier plans are judged as before.
+
+The independent check waits up to 120 s, and not 20, for its large worker to offer room. A worker now offers none until it has made its spare slots, and 500 took longer, so three plans could not begin. No rule or fault changed, and no promise gives that time. No non-author has checked this.
