@@ -58,3 +58,22 @@ and 662, 682, 209 and 136 ms, for the same CPU. No difference shows through the 
     bin/swarmbox bench real.json --scale-rate 0.85
     bin/swarmbox bench simulated.json --runtime simulated
     make bench-ray
+
+## At 0.5.0
+
+`fa071a58` and 77872e88 took three turns each on one new machine of 32 cores (AMD EPYC, Linux 6.18). The baseline and containerd followed each turn of the new build. Sandboxes were real, and none was lost.
+Stolen time is for the whole step, with its set-up, in core-seconds.
+
+| | build | started/s | p99 to accepted, ms | to running | stolen | passed |
+|---|---|---|---|---|---|---|
+| `one-host.json`, as above | `baseline` | 1,857; 2,243; 2,350 | 284; 205; 233 | 3,523; 2,562; 2,537 | 18; 0; 2 | 0 of 3. It accepted 61 to 74% |
+| | 77872e88 | 3,313; 3,360; 3,362 | 361; 47; 39 | 1,046; 207; 76 | 28; 27; 9 | 2 of 3 |
+| | **`fa071a58`** | 3,360; 3,363; 3,363 | 47; 32; 38 | 112; 68; 105 | 12; 1; 14 | 3 of 3 |
+| `host-plain.json`, 4,500 a second for 20 s | 77872e88 | 3,086; 4,487; 4,487 | 1,542; 49; 36 | 2,274; 79; 55 | 89; 42; 19 | 2 of 3. The first broke `P5.room` and `P12.no-stall` |
+| | **`fa071a58`** | 4,439; 4,482; 4,409 | 317; 419; 180 | 588; 724; 436 | 18; 38; 36 | **0 of 3**, with no promise broken |
+| `host-images.json`, 1,300 a second for 20 s | 77872e88 | 1,293 each time | 41; 30; 268 | 61; 39; 320 | 22; 13; 10 | 2 of 3 |
+| | **`fa071a58`** | 1,293; 1,294; 1,293 | 29; 27; 56 | 42; 36; 105 | 8; 0; 43 | 3 of 3 |
+| containerd and runc, 32 at a time for 15 s | | 64; 85; 85 | | | 48; 1; 1 | |
+
+**With no image the new build is worse.** 77872e88 met the limits twice with as much stolen, at 3.6 ms of CPU a start against 4.1.
+[Keeping helpers to eight CPUs](slow-hosts.md#the-convoy-and-fewer-cores) was known to cost an eighth of the peak, and is the likely cause. It was not traced.

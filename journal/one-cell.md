@@ -51,6 +51,17 @@ A later build took turns with 77872e88, on another such machine. Again none was 
 
 Its median is 0.45 times 77872e88's. The ranges of the two new builds overlap, so the last savings are not shown by this.
 
+At the release the two took turns once more, on a new machine.
+
+| | 77872e88 | `fa071a58` |
+|---|---|---|
+| cores in the launch | 6.73, 6.59, 6.43 | 2.04, 2.07, 2.45 |
+| p99 to accepted; to running, ms | 27, 25, 22; 64, 65, 50 | 12, 13, 1,078; 13, 13, 1,809 |
+| memory of all roles, GiB | 33.6, 25.4, 25.4 | 27.0, 26.7, 25.9 |
+| core-seconds withheld by the host | 1.3, 1.2, 1.0 | 0.6, 0.8, **770** |
+
+That is 0.31 times the CPU. **The last turn failed**: it refused 10,504 of 48,767 creates, lost none, and broke `P5.answered`, `P5.not-queued`, `P5.room` and `P12.no-stall`. No turn of the old build met such theft, so they cannot be compared under it.
+
 ## The 288 exits that were never read
 
 The two failed runs' checker flagged 73 and 215 recorded exits that had not been read. Their histories are gone, so this is from the reports' examples and counts, and from the code.
