@@ -123,6 +123,8 @@ Neither changes a worker that has no `--spare-slots`. Each cell below is one run
 | | fresh | 1.5 | 16.1 | most | 6.6 | 0.1 |
 | | grown | 2 | 3.1 | 10,500 | 6.7 | 1.5 |
 
+CI then passed it on Linux 7.3, once, on a host that had run it before.
+
 **The margin is under the half that we aimed for.** At 1.5 times the rate a fresh host refused only in its first 13 s, with its helpers' eight CPUs nearly full. We take that to be the making of the inits that the wait had left no time for.
 More CPUs for helpers would probably pass there. They were left at eight, since twelve collapsed above when a few cores were stolen, and spells cannot be had at will to compare them again. **A spell that takes a quarter of the machine still fails the scenario.**
 
