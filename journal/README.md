@@ -184,7 +184,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [rollouts](rollouts.md) | The rollouts workload and its oracle |
 | [rollouts-on-a-fleet](rollouts-on-a-fleet.md) | The rollouts on many machines: false timeouts, and disks that filled |
 | [independent-check-14.md](independent-check-14.md) | Half of the independent check, after the mends for one cell: two plans missed deadlines |
-| [independent-check-15.md](independent-check-15.md) | Plans for what is new in 0.5.0: a notice over HTTP saved nothing, and gVisor spared daemons |
+| [independent-check-15.md](independent-check-15.md) | 38 of 69 plans hold, and most others start late; a notice over HTTP had saved nothing, and gVisor had spared daemons |
 | [one-cell.md](one-cell.md) | One cell's share of the main job on real machines: every attempt, and what stolen time does to it |
 | [where-the-time-goes.md](where-the-time-goes.md) | The main job at full size: each phase beside its limit, what machines spent their time on, and why the last were last |
 | [slow-schedulers.md](slow-schedulers.md) | Clients pass over a scheduler that answers slowly |

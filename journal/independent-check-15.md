@@ -45,3 +45,27 @@ Each ran twice or more. With two plans on the four cores, those were full, and d
 | looking-in, layer-caches, features-storm | 4,179 | Once in each, starts on several workers stalled together for about 2 s with idle cores. Other clusters shared the kernel. |
 
 One run of *snapshots* lost 57 sound sandboxes in six seconds, as another program made hard links to the host's `/usr`. That is the known `new_hard_link_loses_a_roots_readers`.
+
+## All 69 plans
+
+They ran once on `e3a3d57f`, with the new seed 50517, ten at a time on 32 cores. They made 243,887 sandboxes in 19 minutes. The machine was not kept quite alone: single packages' unit tests were allowed beside them.
+
+**38 held, 27 broke a rule, and four could not be carried out.** None lost a stored result or a snapshot, ran a key twice, or gave a wrong result. All nine new plans held. No break was mended, and none was run again.
+
+| plans | what broke | cause |
+|---|---|---|
+| 22 | Accepted sandboxes started up to 10 s after their create, so `not-queued`, and with it the rules on each second's starts. In five, some answers or refusals were also up to 1.2 s late. | Three spells of 30 to 55 s, each in most of the plans that were running, with cores mostly idle. The first followed the start of 120 workers, and the third the end of five plans and the start of five. Both fit the known `removed_cgroups_hold_up_starts`, though no lock was measured. In the second no plan began or ended, but 15 workers were fenced. It was not traced. |
+| old-disks-rebooted, one of those | 63 sandboxes were lost, and statuses were stale for 8 s too long. | The known `one_ledger_down_and_one_reboots`. |
+| surges | 575 keys were refused on a fleet with room, while links had 0.6 s of delay. The cores were idle. | The hosts said that too many starts were waiting. A host that was lately slow lets few creates wait for slow witnesses, which would explain it. That is inferred from the code. It held in [the thirteenth check](independent-check-13.md). |
+| agents-rebuild, medley-storm, images | In one or two seconds, under 95% of creates started within 1 s. | Not traced. |
+| runs-race | A new cell's first sandbox came 0.03 s after its 10 s. | Not traced. New workers now offer no room until they have made their spare slots. |
+| three of the 22 | `starved-true`, once each. | See above. |
+
+**The late starts are worse than before.** The last two checks ran eight plans at a time, and no plan broke `not-queued`. Whether two more plans or a change to the system made the difference is not known. Eight at a time on this build would tell.
+
+| not carried out | why |
+|---|---|
+| slow-links, piles, backlog | Their large worker had not made its 500 spare slots in the 20 s that the harness gave it. It now waits for longer. **They have not run on 0.5.0.** |
+| shares | This check's own change to the judge failed on a refusal that names no worker. That is mended. Its record has no end, but `shares-hold` and `cap-holds` hold on it. |
+
+The first mend of the notice gave 400 to a drain whose body is `null`, which `test/e2e` sends. Only the gateway's own tests had been run. Such a body is again taken for none.
