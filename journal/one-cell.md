@@ -60,7 +60,7 @@ At the release the two took turns once more, on a new machine.
 | memory of all roles, GiB | 33.6, 25.4, 25.4 | 27.0, 26.7, 25.9 |
 | core-seconds withheld by the host | 1.3, 1.2, 1.0 | 0.6, 0.8, **770** |
 
-That is 0.31 times the CPU. **The last turn failed**: it refused 10,504 of 48,767 creates, lost none, and broke `P5.answered`, `P5.not-queued`, `P5.room` and `P12.no-stall`. No turn of the old build met such theft, so they cannot be compared under it.
+That is 0.31 times the CPU. **The last turn failed**: it refused 10,504 creates, or about a fifth, lost none, and broke `P5.answered`, `P5.not-queued`, `P5.room` and `P12.no-stall`. No turn of the old build met such theft, so they cannot be compared under it.
 
 ## The 288 exits that were never read
 
