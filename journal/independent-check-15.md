@@ -48,7 +48,7 @@ One run of *snapshots* lost 57 sound sandboxes in six seconds, as another progra
 
 ## All 69 plans
 
-They ran once on `e3a3d57f`, with the new seed 50517, ten at a time on 32 cores. They made 243,887 sandboxes in 19 minutes. The machine was not kept quite alone: single packages' unit tests were allowed beside them.
+They ran once on `e3a3d57f`, with the new seed 50517, eight at a time on 32 cores, just after a whole `make test`. They made 243,887 sandboxes in 19 minutes. The machine was not kept quite alone: single packages' unit tests were allowed beside them.
 
 **38 held, 27 broke a rule, and four could not be carried out.** None lost a stored result or a snapshot, ran a key twice, or gave a wrong result. All nine new plans held. No break was mended, and none was run again.
 
@@ -61,7 +61,8 @@ They ran once on `e3a3d57f`, with the new seed 50517, ten at a time on 32 cores.
 | runs-race | A new cell's first sandbox came 0.03 s after its 10 s. | Not traced. New workers now offer no room until they have made their spare slots. |
 | three of the 22 | `starved-true`, once each. | See above. |
 
-**The late starts are worse than before.** The last two checks ran eight plans at a time, and no plan broke `not-queued`. Whether two more plans or a change to the system made the difference is not known. Eight at a time on this build would tell.
+**The late starts are worse than before, and are probably a regression.** The last two checks also ran eight plans at a time, and no plan broke `not-queued`.
+All of a host's helpers now [keep to eight CPUs](slow-hosts.md#the-convoy-and-fewer-cores), which can be full while most cores are idle. That would fit, but the records have no figure for single CPUs.
 
 | not carried out | why |
 |---|---|
