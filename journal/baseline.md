@@ -77,3 +77,15 @@ Stolen time is for the whole step, with its set-up, in core-seconds.
 
 **With no image the new build is worse.** 77872e88 met the limits twice with as much stolen, at 3.6 ms of CPU a start against 4.1.
 [Keeping helpers to eight CPUs](slow-hosts.md#the-convoy-and-fewer-cores) was known to cost an eighth of the peak, and is the likely cause. It was not traced.
+
+So a lower rate was tried, once, on another such machine and for 60 s. `f5824b0f` starts sandboxes with the same code as `fa071a58`. Again none was lost.
+
+| | build | started/s | p99 to accepted, ms | to running | stolen | passed |
+|---|---|---|---|---|---|---|
+| `host-plain.json`, 3,500 a second | 77872e88 | 903; 3,499; 3,498 | 472; 36; 32 | 5,679; 49; 45 | 540; 20; 50 | 2 of 3 |
+| | **`f5824b0f`** | 2,944; 3,499; 3,499 | 792; 46; 22 | 1,203; 121; 29 | 450; 99; 2 | 2 of 3 |
+| `host-images.json`, 1,300 a second | 77872e88 | 648; 1,279; 1,288 | 9,624; 636; 96 | 9,817; 947; 131 | 805; 26; 4 | 1 of 3 |
+| | **`f5824b0f`** | 1,288 each time | 54; 30; 19 | 290; 68; 26 | 60; 9; 4 | 3 of 3 |
+
+Each failed run broke `P12.no-stall`, and those with over 400 stolen also `P5.room`. The old build's first broke `P5.not-queued` too.
+Under that theft the new build started three times as many as the old, which is what the eight CPUs are for. That is one pair of runs.
