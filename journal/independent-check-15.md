@@ -50,7 +50,7 @@ One run of *snapshots* lost 57 sound sandboxes in six seconds, as another progra
 
 They ran once on `e3a3d57f`, with the new seed 50517, eight at a time on 32 cores, just after a whole `make test`. They made 243,887 sandboxes in 19 minutes. The machine was not kept quite alone: single packages' unit tests were allowed beside them.
 
-**38 held, 27 broke a rule, and four could not be carried out.** None lost a stored result or a snapshot, ran a key twice, or gave a wrong result. All nine new plans held. No break was mended, and none was run again.
+**38 held, 27 broke a rule, and four could not be carried out.** None lost a stored result or a snapshot, ran a key twice, or gave a wrong result. All nine new plans held. No break was mended.
 
 | plans | what broke | cause |
 |---|---|---|
@@ -61,12 +61,22 @@ They ran once on `e3a3d57f`, with the new seed 50517, eight at a time on 32 core
 | runs-race | A new cell's first sandbox came 0.03 s after its 10 s. | Not traced. New workers now offer no room until they have made their spare slots. |
 | three of the 22 | `starved-true`, once each. | See above. |
 
-**The late starts are worse than before, and are probably a regression.** The last two checks also ran eight plans at a time, and no plan broke `not-queued`.
-All of a host's helpers now [keep to eight CPUs](slow-hosts.md#the-convoy-and-fewer-cores), which can be full while most cores are idle. That would fit, but the records have no figure for single CPUs.
+**The late starts are worse than in the last two checks**, which also ran eight at a time. We guessed at a regression, from [the helpers' eight CPUs](slow-hosts.md#the-convoy-and-fewer-cores). Both guesses seem wrong.
+Seven plans of the first spell and *agents-rebuild* were started together three more times, on the same host, in this order:
+
+| build | plans with late starts | late starts | the worst, s over its bound | busy from 35 to 70 s: the first 8 CPUs; the others |
+|---|---|---|---|---|
+| 0.5.0 | 8 of 8 | 1,169 | 6.6 | 83%; 90% |
+| with helpers on all CPUs | 8 of 8 | 2,499 | 7.7 | 87%; 86% |
+| 77872e88 | 8 of 8 | 1,917 | 6.4 | 73%; 72% |
+
+So that spell is not new in 0.5.0, and its cause is not known. This host had run the fault suite, which leaves [large tables in every memory cgroup](slow-hosts.md). No freshly booted one was tried, and the other two spells were not repeated.
 
 | not carried out | why |
 |---|---|
-| slow-links, piles, backlog | Their large worker had not made its 500 spare slots in the 20 s that the harness gave it. It now waits for longer. **They have not run on 0.5.0.** |
+| slow-links, piles, backlog | Their large worker had not made its 500 spare slots in the 20 s that the harness gave it. It now waits for longer. |
 | shares | This check's own change to the judge failed on a refusal that names no worker. That is mended. Its record has no end, but `shares-hold` and `cap-holds` hold on it. |
+
+Those four then ran together at `2602ddd2`, with the same seed, and **all held**.
 
 The first mend of the notice gave 400 to a drain whose body is `null`, which `test/e2e` sends. Only the gateway's own tests had been run. Such a body is again taken for none.
